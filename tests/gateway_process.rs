@@ -85,7 +85,8 @@ fn is_validator(id: ProcessId) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
-    let (mut fixture, gateway) = (Fixture::new(), ProcessId::Gateway(CENTERS[0]));
+    let mut fixture = Fixture::new();
+    let gateway = ProcessId::Gateway(CENTERS[0]);
     // The satellite starts first, because it holds a command that is older than its start.
     fixture.start_processes(|id| id == ProcessId::Satellite(TARGET));
     let config = SatelliteConfig::read_file(&fixture.cluster.get_config_path(ProcessId::Satellite(TARGET))).unwrap();
@@ -115,7 +116,8 @@ async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
 
     let mut subscription =
         operator.subscribe_entries(EntryLocation { log: LogId { center: CENTERS[1], epoch: 0 }, index: 0 });
-    let (mut has_uplink, mut has_outcome) = (false, false);
+    let mut has_uplink = false;
+    let mut has_outcome = false;
     wait_until("the other center has both entries", async || {
         for leaf in subscription.receive_batch().await.map(|batch| batch.leaves).unwrap_or_default() {
             has_uplink |= matches!(&leaf.entry, Entry::Delivery(delivery) if delivery.command == order.compute_id());
@@ -129,7 +131,8 @@ async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rotate_gateway_key_then_upload_and_load_image() {
-    let (mut fixture, next_seed) = (Fixture::new(), [9; 32]);
+    let mut fixture = Fixture::new();
+    let next_seed = [9; 32];
     let config_path = fixture.cluster.get_config_path(ProcessId::Gateway(CENTERS[0]));
     orbital_config::write_key_file(&config_path.with_file_name("next.key"), &next_seed).unwrap();
     GatewayConfig::update_file(&config_path, |config| config.node.next_key = Some("next.key".into())).unwrap();
@@ -191,7 +194,8 @@ async fn increase_redial_delay_while_peer_gateway_closes_connections() {
 async fn load_two_largest_images_within_64_mib() {
     let mut fixture = Fixture::new();
     fixture.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
-    let (operator, keys) = (fixture.create_client("operator-1"), fixture.create_test_fleet());
+    let operator = fixture.create_client("operator-1");
+    let keys = fixture.create_test_fleet();
     let submitter = operator.open_submitter(CENTERS[0]);
     for byte in [1, 2] {
         let (image, _) = operator.upload_blob(vec![byte; MAX_BLOB_BYTES as usize]).await.unwrap();
@@ -209,7 +213,8 @@ async fn load_two_largest_images_within_64_mib() {
 async fn anchor_next_epoch_after_validators_are_replaced_with_same_keys() {
     let mut fixture = Fixture::new();
     fixture.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
-    let (operator, keys) = (fixture.create_client("operator-1"), fixture.create_test_fleet());
+    let operator = fixture.create_client("operator-1");
+    let keys = fixture.create_test_fleet();
     let submitter = operator.open_submitter(CENTERS[0]);
     let validators = ValidatorSet::clone(keys.genesis.registry.get_validators(TestFleet::LOG).unwrap());
     let action = GovernanceAction::ReplaceValidators { center: CENTERS[0], validators };
@@ -225,9 +230,11 @@ async fn anchor_next_epoch_after_validators_are_replaced_with_same_keys() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn limit_cpu_time_for_invalid_commands_of_one_validator() {
-    let (mut fixture, gateway) = (Fixture::with_speed(1.0), ProcessId::Gateway(CENTERS[0]));
+    let mut fixture = Fixture::with_speed(1.0);
+    let gateway = ProcessId::Gateway(CENTERS[0]);
     fixture.start_processes(|id| id == gateway);
-    let (fleet, mut log) = (fixture.create_test_fleet(), orbital_fixtures::FillerLog::default());
+    let fleet = fixture.create_test_fleet();
+    let mut log = orbital_fixtures::FillerLog::default();
     let command = fleet.sign_command(TestFleet::create_order(TARGET, HOUSEKEEPING_APID, 1), &[]);
     let index = log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command))));
     let mut receipt = fleet.sign_receipt(Checkpoint::read(&log, TestFleet::LOG, 1).unwrap(), 1..=4);
@@ -246,7 +253,8 @@ async fn limit_cpu_time_for_invalid_commands_of_one_validator() {
     let mut connection = endpoint.connect_peer(&peer, orbital_net::Service::Anchoring).await.unwrap();
     let pid = fixture.supervisor.get_pid(gateway).unwrap();
     let read_cpu_s = || orbital_workload::ProcessUsage::read_usage(pid).unwrap().cpu_s;
-    let (start, initial_cpu_s) = (Instant::now(), read_cpu_s());
+    let start = Instant::now();
+    let initial_cpu_s = read_cpu_s();
     let send_flood = async { while connection.writer.write_frames(&frames).await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(6), send_flood).await.expect_err("the gateway keeps the connection");
     let core_share = (read_cpu_s() - initial_cpu_s) / start.elapsed().as_secs_f64();

@@ -23,7 +23,8 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
-        let (start, end) = (MissionTime::ZERO, MissionTime::from_seconds(86_400));
+        let start = MissionTime::ZERO;
+        let end = MissionTime::from_seconds(86_400);
         let contacts = (pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]))
             .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 100_000 });
         let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
@@ -160,7 +161,8 @@ fn refuse_revoked_token_and_upload_before_root_finality() {
         });
         line.split(' ').nth(1).unwrap().to_owned()
     };
-    let (address, client) = (start_server(), Client::from_profile(&read_profile("operator-1")).unwrap());
+    let address = start_server();
+    let client = Client::from_profile(&read_profile("operator-1")).unwrap();
     let upload_blob = || runtime.block_on(client.upload_blob(vec![1]));
     assert_eq!(read_status(&address), "200");
     upload_blob().unwrap();

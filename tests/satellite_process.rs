@@ -123,13 +123,17 @@ impl Fixture {
         let modem = UdpSocket::bind("127.0.0.1:0").unwrap();
         modem.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
         let mut config = self.read_config();
-        (config.radio.listen, config.radio.modem) = ("127.0.0.1:0".parse().unwrap(), modem.local_addr().unwrap());
+        config.radio.listen = "127.0.0.1:0".parse().unwrap();
+        config.radio.modem = modem.local_addr().unwrap();
         let clock = config.node.read_clock().unwrap();
         let mut gateway = self.create_gateway(clock.get_time());
-        let (directory, is_stopped) = (self.open_directory(), Arc::new(AtomicBool::new(false)));
+        let directory = self.open_directory();
+        let is_stopped = Arc::new(AtomicBool::new(false));
         let boot = Arc::new(OnceLock::new());
         let process = std::thread::spawn({
-            let (is_stopped, boot, counter) = (is_stopped.clone(), boot.clone(), self.counter.clone());
+            let is_stopped = is_stopped.clone();
+            let boot = boot.clone();
+            let counter = self.counter.clone();
             move || {
                 let flight_software = TestSoftware { log: ExecutionLog::open(&config.node.log_directory)?, counter };
                 let create_node = |now, setup: NodeSetup, records| {
@@ -145,7 +149,9 @@ impl Fixture {
         });
 
         let status = FromModem::Status { carriers: vec![Carrier { peer: GATEWAY, bytes_per_s: 100_000 }] };
-        let (mut run, start, mut buffer) = (Run::default(), Instant::now(), vec![0; MAX_PACKET_SIZE]);
+        let mut run = Run::default();
+        let start = Instant::now();
+        let mut buffer = vec![0; MAX_PACKET_SIZE];
         while !process.is_finished() {
             assert!(start.elapsed() < TIMEOUT, "the pass does not end: {run:?}");
             is_stopped.fetch_or(run.outcome.is_some() || should_stop(&run), Ordering::Relaxed);
@@ -179,7 +185,8 @@ impl Fixture {
     }
 
     fn create_gateway(&self, now: MissionTime) -> GatewayNode {
-        let (genesis, scheme) = (Arc::new(self.keys.genesis.clone()), self.keys.context.scheme.clone());
+        let genesis = Arc::new(self.keys.genesis.clone());
+        let scheme = self.keys.context.scheme.clone();
         let signer = self.keys.create_signer(KeyOwner::Gateway(GATEWAY));
         let entropy = Hash::compute(&now.0.to_le_bytes()).0;
         let setup = NodeSetup::new(GATEWAY, genesis, scheme, signer, Arc::default(), entropy);
@@ -235,7 +242,8 @@ fn execute_nothing_while_disk_is_full_and_resume_afterwards() {
     for is_full_at_start in [true, false] {
         let fixture = Fixture::new(0);
         fixture.disk.set_free_bytes(is_full_at_start.then_some(0));
-        let (mut full_since, mut is_full) = (is_full_at_start.then(Instant::now), true);
+        let mut full_since = is_full_at_start.then(Instant::now);
+        let mut is_full = true;
         let run = fixture.run_pass(|run| {
             // The satellite writes the start of its outcome chain before its first datagram.
             if run.datagram_count > 0 && full_since.is_none() {
@@ -259,7 +267,8 @@ fn execute_nothing_that_full_disk_has_delayed_past_its_tolerance() {
     let mut fixture = Fixture::new(0);
     let clock = fixture.read_config().node.read_clock().unwrap();
     let execute_at = clock.get_time().add_ms(200_000);
-    (fixture.order.execute_at, fixture.order.extensions.tolerance_ms) = (Some(execute_at), Some(20_000));
+    fixture.order.execute_at = Some(execute_at);
+    fixture.order.extensions.tolerance_ms = Some(20_000);
     let run = fixture.run_pass(|_| {
         let is_full = clock.get_time().0.abs_diff(execute_at.0 + 20_000) < 30_000;
         fixture.disk.set_free_bytes(is_full.then_some(0));

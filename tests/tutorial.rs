@@ -67,7 +67,8 @@ fn run_every_command_of_tutorial() {
     let steps = parse_steps();
     assert_eq!(steps.len(), TUTORIAL.matches("\n$ ").count());
     let shell = Shell(tempfile::tempdir().unwrap());
-    let (mut entry_index, mut command_id) = (String::new(), String::new());
+    let mut entry_index = String::new();
+    let mut command_id = String::new();
     for Step { command, expected_lines } in steps {
         let command = command.replace(" INDEX", &format!(" {entry_index}")).replace(" ID", &format!(" {command_id}"));
         let output = shell.run_command(&command);

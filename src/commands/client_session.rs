@@ -152,7 +152,8 @@ impl ClientSession {
 
     /// Returns the current dictionary and those that `orders` name.
     pub async fn load_dictionaries(&self, orders: &[&CommandOrder]) -> Dictionaries {
-        let (mut dictionaries, head) = (self.dictionaries.lock().await, self.client.get_session().get_head());
+        let mut dictionaries = self.dictionaries.lock().await;
+        let head = self.client.get_session().get_head();
         dictionaries.load_missing(&head.state.registry, orders, |id| self.client.get_dictionary(id)).await;
         dictionaries.clone()
     }
@@ -174,7 +175,8 @@ impl ClientSession {
 
     /// Fails unless the registry gives the profile's principal `role`.
     pub fn require_role(&self, role: Role) -> anyhow::Result<()> {
-        let (id, head) = (self.client.get_principal()?, self.client.get_session().get_head());
+        let id = self.client.get_principal()?;
+        let head = self.client.get_session().get_head();
         let principal = head.state.registry.principals.get(&id).context("the profile's key is not a principal's")?;
         anyhow::ensure!(
             principal.roles.contains(&role),

@@ -9,7 +9,8 @@ use orbital_protocol::{
 };
 
 pub fn format_entry(entry: &VerifiedEntry, context: &TextContext) -> anyhow::Result<String> {
-    let (submitter, time) = (format_submitter(entry.leaf.client), context.utc.format_time(entry.leaf.time));
+    let submitter = format_submitter(entry.leaf.client);
+    let time = context.utc.format_time(entry.leaf.time);
     let block_label = if entry.is_witnessed { "witnessed" } else { "root head" };
     let lines = [
         entry.status.to_string(),
@@ -35,7 +36,8 @@ pub fn format_content(entry: &Entry, context: &TextContext) -> anyhow::Result<St
     Ok(match entry {
         _ if let Some(text) = entry.get_text() => format!("operator-action {}", quote_text(text)),
         Entry::Command(command) => {
-            let (order, count) = (&command.order, command.signatures.len());
+            let order = &command.order;
+            let count = command.signatures.len();
             format!(
                 "command {} for satellite {}, signature_count {count}: {}",
                 order.compute_id(),
@@ -44,7 +46,8 @@ pub fn format_content(entry: &Entry, context: &TextContext) -> anyhow::Result<St
             )
         }
         Entry::Delivery(delivery) => {
-            let (event, time) = (format_delivery_event(delivery.event), utc.format_time(delivery.time));
+            let event = format_delivery_event(delivery.event);
+            let time = utc.format_time(delivery.time);
             format!("delivery of command {}: {event} at {time}", delivery.command)
         }
         Entry::Outcome(signed) => format_outcome(&signed.outcome, utc),
@@ -69,7 +72,8 @@ pub fn format_delivery_event(event: DeliveryEvent) -> String {
 }
 
 fn format_outcome(outcome: &Outcome, utc: UtcScale) -> String {
-    let (stage, time) = (CommandStage::Reported(outcome.kind), utc.format_time(outcome.time));
+    let stage = CommandStage::Reported(outcome.kind);
+    let time = utc.format_time(outcome.time);
     format!("outcome reported for satellite {}: command {} {stage} at {time}", outcome.satellite, outcome.command)
 }
 
@@ -102,7 +106,9 @@ mod tests {
     use orbital_protocol::{Hash, MissionTime, NodeId};
 
     fn format_difference(difference: Vec<u8>) -> String {
-        let (planner, base_plan, expires_at) = (PrincipalId(9), Hash::default(), MissionTime::MAX);
+        let planner = PrincipalId(9);
+        let base_plan = Hash::default();
+        let expires_at = MissionTime::MAX;
         format_plan_change(&PlanChange { planner, base_plan, sequence: 4, expires_at, difference }, UtcScale::new(0))
     }
 

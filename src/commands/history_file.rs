@@ -52,7 +52,8 @@ pub fn format_variant(variant: impl serde::Serialize) -> String {
 fn format_summary(summary: &HistorySummary, context: &TextContext) -> String {
     let utc = context.utc;
     let HistorySummary { satellite, from, to, is_complete, gaps, commands, content_hash } = summary;
-    let (from, to) = (utc.format_time(*from), utc.format_time(*to));
+    let from = utc.format_time(*from);
+    let to = utc.format_time(*to);
     let mut lines = vec![
         if *is_complete { "complete" } else { "incomplete" }.to_owned(),
         format!("  satellite  {satellite}, from {from} to {to} by its clock"),
@@ -69,7 +70,8 @@ fn format_summary(summary: &HistorySummary, context: &TextContext) -> String {
 fn format_command(ExecutedCommand { id, outcome, time, record }: &ExecutedCommand, context: &TextContext) -> String {
     let utc = context.utc;
     let origin = record.as_ref().map_or("order unknown".to_owned(), |record| {
-        let (class, signers) = (format_variant(record.class), format_signers(&record.signers, record.logged_at, utc));
+        let class = format_variant(record.class);
+        let signers = format_signers(&record.signers, record.logged_at, utc);
         format!(
             "{class:<9}  center {}  signed by {signers}  {}",
             record.location.log.center,

@@ -166,7 +166,8 @@ async fn print_leaves(
         .await;
     let mut output = BufWriter::new(std::io::stdout().lock());
     for (leaf, index) in leaves.iter().zip(start.index..) {
-        let (status, time) = (get_status(index), session.utc.format_time(leaf.time));
+        let status = get_status(index);
+        let time = session.utc.format_time(leaf.time);
         if session.is_json {
             writeln!(
                 output,

@@ -23,8 +23,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
     let config = GateConfig::read_file(&arguments.config)?;
     arguments.client.run_session_from_saved_head(async |session| {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let (clock, data_directory) = (session.profile.read_clock()?, &session.profile.data_directory);
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let clock = session.profile.read_clock()?;
+        let data_directory = &session.profile.data_directory;
         let gate = MissionGate::bind_ports(config, &session.client, session.center, clock, data_directory).await?;
         let config = gate.get_config();
         print_line(session, &serde_json::json!({"event": "listening", "ports": config}), &format_ports(&config));

@@ -21,7 +21,8 @@ pub struct OfflineArguments {
 impl OfflineArguments {
     /// The user vouches for the dictionary. An order that names another one is not decoded.
     pub fn create_context(&self, genesis: &Genesis) -> anyhow::Result<TextContext> {
-        let (mut dictionaries, mut registry) = (Dictionaries::default(), Registry::clone(&genesis.registry));
+        let mut dictionaries = Dictionaries::default();
+        let mut registry = Registry::clone(&genesis.registry);
         registry.extensions.dictionaries.clear();
         if !self.dictionary.is_empty() {
             let (id, text) = super::input::join_dictionary_files(&self.dictionary)?;

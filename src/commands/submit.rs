@@ -122,10 +122,12 @@ pub fn run_command(Arguments { content, client }: Arguments) -> anyhow::Result<(
         }
         progress.finish_and_clear();
         let first = acknowledgements.first().context("there is no entry to submit")?;
-        let (mut submissions, mut lines) = (Vec::new(), vec![EntryStatus::GroundFinal.to_string()]);
+        let mut submissions = Vec::new();
+        let mut lines = vec![EntryStatus::GroundFinal.to_string()];
         for acknowledgement in &acknowledgements {
-            let (log, index, entry_count) =
-                (acknowledgement.log, acknowledgement.first_index, acknowledgement.entry_count);
+            let log = acknowledgement.log;
+            let index = acknowledgement.first_index;
+            let entry_count = acknowledgement.entry_count;
             submissions.push(
                 json!({"log": log, "index": index, "entry_count": entry_count, "sequence": acknowledgement.sequence, "first_leaf_hash": acknowledgement.first_leaf_hash}),
             );

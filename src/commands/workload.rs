@@ -105,12 +105,13 @@ fn print_summary(report: &WorkloadReport) {
         println!("views       {view_change_count} changes");
     }
     if report.hazardous_count > 0 {
-        let (latency, count) = (report.hazardous_latency_ms, report.hazardous_count);
+        let latency = report.hazardous_latency_ms;
+        let count = report.hazardous_count;
         println!("hazardous   p50 {} ms, p99 {} ms, over {count} commands", latency.p50, latency.p99);
     }
     if report.validator_max_rss_bytes > 0 {
-        let (core_count, rss_mib) =
-            (report.max_validator_cpu_s / report.duration_s, report.validator_max_rss_bytes >> 20);
+        let core_count = report.max_validator_cpu_s / report.duration_s;
+        let rss_mib = report.validator_max_rss_bytes >> 20;
         println!(
             "validator   at most {core_count:.2} cores, {rss_mib} MiB, {:.1} disk bytes per entry",
             report.disk_bytes_per_entry

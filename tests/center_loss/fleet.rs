@@ -50,7 +50,8 @@ impl TestFleet {
 
     /// Returns standard output and standard error, or only the latter on a failure.
     pub fn try_orbital(&self, arguments: &str) -> Result<(String, String), String> {
-        let (start_time, output) = (Instant::now(), create_command(&self.directory, arguments).output().unwrap());
+        let start_time = Instant::now();
+        let output = create_command(&self.directory, arguments).output().unwrap();
         println!("{:5.1} s  orbital {arguments}", start_time.elapsed().as_secs_f64());
         let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         if output.status.success() { Ok((stdout, stderr)) } else { Err(stderr) }
@@ -186,7 +187,8 @@ pub struct TestServer {
 impl TestServer {
     /// Returns the body of a response with status 200.
     pub fn fetch_text(&self, path: &str) -> Option<String> {
-        let (mut stream, mut response) = (TcpStream::connect(self.address).ok()?, String::new());
+        let mut stream = TcpStream::connect(self.address).ok()?;
+        let mut response = String::new();
         write!(stream, "GET {path} HTTP/1.0\r\nHost: {}\r\nAuthorization: Bearer {}\r\n\r\n", self.address, self.token)
             .ok()?;
         stream.read_to_string(&mut response).ok()?;

@@ -88,7 +88,8 @@ fn list_contacts(satellites: impl IntoIterator<Item = u16>, center: NodeId) -> V
 }
 
 fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
-    let (first, added) = (NodeId::FIRST_CENTER, NodeId(NodeId::FIRST_CENTER.0 + center_count));
+    let first = NodeId::FIRST_CENTER;
+    let added = NodeId(NodeId::FIRST_CENTER.0 + center_count);
     let mut options = ClusterOptions::new(4, center_count, ContactPlan::new(list_contacts(1..=4, first)), true);
     options.speed = 100.0;
     options.spec.validator_count = validator_count;

@@ -27,7 +27,8 @@ impl Load {
     /// Must be called inside a tokio runtime.
     pub fn start_load(client: &Client, center: NodeId) -> Self {
         let submitter = client.open_submitter(center);
-        let ((result_sender, mut results), (sender, submissions)) = (mpsc::channel(50), mpsc::unbounded_channel());
+        let (result_sender, mut results) = mpsc::channel(50);
+        let (sender, submissions) = mpsc::unbounded_channel();
         let submit_entries = async move {
             let mut interval =
                 tokio::time::interval(Duration::from_micros(1_000_000 * ENTRIES_PER_SUBMISSION / ENTRIES_PER_S));

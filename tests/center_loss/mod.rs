@@ -86,14 +86,18 @@ fn audit_source(fleet: &TestFleet, source: &str) -> Option<Value> {
 
 #[test]
 fn lose_no_root_final_entry_and_rebuild_the_center_from_its_mirror() {
-    let (_machine, runtime) = (lock_machine(), tokio::runtime::Runtime::new().unwrap());
-    let (_context, mut fleet) = (runtime.enter(), TestFleet::start_fleet(3, ""));
-    let (command, client) = (execute_command(&fleet), fleet.create_client("submitter-1"));
+    let _machine = lock_machine();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let mut fleet = TestFleet::start_fleet(3, "");
+    let command = execute_command(&fleet);
+    let client = fleet.create_client("submitter-1");
     let get_root_final_size = || {
         runtime.block_on(client.refresh_head(NodeId(1003))).unwrap();
         client.get_session().get_head().state.chain.logs[&LOG].get_size()
     };
-    let (load, load_start_time) = (Load::start_load(&client, CENTER), Instant::now());
+    let load = Load::start_load(&client, CENTER);
+    let load_start_time = Instant::now();
     wait_until("the first seconds of the load are root-final", || get_root_final_size() >= 5 * ENTRIES_PER_S);
     let destruction_time = Instant::now();
     fleet.destroy_center(CENTER);
@@ -158,9 +162,12 @@ fn lose_no_root_final_entry_and_rebuild_the_center_from_its_mirror() {
 
 #[test]
 fn prove_a_command_at_a_third_center_after_its_center_and_its_mirror_are_destroyed() {
-    let (_machine, runtime) = (lock_machine(), tokio::runtime::Runtime::new().unwrap());
-    let (_context, mut fleet) = (runtime.enter(), TestFleet::start_fleet(3, ""));
-    let (command, client) = (execute_command(&fleet), fleet.create_client("auditor"));
+    let _machine = lock_machine();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let mut fleet = TestFleet::start_fleet(3, "");
+    let command = execute_command(&fleet);
+    let client = fleet.create_client("auditor");
     let index = fleet.run_json(&format!("command status {command}"))["location"]["index"].as_u64().unwrap();
     fleet.run_orbital(&format!("get {index} --wait"));
     runtime.block_on(client.refresh_head(CENTER)).unwrap();
@@ -181,7 +188,8 @@ fn prove_a_command_at_a_third_center_after_its_center_and_its_mirror_are_destroy
 
 #[test]
 fn serve_a_partly_lost_epoch_from_one_restored_validator() {
-    let (_machine, mut fleet) = (lock_machine(), TestFleet::start_fleet(2, "--no-wan"));
+    let _machine = lock_machine();
+    let mut fleet = TestFleet::start_fleet(2, "--no-wan");
     let command = execute_command(&fleet);
     let finalize_entry = |fleet: &TestFleet| {
         fleet.run_orbital("submit action final");

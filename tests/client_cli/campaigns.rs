@@ -47,8 +47,10 @@ fn show_named_command_with_reason_and_utc_everywhere() {
 
     let report = cluster.run_json(&format!("{ISSUE_BURN} --execute-at {time} --reason =drag\x1b[2J"));
     assert_eq!(report["command"]["order"]["execute_at"], draft["command"]["order"]["execute_at"]);
-    let (status, index) = (format!("command status {}", report["id"].as_str().unwrap()), &report["location"]["index"]);
-    let (get, verify) = (format!("get {index} --proof proof.json"), "verify proof.json --genesis cluster/genesis.json");
+    let status = format!("command status {}", report["id"].as_str().unwrap());
+    let index = &report["location"]["index"];
+    let get = format!("get {index} --proof proof.json");
+    let verify = "verify proof.json --genesis cluster/genesis.json";
     for arguments in [&*status, "command history", "command history --csv -", "log", &get] {
         assert_contains_all(&get_stdout(cluster.run_client(arguments)), &[BURN_TEXT, r"=drag\u{1b}[2J"]);
     }

@@ -43,7 +43,8 @@ fn read_memory(directory: &Path, argument: &str) -> Option<String> {
 /// A validator reads the control entries of a commit from its log, 1,024 at a time.
 #[test]
 fn index_every_command_of_a_commit_that_exceeds_one_page() {
-    let (cluster, runtime) = (TestCluster::create_with_passes(1), tokio::runtime::Runtime::new().unwrap());
+    let cluster = TestCluster::create_with_passes(1);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     get_stdout(cluster.run_orbital("cluster up --only validator"));
     runtime.block_on(log_commands(&cluster, "operator-1", 0..1_101));
     for id in [0, 1_023, 1_024, 1_099, 1_100].map(|nonce| create_order(nonce).compute_id().to_string()) {
@@ -54,7 +55,8 @@ fn index_every_command_of_a_commit_that_exceeds_one_page() {
 #[test]
 #[ignore = "a benchmark; it needs curl and Linux"]
 fn measure_memory_under_flood() {
-    let (cluster, runtime) = (TestCluster::create_with_passes(1), tokio::runtime::Runtime::new().unwrap());
+    let cluster = TestCluster::create_with_passes(1);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let directory = cluster.directory.path();
     get_stdout(cluster.run_orbital("cluster up --only validator"));
     runtime.block_on(log_commands(&cluster, "operator-2", 0..1));

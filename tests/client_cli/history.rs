@@ -30,7 +30,8 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
     let filters = ["--from -30d", "--center 1002", "--class hazardous", "--stage failed,held", "--satellite 2"];
     assert_eq!(filters.map(count_commands), [3, 1, 1, 0, 0]);
 
-    let (query, mut summary) = (format!("--satellite 3 --from {from_s}"), Value::Null);
+    let query = format!("--satellite 3 --from {from_s}");
+    let mut summary = Value::Null;
     wait_until(|| {
         let output = cluster.run_client(&format!("command history {query} --proof online.json --json"));
         summary = serde_json::from_slice(&output.stdout).unwrap();

@@ -18,17 +18,21 @@ const CENTER_COUNT: u16 = 2;
 async fn log_commands(cluster: &TestCluster, command_count: u64) -> CommandId {
     let directory = cluster.directory.path().join("cluster");
     let read_keys = |node: &str| read_secret_keys(&directory.join(node).join("secret.key")).unwrap();
-    let (operator_keys, satellite_keys) = (read_keys("clients/operator-1"), read_keys("satellite-4"));
+    let operator_keys = read_keys("clients/operator-1");
+    let satellite_keys = read_keys("satellite-4");
     let profile = ClientProfile::read_file(&directory.join("clients/operator-1/profile.toml")).unwrap();
     let operator = Client::from_profile(&profile).unwrap();
-    let (context, client) = (operator.get_session().get_context(), operator.get_principal().unwrap());
+    let context = operator.get_session().get_context();
+    let client = operator.get_principal().unwrap();
 
-    let (mut copies, mut events) =
-        (Vec::new(), vec![ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO }]);
+    let mut copies = Vec::new();
+    let mut events = vec![ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO }];
     for index in 0..command_count {
         let center = NodeId(NodeId::FIRST_CENTER.0 + (index % u64::from(CENTER_COUNT)) as u16);
         let order = TestFleet::create_order(SATELLITE, HOUSEKEEPING_APID, index.into());
-        let (id, time, mut command) = (order.compute_id(), MissionTime(1), SignedCommand::create_unsigned(order));
+        let id = order.compute_id();
+        let time = MissionTime(1);
+        let mut command = SignedCommand::create_unsigned(order);
         command.add_signature(context, client, &operator_keys);
         let log = LogId { center, epoch: 0 };
         let copy =
@@ -37,7 +41,9 @@ async fn log_commands(cluster: &TestCluster, command_count: u64) -> CommandId {
         events.push(ChainEvent::Outcome { outcome, copy: Some(Box::new(copy.clone())) });
         copies.push(copy);
     }
-    let (mut links, mut previous, boot) = (Vec::new(), Hash::default(), BootId([1; 16]));
+    let mut links = Vec::new();
+    let mut previous = Hash::default();
+    let boot = BootId([1; 16]);
     events.push(ChainEvent::Heartbeat { oldest_incarnation: 0, oldest_sequence: command_count });
     for (event, sequence) in events.into_iter().zip(0..) {
         let time = MissionTime(if sequence > command_count { 2 } else { 1 });

@@ -120,7 +120,10 @@ fn log_queue_of_outage_after_crash_of_gate() {
 #[test]
 fn log_each_packet_once_when_gate_crashes_with_submission_in_flight() {
     let cluster = TestCluster::start_cluster("validator");
-    let (mut tags, mut digests, mut commands, mut reported_ids) = (0.., Vec::new(), Vec::new(), BTreeSet::new());
+    let mut tags = 0..;
+    let mut digests = Vec::new();
+    let mut commands = Vec::new();
+    let mut reported_ids = BTreeSet::new();
     for round in 0..=20 {
         let gate = TestGate::start_gate(&cluster);
         let mut send_packets = |count| {

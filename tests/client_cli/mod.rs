@@ -61,7 +61,8 @@ impl TestCluster {
     fn create_with_passes(center_count: u16) -> Self {
         let cluster = Self { directory: tempfile::tempdir().unwrap() };
         let format_pass = |slot: u32| {
-            let (satellite, center) = (1 + slot % 4, 1001 + slot / 4 % u32::from(center_count));
+            let satellite = 1 + slot % 4;
+            let center = 1001 + slot / 4 % u32::from(center_count);
             let period = format!("+{} +{}", 600 * slot, 600 * slot + 480);
             format!("a contact {period} {center} {satellite} 2000\na contact {period} {satellite} {center} 2000\n")
         };

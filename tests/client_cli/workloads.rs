@@ -155,7 +155,8 @@ fn fail_on_unrepaired_entries_only_if_their_validator_runs() {
     assert_eq!(record.check_logs(&selection).unwrap().violations, Vec::<String>::new());
 
     // No scrubber repairs a copy of the data directory.
-    let (validator, copy) = ((NodeId::FIRST_CENTER, ValidatorId(1)), test_cluster.directory.path().join("copy"));
+    let validator = (NodeId::FIRST_CENTER, ValidatorId(1));
+    let copy = test_cluster.directory.path().join("copy");
     get_stdout(test_cluster.run_orbital("cluster down"));
     copy_directory(&selection.data_directories[&validator], &copy).unwrap();
     let records_path = copy.join("epoch-0/log/records-0-000000");

@@ -9,8 +9,10 @@ use std::os::unix::fs::PermissionsExt;
 #[ignore = "needs qemu-aarch64, and ORBITAL_ARM_SATELLITE from tools/build_arm_satellite.sh"]
 fn vote_and_execute_commands_on_arm() {
     let _lock = lock_machine();
-    let (binary, directory) = (std::env::var("ORBITAL_ARM_SATELLITE").unwrap(), tempfile::tempdir().unwrap());
-    let (launcher, starts) = (directory.path().join("orbital"), directory.path().join("emulated-starts"));
+    let binary = std::env::var("ORBITAL_ARM_SATELLITE").unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let launcher = directory.path().join("orbital");
+    let starts = directory.path().join("emulated-starts");
     let script = format!(
         r#"#!/bin/sh
 case "$*" in

@@ -97,7 +97,8 @@ fn approve_command(testbed: &Testbed, principal: &str, event: &Value) -> Output 
 
 /// Waits until `is_expected` holds for the stage of the event's command, and returns that stage.
 fn wait_for_stage(testbed: &mut Testbed, event: &Value, is_expected: fn(CommandStage) -> bool) -> CommandStage {
-    let (client, id) = (testbed.get_client(CENTERS[0]).clone(), event["id"].as_str().unwrap().parse().unwrap());
+    let client = testbed.get_client(CENTERS[0]).clone();
+    let id = event["id"].as_str().unwrap().parse().unwrap();
     let poll_stage = async move {
         loop {
             match client.get_command_report(CENTERS[0], id).await {
@@ -166,7 +167,8 @@ fn forward_routine_commands_and_hold_hazardous_ones() {
     assert_eq!(Vec::from_iter(summaries), expected);
     assert_ne!(events[0]["id"], events[1]["id"]);
     // A packet that is shorter than its length field times out, and takes nothing from the next one. Zeros are kept.
-    let (short, padded) = (&routine[..7], [&routine[..], &[0]].concat());
+    let short = &routine[..7];
+    let padded = [&routine[..], &[0]].concat();
     let cases = [
         (true, short, "input-rejected"),
         (true, &routine, "routine"),
@@ -203,14 +205,17 @@ fn pass_on_telemetry_and_log_every_digest_in_order() {
             stream.extend(std::fs::read(Path::new(&directory).join("ccsds").join(name)).unwrap());
         }
     }
-    let (front_end, consumer) = (TcpListener::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let front_end = TcpListener::bind("127.0.0.1:0").unwrap();
+    let consumer = TcpListener::bind("127.0.0.1:0").unwrap();
     let [input, output] = [&front_end, &consumer].map(|listener| listener.local_addr().unwrap());
     let table =
         format!("[[telemetry]]\nsatellite = 3\ninput.tcp_client = \"{input}\"\noutput.tcp_client = \"{output}\"");
     let gate = Gate::start_gate(&mut testbed, &table);
-    let (mut source, mut sink) = (front_end.accept().unwrap().0, consumer.accept().unwrap().0);
+    let mut source = front_end.accept().unwrap().0;
+    let mut sink = consumer.accept().unwrap().0;
     // A consumer gets only the packets that arrive after the gate has seen its connection, so repeat one until then.
-    let (marker, mut marker_count) = (create_telecommand_packet(301, &[1]).unwrap(), 0);
+    let marker = create_telecommand_packet(301, &[1]).unwrap();
+    let mut marker_count = 0;
     sink.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
     assert!(wait_until(TIMEOUT, || {
         source.write_all(&marker).unwrap();
@@ -229,7 +234,8 @@ fn pass_on_telemetry_and_log_every_digest_in_order() {
     stream.splice(..0, marker.repeat(marker_count));
     gate.stop_gate();
 
-    let (mut reader, mut expected) = (CaptureReader::new(&stream[..], Default::default()).unwrap(), Vec::new());
+    let mut reader = CaptureReader::new(&stream[..], Default::default()).unwrap();
+    let mut expected = Vec::new();
     while let Some(packet) = reader.read_packet().unwrap() {
         expected.push((NodeId(3), Hash::compute(packet.get_bytes())));
     }
@@ -248,7 +254,8 @@ fn execute_burn_from_yamcs_after_approval() {
         telemetry = [{ satellite = 1, input.udp = "127.0.0.1:0", output.tcp_server = "127.0.0.1:0" }]
     "#;
     let gate = Gate::start_gate(&mut testbed, tables);
-    let (commands, telemetry) = (&gate.config.command_ports, &gate.config.telemetry_ports[0]);
+    let commands = &gate.config.command_ports;
+    let telemetry = &gate.config.telemetry_ports[0];
     let mut reservation = orbital_cluster::PortReservation::default();
     let http_port = reservation.allocate_port().unwrap();
     let ports = [commands[0].input, commands[1].input, telemetry.input, telemetry.output.unwrap()];

@@ -135,7 +135,8 @@ fn count_processes(directory: &Path) -> usize {
 #[test]
 fn write_report_and_clean_up_also_after_interrupt() {
     let _lock = lock_machine();
-    let (directory, temporary_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let directory = tempfile::tempdir().unwrap();
+    let temporary_directory = tempfile::tempdir().unwrap();
     let report_path = directory.path().join("report.json");
     for is_interrupted in [false, true] {
         let mut scenario = create_scenario(&[(0, 1001, 1)], "");

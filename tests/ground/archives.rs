@@ -36,7 +36,8 @@ async fn serve_released_entries_and_restore_destroyed_center() {
     finalize_entries(&mut center, &mut gateway, 160_000).await;
 
     // Validator 1 gets an archive, and the same log in segments of 1 MiB.
-    let (location, data_path) = (create_location(&center), get_data_path(&center, 1));
+    let location = create_location(&center);
+    let data_path = get_data_path(&center, 1);
     center.kill_process(1);
     center.cluster.wipe_data(get_process_id(1)).unwrap();
     let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
@@ -96,8 +97,8 @@ async fn back_up_running_validator_and_restore_it() {
     center.kill_process(2);
     assert!(run_store(&center, 2, "restore", &location).unwrap_err().contains("is not empty"));
     center.cluster.wipe_data(get_process_id(2)).unwrap();
-    let (objects, name) =
-        (orbital_storage::object_stores::open_object_store(&location).unwrap(), "epoch-0/records-00000000");
+    let objects = orbital_storage::object_stores::open_object_store(&location).unwrap();
+    let name = "epoch-0/records-00000000";
     let part = objects.read_object(name, None).unwrap().unwrap();
     assert_eq!(objects.read_object(name, Some(1 << 20..2 << 20)).unwrap(), Some(Vec::new()));
     objects.write_object(name, part[..part.len() - 9].to_vec()).unwrap();

@@ -57,7 +57,8 @@ async fn name_first_altered_entry() {
     let mut gateway = TestGateway::start(&center);
     let records = commit_records(&center, 10, 100).await;
     finalize_entries(&mut center, &mut gateway, 1000).await;
-    let (source, reference) = (get_data_path(&center, 2), get_data_path(&center, 1));
+    let source = get_data_path(&center, 2);
+    let reference = get_data_path(&center, 1);
     let report = audit_source(&center, &[&source]).unwrap();
     assert_eq!((&report["finding"], &report["root_final_count"]), (&Value::Null, &json!(1000)));
 
@@ -114,7 +115,8 @@ async fn report_changed_or_removed_ground_final_entries() {
         signed: center.sign_submission(LOG, CLIENTS[0], index, 1, 0),
     }));
     let checkpoint = replace_log(&mut center, 1, &records).compute_checkpoint();
-    let (receipt, source) = (center.fleet.sign_receipt(checkpoint, 1..=5), get_data_path(&center, 1));
+    let receipt = center.fleet.sign_receipt(checkpoint, 1..=5);
+    let source = get_data_path(&center, 1);
     let mut altered_time = records.clone();
     altered_time[2].time = MissionTime(1);
     let cases = [(&records[..], Value::Null), (&altered_time, json!("receipt")), (&records[..2], json!("receipt"))];
@@ -128,7 +130,8 @@ async fn report_changed_or_removed_ground_final_entries() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn verify_signatures_under_replaced_keys() {
     let mut center = TestCenter::create();
-    let (client, operator) = (PrincipalId(50), FleetSpec::FIRST_OPERATOR);
+    let client = PrincipalId(50);
+    let operator = FleetSpec::FIRST_OPERATOR;
     let fleet = center.fleet.clone();
     let key = fleet.create_signer(KeyOwner::Principal(client)).get_ed25519_key();
     let principal = Principal { name: "temporary".into(), key, roles: vec![Role::Submitter] };
@@ -191,7 +194,8 @@ async fn verify_note_and_proofs_with_go_sumdb() {
         arguments.extend(flags.iter().map(|flag| flag as &dyn AsRef<OsStr>));
         String::from_utf8(run_orbital(&arguments).stdout).unwrap()
     };
-    let (note, keys) = (run_checkpoint(&[]), run_checkpoint(&["--keys"]));
+    let note = run_checkpoint(&[]);
+    let keys = run_checkpoint(&["--keys"]);
     assert_eq!((note.lines().nth(1), note.lines().count(), keys.lines().count()), (Some("777"), 9, 7));
 
     let mut entries = Vec::new();
@@ -203,8 +207,8 @@ async fn verify_note_and_proofs_with_go_sumdb() {
     }
     let reader = LogReader::open_read_only(&Directory::open(get_log_path(&center, 3)).unwrap()).unwrap().unwrap();
     let prefixes = [1, 2, 100, 256, 512, 700, 776].map(|size| {
-        let (root, proof) =
-            (Checkpoint::read(&reader, LOG, size).unwrap().root, prove_consistency(&reader, size, 777).unwrap());
+        let root = Checkpoint::read(&reader, LOG, size).unwrap().root;
+        let proof = prove_consistency(&reader, size, 777).unwrap();
         json!({ "size": size, "root_hex": root, "consistency_hex": proof })
     });
     let go_path = std::env::var_os("ORBITAL_TEST_GOPATH").unwrap();

@@ -42,7 +42,8 @@ impl TestCenter {
         for client in CLIENTS {
             assert_eq!(options.spec.add_principal(format!("client-{client}"), vec![Role::Submitter]), client);
         }
-        (options.spec.parameters.anchor_interval_ms, options.spec.parameters.anchor_delay_ms) = (1_000, 200);
+        options.spec.parameters.anchor_interval_ms = 1_000;
+        options.spec.parameters.anchor_delay_ms = 200;
         let directory = TemporaryDirectory::create_directory().unwrap();
         let cluster = create_cluster(&directory.get_path().join("cluster"), &options).unwrap();
         configure_mirror_addresses(&cluster);
@@ -85,7 +86,8 @@ impl TestCenter {
     }
 
     pub fn start_thread(&mut self, number: u8, disk: &FaultyDisk) {
-        let (config, directory) = (self.read_config(number), disk.open_directory("/data"));
+        let config = self.read_config(number);
+        let directory = disk.open_directory("/data");
         let (stop_signal, stopped) = oneshot::channel();
         let shutdown = async move { stopped.await.or(Ok(())) };
         let thread = std::thread::spawn(move || orbital_validator::run_validator_until(config, directory, shutdown));

@@ -28,7 +28,8 @@ impl TestGateway {
         let (witnessed_anchors, witnessed_receiver) = watch::channel(Vec::new());
         let (anchor_sender, anchors) = mpsc::unbounded_channel();
         let serve_validator = move |Connection { mut reader, mut writer, .. }, ()| {
-            let (mut heads, anchor_sender) = (head_receiver.clone(), anchor_sender.clone());
+            let mut heads = head_receiver.clone();
+            let anchor_sender = anchor_sender.clone();
             let mut witnessed_anchors = witnessed_receiver.clone();
             heads.mark_changed();
             async move {

@@ -31,7 +31,8 @@ fn create_sample(path: &Path) -> Sample {
     let genesis = hex::decode(find_hex(include_str!("../released/version-1-records.txt"), "genesis")).unwrap();
     let fleet = TestFleet::from_genesis(Fleet::new([7; 32], create_standard_signer), codec::decode(&genesis).unwrap());
     let governance = fleet.sign_governance(3, vec![GovernanceAction::RevokePrincipal { id: PrincipalId(4) }]);
-    let (client, entries) = (FleetSpec::FIRST_OPERATOR, vec![Entry::Governance(Box::new(governance.clone()))]);
+    let client = FleetSpec::FIRST_OPERATOR;
+    let entries = vec![Entry::Governance(Box::new(governance.clone()))];
     let signer = fleet.create_signer(KeyOwner::Principal(client));
     let signed = Submission { log: LOG, client, sequence: 0, stream: Default::default(), entries }
         .sign(&fleet.context, &*signer);
@@ -45,7 +46,8 @@ fn create_sample(path: &Path) -> Sample {
 #[test]
 fn store_matching_head_as_known_bytes() {
     let directory = tempfile::tempdir().unwrap();
-    let (path, head) = (directory.path(), create_sample(directory.path()).head);
+    let path = directory.path();
+    let head = create_sample(directory.path()).head;
     write_matching_head(path, LOG, &head).unwrap();
     let stored = StateStore::read_state(&Directory::open(path.join("epoch-0")).unwrap(), "matching-head").unwrap();
     let StoredState::Intact { payload, .. } = stored else { panic!("expected an intact matching-head") };
@@ -77,7 +79,8 @@ fn store_archive_objects_as_known_bytes() {
         0,
     );
     let mut archiver = Archiver::open(log.get_reader(), archive.clone(), &fleet.create_verifier()).unwrap();
-    let (receipt, operations) = (fleet.sign_receipt(log.get_reader().compute_checkpoint(), 1..=5), [operation]);
+    let receipt = fleet.sign_receipt(log.get_reader().compute_checkpoint(), 1..=5);
+    let operations = [operation];
     archiver.upload_records(&fleet.genesis.create_snapshot()).unwrap();
     while archiver.upload_tail(&receipt).unwrap() == ArchiveProgress::Unfinished {}
     archive.add_operations(&operations).unwrap();

@@ -80,7 +80,9 @@ async fn submit_until_stopped(
     create_entries: fn(u64) -> Vec<Entry>,
     progress: Arc<Progress>,
 ) -> Vec<(EntryLocation, Entry)> {
-    let (mut acknowledged, mut outstanding, mut numbers) = (Vec::new(), VecDeque::new(), 0..);
+    let mut acknowledged = Vec::new();
+    let mut outstanding = VecDeque::new();
+    let mut numbers = 0..;
     loop {
         while outstanding.len() < OUTSTANDING_COUNT && !progress.is_stopping.load(Ordering::Relaxed) {
             let entries = create_entries(numbers.next().unwrap());

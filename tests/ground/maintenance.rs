@@ -95,7 +95,8 @@ async fn repair_flipped_bits_in_every_file_under_load() {
         [("records", 100), ("records", 2_500_000), ("tree", 20), ("marks", 9), ("snapshots", 50), ("spans", 17)]
     {
         let path = get_log_path(&center, 4).join(format!("{name}-0-000000"));
-        let (file, mut byte) = (fs::OpenOptions::new().read(true).write(true).open(&path).unwrap(), [0]);
+        let file = fs::OpenOptions::new().read(true).write(true).open(&path).unwrap();
+        let mut byte = [0];
         file.read_exact_at(&mut byte, offset).unwrap();
         file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
         flips.push((path, offset as usize, byte[0]));
@@ -165,8 +166,8 @@ async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available(
         assert_eq!(center.get_status(number).await.size, 10_000);
         assert!(read_stored_records(&center, number).as_ref() == Some(&loser));
     }
-    let (client, location) =
-        (center.create_client(FleetSpec::AUDITOR, NUMBERS), EntryLocation { log: LOG, index: 4500 });
+    let client = center.create_client(FleetSpec::AUDITOR, NUMBERS);
+    let location = EntryLocation { log: LOG, index: 4500 };
     let losing_hash = losing_leaf.as_ref().map(Leaf::compute_hash);
     let ruled = tokio::time::timeout(TIMEOUT, client.wait_until_ruled(location, losing_hash)).await.unwrap();
     assert_eq!(ruled.unwrap().entry.status, EntryStatus::Orphaned);
@@ -175,7 +176,8 @@ async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available(
     let losing_checkpoint = Checkpoint::read(&replace_log(&mut center, 2, &loser), LOG, 6000).unwrap();
     let [smaller, larger] = [losing_checkpoint, winning_log.compute_checkpoint()]
         .map(|checkpoint| CheckpointCertificate::Receipt(center.fleet.sign_receipt(checkpoint, 1..=5)));
-    let (evidence, context) = (ForkEvidence { smaller, larger, prefix: None }, &center.fleet.context);
+    let evidence = ForkEvidence { smaller, larger, prefix: None };
+    let context = &center.fleet.context;
     center.head = center.fleet.finalize_block(&center.head, |state| state.apply_evidence(context, &evidence).unwrap());
     gateway.heads.send_replace(center.head.clone());
     wait_for_status(&center, 7, 9_999, None, Ok(EntryStatus::Orphaned)).await;

@@ -13,7 +13,8 @@ const TEMPORARY_CLIENT: PrincipalId = PrincipalId(50);
 
 /// Returns operations that add and revoke [`TEMPORARY_CLIENT`], so that neither genesis nor the head has its key.
 fn sign_operations(center: &TestCenter) -> [SignedGovernance; 2] {
-    let (fleet, id) = (&center.fleet, TEMPORARY_CLIENT);
+    let fleet = &center.fleet;
+    let id = TEMPORARY_CLIENT;
     let key = fleet.create_signer(KeyOwner::Principal(id)).get_ed25519_key();
     let principal = Principal { name: "temporary".into(), key, roles: vec![Role::Submitter] };
     [
@@ -31,7 +32,8 @@ fn sign_governance_submission(center: &TestCenter, log: LogId) -> SignedSubmissi
 
 /// Writes a log of one ground-final submission, under a head at which both operations have taken effect.
 fn write_log(center: &TestCenter, data_directory: &Path, signed: SignedSubmission) {
-    let (fleet, log_id) = (&center.fleet, signed.submission.log);
+    let fleet = &center.fleet;
+    let log_id = signed.submission.log;
     let directory = Directory::open(get_log_directory(data_directory, log_id)).unwrap();
     let mut log = EntryLog::open(&directory, log_id, LogOptions::default()).unwrap();
     log.append_records(&[LogRecord { first_index: 0, time: MissionTime::ZERO, signed }], &[], |_| true).unwrap();

@@ -86,8 +86,8 @@ async fn pause_on_low_disk_and_then_archive_release_and_repair_the_mirror() {
     let mut gateway = TestGateway::start(&center);
     let records = commit_records(&center, 40, 4000).await;
     finalize_entries(&mut center, &mut gateway, 160_000).await;
-    let (path, options) =
-        (get_mirror_log_path(&center, LOG), LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() });
+    let path = get_mirror_log_path(&center, LOG);
+    let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
     let mut log = EntryLog::open(&Directory::open(&path).unwrap(), LOG, options).unwrap();
     log.append_records(&records[..1], &[], |_| true).unwrap();
     log.get_syncer().sync_log().unwrap();
@@ -135,7 +135,8 @@ async fn fetch_and_serve_the_surviving_part_of_an_epoch_whose_author_is_revoked(
     for number in NUMBERS {
         wait_for_status(&center, number, 299, None, Ok(EntryStatus::RootFinal)).await;
     }
-    let (client, start) = (center.create_client(FleetSpec::AUDITOR, NUMBERS), EntryLocation { log: LOG, index: 0 });
+    let client = center.create_client(FleetSpec::AUDITOR, NUMBERS);
+    let start = EntryLocation { log: LOG, index: 0 };
     let lost = EntryLocation { index: 300, ..start };
     assert!(matches!(client.read_entries(lost, 1).await, Err(ClientError::Refused(Refusal::Unavailable))));
     assert!(matches!(client.list_control_entries(start).await, Err(ClientError::Refused(Refusal::Unavailable))));

@@ -127,8 +127,8 @@ async fn stop_older_of_two_processes_with_one_key() {
     let load = Load::start(&center, create_digests);
     load.wait_for_receipts(100).await;
     // The copy listens on a port of its own, and has an empty disk.
-    let (id, listen) =
-        (get_process_id(1), center.cluster.get_address(orbital_cluster::ProcessId::Gateway(CENTER)).unwrap());
+    let id = get_process_id(1);
+    let listen = center.cluster.get_address(orbital_cluster::ProcessId::Gateway(CENTER)).unwrap();
     ValidatorConfig::update_file(&center.cluster.get_config_path(id), |config| config.listen = listen).unwrap();
     center.start_thread(1, &orbital_faulty_disk::FaultyDisk::new(1));
 

@@ -8,7 +8,9 @@ use orbital_protocol::*;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn return_first_result_of_late_retry_at_any_validator() {
     let mut center = TestCenter::start_processes().await;
-    let (client, submission_count, entry_count) = (CLIENTS[0], 100, 4_000);
+    let client = CLIENTS[0];
+    let submission_count = 100;
+    let entry_count = 4_000;
     let mut connection = center.connect_client(client, 1).await;
     // More entries follow the first submission than any validator keeps in memory.
     for sequence in 0..submission_count {
@@ -57,8 +59,8 @@ async fn name_cause_of_each_invalid_submission() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refuse_excess_as_overloaded_and_still_admit_other_clients() {
     let center = TestCenter::start_processes().await;
-    let (mut busy, mut other) =
-        (center.connect_client(CLIENTS[0], 1).await, center.connect_client(CLIENTS[1], 1).await);
+    let mut busy = center.connect_client(CLIENTS[0], 1).await;
+    let mut other = center.connect_client(CLIENTS[1], 1).await;
     // Without a quorum nothing leaves the queue.
     (5..=7).for_each(|number| center.supervisor.pause_process(get_process_id(number)).unwrap());
     for sequence in 0..60 {

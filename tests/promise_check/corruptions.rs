@@ -47,16 +47,19 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (ReplicasAgree, |run| run.fingerprints.truncate(6)),
     (ReplicasAgree, |run| {
         let copy = &mut run.fingerprints[0];
-        (copy.anchored.1, copy.complete.1) = (WRONG_HASH, WRONG_HASH);
+        copy.anchored.1 = WRONG_HASH;
+        copy.complete.1 = WRONG_HASH;
     }),
     (ReplicasAgree, |run| {
         let prefix = (1, get_log(run).tree.compute_root(1).unwrap());
-        (run.fingerprints[0].anchored, run.fingerprints[0].complete) = (prefix, prefix);
+        run.fingerprints[0].anchored = prefix;
+        run.fingerprints[0].complete = prefix;
     }),
     (MirrorsAgree, |run| run.fingerprints.retain(|copy| copy.mirroring_center.is_none())),
     (MirrorsAgree, |run| {
         let copy = get_mirror(run);
-        (copy.anchored.1, copy.complete.1) = (WRONG_HASH, WRONG_HASH);
+        copy.anchored.1 = WRONG_HASH;
+        copy.complete.1 = WRONG_HASH;
     }),
     (LossIsBounded, |run| destroy_log(run, 0)),
     (LossIsBounded, |run| {
@@ -183,7 +186,8 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (HistoryIsTrue, |run| find_event!(run, Event::History(Ok(proof)) => proof).summary.content_hash = WRONG_HASH),
     (HistoryIsComplete, |run| {
         let summary = &find_event!(run, Event::History(Ok(proof)) if proof.summary.is_complete => proof).summary;
-        let (satellite, time) = (summary.satellite, summary.to);
+        let satellite = summary.satellite;
+        let time = summary.to;
         let execution = Execution { command: WRONG_HASH, time, payload_digest: WRONG_HASH };
         run.nodes.get_mut(&satellite).unwrap().executions.push(execution);
     }),

@@ -43,7 +43,8 @@ pub fn assert_only_true_account_is_accepted(run: &Observations, cluster_director
         !check_run(&run).unwrap().list_violated_rules().contains(&Rule::OutcomeIsLogged)
     };
 
-    let (before, after) = (MissionTime(execution.time.0 - 1), execution.time.add_ms(1));
+    let before = MissionTime(execution.time.0 - 1);
+    let after = execution.time.add_ms(1);
     let loss = DiskLoss { satellite, start_ms: 0, end_ms: u64::MAX };
     let truth = Account {
         kind: OutcomeKind::EffectUnknown,

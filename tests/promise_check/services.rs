@@ -13,7 +13,8 @@ pub fn start_services(options: &mut RecorderOptions) -> [ChildProcess; 2] {
     let [input, output] = sockets.map(|socket| socket.local_addr().unwrap());
     let port = format!(r#"{{ satellite = 2, input.udp = "{input}", output.udp = "{output}" }}"#);
     std::fs::write(options.cluster.join("gate.toml"), format!("version = 1\ntelemetry = [{port}]")).unwrap();
-    (options.gate_input, options.gate_output) = (Some(input), Some(output));
+    options.gate_input = Some(input);
+    options.gate_output = Some(output);
     // The recorder's approver submits nothing, so the gate can use its key.
     let processes = [("serve", "--listen 127.0.0.1:0"), ("mission-gate", "--config gate.toml --as operator-2")].map(
         |(name, arguments)| {

@@ -27,7 +27,8 @@ fn audit_restore_and_extend_released_backup() {
 fn audit_restore_and_extend_backup(version: u8) {
     let data = ReleasedData::unpack_archive(version);
     let audit_source = |source: &str| data.run_json(&format!("audit {source} {GENESIS}"))["logs"].clone();
-    let (store, backup) = (audit_source("cluster/validator-1001-1/data"), audit_source("backup"));
+    let store = audit_source("cluster/validator-1001-1/data");
+    let backup = audit_source("backup");
     assert_eq!(backup[0]["root_final_count"], data.read_text("expected/log-1001-0.jsonl").lines().count());
     assert_eq!(backup[0], store[0]);
 

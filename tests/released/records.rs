@@ -35,7 +35,8 @@ fn assert_leaf(name: &str, entry: Entry) {
 }
 
 fn sign_submission(fleet: &TestFleet) -> SignedSubmission {
-    let (client, entries) = (FleetSpec::FIRST_OPERATOR, vec![Entry::OperatorAction { bytes: vec![1, 2] }]);
+    let client = FleetSpec::FIRST_OPERATOR;
+    let entries = vec![Entry::OperatorAction { bytes: vec![1, 2] }];
     Submission { log: LOG, client, sequence: 9, stream: Default::default(), entries }
         .sign(&fleet.context, &*fleet.create_signer(KeyOwner::Principal(client)))
 }
@@ -53,8 +54,10 @@ fn encode_plain_entries_as_released() {
 fn encode_commands_and_their_identifiers_as_released() {
     let fleet = create_fleet();
     let mut order = TestFleet::create_order(NodeId(1), BURN_APID, 2);
-    (order.incarnation, order.not_before) = (3, MissionTime(4));
-    (order.execute_at, order.predecessor) = (Some(MissionTime(5)), Some(Hash([6; 32])));
+    order.incarnation = 3;
+    order.not_before = MissionTime(4);
+    order.execute_at = Some(MissionTime(5));
+    order.predecessor = Some(Hash([6; 32]));
     let mut load = order.clone();
     load.action = CommandAction::SoftwareLoad { image: BlobId { digest: Hash([7; 32]), size: 8 } };
     for (name, order) in [("cancel", order.create_cancellation([9; 16])), ("packet", order), ("software-load", load)] {
@@ -67,7 +70,9 @@ fn encode_commands_and_their_identifiers_as_released() {
 #[test]
 fn encode_deliveries_and_outcomes_as_released() {
     use OutcomeKind::*;
-    let (fleet, command, time) = (create_fleet(), Hash([1; 32]), MissionTime(2));
+    let fleet = create_fleet();
+    let command = Hash([1; 32]);
+    let time = MissionTime(2);
     for (name, event) in
         [("uplinked", DeliveryEvent::Uplinked { satellite: NodeId(3) }), ("window-ended", DeliveryEvent::Expired)]
     {
@@ -95,7 +100,8 @@ fn encode_governance_as_released() {
     use GovernanceAction::*;
     let fleet = create_fleet();
     let registry = &fleet.genesis.registry;
-    let (keys, validators) = (&registry.committee.members[0].keys, fleet.fleet.create_validator_set(LOG, 1));
+    let keys = &registry.committee.members[0].keys;
+    let validators = fleet.fleet.create_validator_set(LOG, 1);
     let roles = vec![Role::Submitter, Role::Operator, Role::Approver, Role::Auditor, Role::Gateway, Role::Relay];
     let actions = vec![
         SetPrincipal { id: PrincipalId(1), principal: Principal { name: "name".into(), key: keys.ed25519, roles } },
@@ -141,7 +147,8 @@ fn verify_released_proofs_of_forked_log() {
     log.append_leaf(TestFleet::create_leaf(MissionTime(1), Entry::OperatorAction { bytes: vec![2] }));
     let checkpoint = Checkpoint::read(&log, LOG, 1).unwrap();
     let sign_receipt = |checkpoint| CheckpointCertificate::Receipt(fleet.sign_receipt(checkpoint, 1..=5));
-    let (receipt, rival) = (sign_receipt(checkpoint), sign_receipt(Checkpoint { root: Hash([3; 32]), ..checkpoint }));
+    let receipt = sign_receipt(checkpoint);
+    let rival = sign_receipt(Checkpoint { root: Hash([3; 32]), ..checkpoint });
     let evidence = Arc::new(ForkEvidence { smaller: receipt.clone(), larger: rival, prefix: None });
     let active = fleet.genesis.create_snapshot();
     let closed = fleet.finalize_block(&active, |state| drop(state.apply_evidence(&fleet.context, &evidence)));

@@ -33,7 +33,8 @@ async fn handle_request(method: Method, uri: Uri, headers: HeaderMap, body: Byte
 
 #[test]
 fn back_up_to_overloaded_bucket_with_object_lock() {
-    let (data, runtime) = (ReleasedData::unpack_archive(1), tokio::runtime::Runtime::new().unwrap());
+    let data = ReleasedData::unpack_archive(1);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     runtime.spawn(async { axum::serve(listener, axum::Router::new().fallback(handle_request)).await });

@@ -109,7 +109,8 @@ impl Fleet {
 fn upgrade_flying_fleet_to_witness_votes() {
     let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: AtomicBool::new(false) };
     let format_pass = |slot: usize| {
-        let (satellite, center) = (SATELLITES[slot % 4], CENTERS[slot / 4 % 2]);
+        let satellite = SATELLITES[slot % 4];
+        let center = CENTERS[slot / 4 % 2];
         let period = format!("+{} +{}", 150 * slot, 150 * slot + 140);
         format!("a contact {period} {center} {satellite} 2000\na contact {period} {satellite} {center} 2000\n")
     };

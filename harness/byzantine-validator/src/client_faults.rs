@@ -27,7 +27,9 @@ fn falsify_response(adversary: &Adversary, response: &mut Response) {
         Response::Entry(proof) => flip_last_bit(&mut proof.leaf_bytes),
         Response::Entries(batch) => batch.leaves.iter_mut().for_each(|leaf| flip_last_bit(leaf)),
         Response::Status(status) => {
-            (status.leader, status.view, status.size) = (adversary.own_id, status.view + 1_000, status.size + 1_000);
+            status.leader = adversary.own_id;
+            status.view += 1_000;
+            status.size += 1_000;
         }
         Response::Location(location) => *location = None,
         Response::Locations(locations) => locations.clear(),

@@ -90,7 +90,8 @@ fn watch_trigger(adversary: &Weak<Adversary>, trigger_file: &std::path::Path) {
 
 #[cfg(test)]
 fn create_test_adversary(fleet: &orbital_fixtures::TestFleet, fault_duration: Duration) -> Arc<Adversary> {
-    let (log, own_id) = (orbital_fixtures::TestFleet::LOG, ValidatorId(1));
+    let log = orbital_fixtures::TestFleet::LOG;
+    let own_id = ValidatorId(1);
     Arc::new(Adversary {
         context: fleet.context.clone(),
         signer: fleet.create_signer(orbital_protocol::KeyOwner::Validator(log, own_id)),

@@ -63,7 +63,8 @@ impl Forger<'_> {
     /// Claims that `bundle` was executed: once in the name of its target, and once in this node's own.
     pub fn create_outcomes(&self, now: MissionTime, bundle: &CommandBundle) -> Option<Message> {
         let order = &bundle.get_command().ok()?.order;
-        let (command, center) = (order.compute_id(), bundle.get_checkpoint().log.center);
+        let command = order.compute_id();
+        let center = bundle.get_checkpoint().log.center;
         let sign_outcome = |satellite| {
             let outcome = Outcome { command, center, satellite, kind: OutcomeKind::Executed, time: now };
             let report = courier::Report::Unchained(outcome.sign(self.replica.get_context(), self.signer));

@@ -56,7 +56,8 @@ impl ByzantineGateway {
 
     fn attack_ground(&mut self, now: MissionTime) -> Vec<ValidatorMessage> {
         self.next_ground_attack = now.add_ms(GROUND_ATTACK_INTERVAL_MS);
-        let (snapshot, forged_head) = (self.get_snapshot(), self.forge_head());
+        let snapshot = self.get_snapshot();
+        let forged_head = self.forge_head();
         let attacker = &mut self.adversary.attacker;
         for peer in attacker.list_peers().into_iter().filter(|peer| peer.is_center()) {
             attacker.open_session(now, peer, SessionKind::Wan);

@@ -12,7 +12,8 @@ pub fn forge_sequencer_block(
     anchors: &[Item],
     variant: u8,
 ) -> Option<Message> {
-    let (context, tip) = (replica.get_context(), replica.get_tip());
+    let context = replica.get_context();
+    let tip = replica.get_tip();
     let view = Some(replica.get_view()).filter(|view| view.rank == 0)?;
     let mut gateways = Vec::new();
     for (&gateway, center) in &tip.state.registry.centers {

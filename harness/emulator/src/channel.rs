@@ -172,7 +172,8 @@ impl Channel {
     }
 
     fn change_rate(&mut self, time: MissionTime, direction: Direction, bytes_per_s: u32) {
-        let (time_us, (node, peer)) = (time.0 * 1000, direction);
+        let time_us = time.0 * 1000;
+        let (node, peer) = direction;
         self.push_event(
             time,
             ChannelEvent::Carrier { node, peer, bytes_per_s: Some(bytes_per_s).filter(|&rate| rate > 0) },
@@ -196,7 +197,9 @@ impl Channel {
             datagram.truncate(transmitted_bytes as usize);
             self.propagate_datagram(time_us, direction, datagram);
         }
-        let (start_ms, end_ms, sent_bytes) = (link.start.0, time.0, link.sent_bytes);
+        let start_ms = link.start.0;
+        let end_ms = time.0;
+        let sent_bytes = link.sent_bytes;
         let record = PassRecord { sender: node.0, receiver: peer.0, start_ms, end_ms, sent_bytes };
         self.push_event(time, ChannelEvent::PassEnded(record));
     }

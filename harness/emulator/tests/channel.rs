@@ -96,7 +96,8 @@ fn apply_loss_and_bit_error_rates() {
 #[test]
 fn carry_datagram_over_udp_only_in_contact_direction() {
     let directory = tempfile::tempdir().unwrap();
-    let (plan, clock) = (directory.path().join("plan.ionrc"), directory.path().join("clock.toml"));
+    let plan = directory.path().join("plan.ionrc");
+    let clock = directory.path().join("clock.toml");
     std::fs::write(&plan, "a contact +0 +100000 1 2 100000").unwrap();
     ClockConfig::start_after(Duration::ZERO, 1.0).write_file(&clock).unwrap();
     let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());

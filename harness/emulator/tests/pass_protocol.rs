@@ -91,7 +91,8 @@ impl Pair {
 
     /// Queues messages of random size and content, and returns them.
     fn queue_messages(&mut self, node: usize, total_size: usize) -> Vec<Vec<u8>> {
-        let (mut messages, mut remaining_size) = (Vec::new(), total_size);
+        let mut messages = Vec::new();
+        let mut remaining_size = total_size;
         while remaining_size > 0 {
             let size = self.random.random_range(8..3000).min(remaining_size);
             messages.push((0..size).map(|_| self.random.random()).collect());
@@ -152,7 +153,8 @@ fn is_subsequence(received: &[Vec<u8>], sent: &[Vec<u8>]) -> bool {
 #[test]
 fn deliver_all_messages_in_order_despite_loss_and_jitter() {
     for (loss, max_jitter_ms, max_overhead) in [(0.0, 0, 1.10), (0.02, 0, 1.15), (0.15, 0, 1.36), (0.02, 6_000, 1.15)] {
-        let (mut sent_bytes, mut duration_ms) = (0, 0);
+        let mut sent_bytes = 0;
+        let mut duration_ms = 0;
         for seed in 0..20 {
             let mut pair = Pair::new(TWO_WAY_PLAN, loss, seed);
             pair.max_jitter_ms = max_jitter_ms;
@@ -212,7 +214,8 @@ fn deliver_only_whole_messages_at_any_cut() {
 #[test]
 fn deliver_without_return_path() {
     for loss in [0.02, 0.15] {
-        let (mut sent_count, mut received_count) = (0, 0);
+        let mut sent_count = 0;
+        let mut received_count = 0;
         for seed in 0..20 {
             let mut pair = Pair::new(ONE_WAY_PLAN, loss, seed);
             let sent = pair.queue_messages(0, 100_000);
@@ -337,7 +340,8 @@ fn never_deliver_replayed_frames_as_fresh() {
 
 #[test]
 fn communicate_only_with_common_secret() {
-    let (old, new) = (SECRET, LinkSecret { shared_secret: [2; 32], ..SECRET });
+    let old = SECRET;
+    let new = LinkSecret { shared_secret: [2; 32], ..SECRET };
     for plan in [TWO_WAY_PLAN, ONE_WAY_PLAN] {
         for (sender_secrets, receiver_secrets, is_delivery_expected) in [
             (&[new, old][..], &[old][..], true),
@@ -400,7 +404,8 @@ fn keep_sending_after_clock_steps_back() {
 #[test]
 fn send_no_plaintext_and_repeat_no_nonce_across_restarts() {
     for plan in [TWO_WAY_PLAN, ONE_WAY_PLAN] {
-        let (mut pair, mut nonces) = (Pair::new(plan, 0.02, 1), HashSet::new());
+        let mut pair = Pair::new(plan, 0.02, 1);
+        let mut nonces = HashSet::new();
         let message = b"ignition".repeat(500);
         for start_count in 1..=6 {
             pair.restart_node(0);

@@ -74,7 +74,8 @@ fn main() -> anyhow::Result<()> {
         workload.center_count == 1 && workload.faults.is_empty(),
         "the workload must have one center and no faults"
     );
-    let (directory, mut ports) = (TemporaryDirectory::create_directory()?, PortReservation::default());
+    let directory = TemporaryDirectory::create_directory()?;
+    let mut ports = PortReservation::default();
     let (members, endpoints): (Vec<_>, Vec<_>) = if arguments.endpoints.is_empty() {
         start_members(&arguments.etcd, directory.get_path(), &mut ports)?.into_iter().unzip()
     } else {
@@ -120,7 +121,9 @@ fn start_members(
         .map(|(index, [port, _])| format!("member-{index}={}", format_url(*port)))
         .collect();
     let start_member = |(index, &[peer_port, client_port]): (usize, &[u16; 2])| {
-        let (name, peer_url, client_url) = (format!("member-{index}"), format_url(peer_port), format_url(client_port));
+        let name = format!("member-{index}");
+        let peer_url = format_url(peer_port);
+        let client_url = format_url(client_port);
         let mut command = Command::new(etcd);
         command
             .args(["--name", &name, "--initial-cluster", &peers.join(",")])
@@ -187,7 +190,8 @@ impl Load {
         let mut rng = create_rng(self.workload.seed, "entries");
         run_open_loop(&self.clock, schedule, |arrival| match self.permits.clone().try_acquire_owned() {
             Ok(permit) => {
-                let (load, pairs) = (self.clone(), self.create_pairs(arrival.shape, &mut rng));
+                let load = self.clone();
+                let pairs = self.create_pairs(arrival.shape, &mut rng);
                 runtime.spawn(async move {
                     load.write_pairs(arrival.client_index, arrival.time, pairs).await;
                     drop(permit);
@@ -202,8 +206,8 @@ impl Load {
         let run_slot = |slot| {
             let load = self.clone();
             runtime.spawn(async move {
-                let (shapes, mut rng) =
-                    (ShapeSampler::new(load.workload.clone()), create_rng(load.workload.seed, slot));
+                let shapes = ShapeSampler::new(load.workload.clone());
+                let mut rng = create_rng(load.workload.seed, slot);
                 while load.clock.is_running() {
                     let pairs = load.create_pairs(shapes.draw_shape(&mut rng), &mut rng);
                     load.write_pairs(slot % load.clients.len(), load.clock.get_time(), pairs).await;
@@ -223,9 +227,11 @@ impl Load {
     }
 
     async fn write_pairs(&self, client_index: usize, scheduled_time: Duration, pairs: Vec<KeyValue>) {
-        let (first_pair, entry_count) = (pairs[0].clone(), pairs.len() as u64);
+        let first_pair = pairs[0].clone();
+        let entry_count = pairs.len() as u64;
         let result = self.clients[client_index].put_values(pairs).await;
-        let (now, mut record) = (self.clock.get_time(), self.record.lock());
+        let now = self.clock.get_time();
+        let mut record = self.record.lock();
         if result.is_ok() {
             record.writes.push((now - scheduled_time, entry_count));
             record.readable.push((now, first_pair));
@@ -247,14 +253,16 @@ impl Load {
                 let first_index = if rng.random_bool(self.workload.read_recent_fraction) { recent_index } else { 0 };
                 readable[rng.random_range(first_index..=last_index)].1.clone()
             };
-            let (load, client_index) = (self.clone(), rng.random_range(0..self.clients.len()));
+            let load = self.clone();
+            let client_index = rng.random_range(0..self.clients.len());
             let Ok(permit) = self.permits.clone().try_acquire_owned() else {
                 self.record.lock().report.failed_read_count += 1;
                 continue;
             };
             runtime.spawn(async move {
                 let result = load.clients[client_index].get_value(key).await;
-                let (now, mut record) = (load.clock.get_time(), load.record.lock());
+                let now = load.clock.get_time();
+                let mut record = load.record.lock();
                 record.read_latencies.push(now - scheduled_time);
                 record.report.failed_read_count += u64::from(result.is_err());
                 record.report.lost_count += u64::from(result.is_ok_and(|value| value != Some(expected_value)));

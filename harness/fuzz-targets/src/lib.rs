@@ -127,7 +127,8 @@ fn check_history(bytes: &[u8]) {
 
 fn check_gateway_input(bytes: &[u8]) {
     let Some(message) = decode_canonical::<ToGateway>(bytes) else { return };
-    let (context, mut state) = (&SAMPLES.fleet.context, SAMPLES.fleet.genesis.create_snapshot().state);
+    let context = &SAMPLES.fleet.context;
+    let mut state = SAMPLES.fleet.genesis.create_snapshot().state;
     let is_accepted = match &message {
         ToGateway::Anchor(anchor) => state.apply_anchor(context, anchor).is_ok(),
         ToGateway::Evidence(evidence) => state.apply_evidence(context, evidence).is_ok(),
@@ -157,7 +158,8 @@ fn check_gateway_output(bytes: &[u8]) {
 /// Feeds a sequence of messages from one peer to a satellite, and polls its answers.
 fn run_root_messages(bytes: &[u8]) {
     let Some(messages) = decode_canonical::<Vec<orbital_root::Message>>(bytes) else { return };
-    let (peer, now) = (NodeId::FIRST_CENTER, MissionTime::from_seconds(100));
+    let peer = NodeId::FIRST_CENTER;
+    let now = MissionTime::from_seconds(100);
     let mut replica = samples::create_replica(&SAMPLES.fleet, NodeId(1));
     replica.open_session(now, peer, orbital_root::SessionKind::Pass);
     for message in messages {

@@ -87,18 +87,19 @@ impl Samples {
 
     /// Returns the history of a satellite that has only started.
     pub fn create_history(&self) -> HistoryProof {
-        let (fleet, satellite, time, mut log) = (&self.fleet, NodeId(1), MissionTime(9), FillerLog::default());
-        let (boot, previous, event) = (
-            BootId([1; 16]),
-            Hash::default(),
-            ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO },
-        );
+        let fleet = &self.fleet;
+        let satellite = NodeId(1);
+        let time = MissionTime(9);
+        let mut log = FillerLog::default();
+        let boot = BootId([1; 16]);
+        let previous = Hash::default();
+        let event = ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO };
         let link = ChainLink { satellite, incarnation: 0, boot, sequence: 0, previous, final_count: 0, time, event };
         let link = link.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
         let leaf = TestFleet::create_leaf(time, link.into());
         let location = EntryLocation { log: LOG, index: log.append_leaf(leaf.clone()) };
-        let (head, verifier) =
-            (fleet.finalize_log(&fleet.genesis.create_snapshot(), &log, LOG), fleet.create_verifier());
+        let head = fleet.finalize_log(&fleet.genesis.create_snapshot(), &log, LOG);
+        let verifier = fleet.create_verifier();
         let basis = HistoryBasis { genesis: &fleet.genesis, verifier: &verifier, head: &head };
         let entries = [LoggedEntry { location, status: EntryStatus::RootFinal, leaf }];
         let draft = HistoryDraft::from_entries(basis, HistoryQuery { satellite, from: None, to: None }, &entries);

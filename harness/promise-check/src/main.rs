@@ -67,7 +67,8 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Record { options, duration_s } => tokio::runtime::Runtime::new()?.block_on(async {
             orbital_config::initialize_logging();
-            let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            let mut terminate = signal(SignalKind::terminate())?;
             let stop_signal = async {
                 tokio::select! {
                     () = tokio::time::sleep(Duration::from_secs(duration_s)) => {}
@@ -90,8 +91,8 @@ fn main() -> anyhow::Result<()> {
                 run.fingerprints.extend(read_json_lines(&path)?);
             }
             for path in audits {
-                let (name, audit) =
-                    (path.display().to_string(), serde_json::from_str(&orbital_config::read_text(&path)?));
+                let name = path.display().to_string();
+                let audit = serde_json::from_str(&orbital_config::read_text(&path)?);
                 run.audits.push((name.clone(), audit.with_context(|| format!("invalid audit report {name}"))?));
             }
             if let Some(path) = faults {

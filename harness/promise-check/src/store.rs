@@ -116,7 +116,9 @@ impl StoredLog {
         let id = reader.get_log_id();
         let head = read_stored_head(data_directory, id)?;
         let anchor_size = head.and_then(|head| Some(head.state.chain.logs.get(&id)?.get_size())).unwrap_or(0);
-        let (mut submissions, mut control_entries, mut tree) = (Vec::new(), Vec::new(), Tree::default());
+        let mut submissions = Vec::new();
+        let mut control_entries = Vec::new();
+        let mut tree = Tree::default();
         let mut packet_digests = Vec::new();
         loop {
             let records = reader.read_records(tree.get_size(), READ_BYTES)?;
@@ -124,14 +126,17 @@ impl StoredLog {
                 return Ok(Self { id, submissions, control_entries, packet_digests, tree, anchor_size });
             }
             for record in records {
-                let (first_index, time, submission) = (tree.get_size(), record.time, record.signed.submission);
+                let first_index = tree.get_size();
+                let time = record.time;
+                let submission = record.signed.submission;
                 ensure!(
                     record.first_index == first_index,
                     "first_index {}, expected {first_index}",
                     record.first_index
                 );
-                let (client, sequence, content) =
-                    (submission.client, submission.sequence, hash_content(&submission.entries));
+                let client = submission.client;
+                let sequence = submission.sequence;
+                let content = hash_content(&submission.entries);
                 submissions.push(StoredSubmission { first_index, time, client, sequence, content });
                 for (entry, position) in submission.entries.into_iter().zip(0..) {
                     tree.append_leaf(hash_entry(time, client, sequence, submission.stream.get_tag(), position, &entry));

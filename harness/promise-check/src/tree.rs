@@ -21,7 +21,9 @@ pub fn hash_entry(
     entry: &Entry,
 ) -> Hash {
     let sequence = sequence | u64::from(stream_tag) << 40;
-    let (time, client, sequence) = (time.0.to_le_bytes(), client.0.to_le_bytes(), sequence.to_le_bytes());
+    let time = time.0.to_le_bytes();
+    let client = client.0.to_le_bytes();
+    let sequence = sequence.to_le_bytes();
     hash_parts([&[0][..], &time, &client, &sequence, &position.to_le_bytes(), &codec::encode(entry)])
 }
 
@@ -39,7 +41,8 @@ pub fn compute_path_root(leaf_hash: Hash, index: u64, size: u64, path: &[Hash]) 
     if size <= 1 {
         return (index < size && path.is_empty()).then_some(leaf_hash);
     }
-    let (split, (&sibling, rest)) = (1 << (size - 1).ilog2(), path.split_last()?);
+    let split = 1 << (size - 1).ilog2();
+    let (&sibling, rest) = path.split_last()?;
     Some(if index < split {
         hash_node(compute_path_root(leaf_hash, index, split, rest)?, sibling)
     } else {

@@ -138,7 +138,8 @@ fn parse_command(row: &Row, columns: [Column; 8], fleet: FleetSize) -> Result<Sc
         let field = row.get_field(column);
         parse_integer(field).map(NodeId).ok_or_else(|| format!("{} `{field}` is not a node number", column.name))
     };
-    let (center, satellite) = (parse_node(center)?, parse_node(satellite)?);
+    let center = parse_node(center)?;
+    let satellite = parse_node(satellite)?;
     fleet.check_center(center)?;
     fleet.check_satellite(satellite)?;
     let kind = parse_kind(row.get_field(kind))?;

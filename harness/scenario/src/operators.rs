@@ -57,7 +57,8 @@ impl Operators {
         self.held_commands.extend(
             link.get_outcome().filter(|outcome| outcome.kind == OutcomeKind::Held).map(|outcome| outcome.command),
         );
-        let (chain, point) = (self.chains.entry(link.satellite).or_default(), ChainPoint::from_link(link));
+        let chain = self.chains.entry(link.satellite).or_default();
+        let point = ChainPoint::from_link(link);
         let outcome = link.get_outcome().map(|outcome| (outcome.command, outcome.kind));
         let logged = LoggedLink { point, arrival_index: chain.len(), outcome };
         chain.entry(point.hash).or_insert(logged);
@@ -84,7 +85,8 @@ impl Operators {
         has_run: impl FnOnce(CommandId) -> bool,
     ) -> Option<CommandOrder> {
         let command = self.commands.get_mut(&index).filter(|command| self.held_commands.contains(&command.id))?;
-        let (id, incarnation) = (command.id, command.order.incarnation);
+        let id = command.id;
+        let incarnation = command.order.incarnation;
         let links =
             self.chains.get(&command.order.satellite)?.values().filter(|link| link.point.incarnation == incarnation);
         let outcomes = links

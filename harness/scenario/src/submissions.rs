@@ -37,7 +37,8 @@ pub struct ScheduledSubmission {
 impl Scenario {
     /// Returns the default fleet for the plan, with a validity limit that admits the scenario's commands.
     pub fn create_fleet_spec(&self) -> FleetSpec {
-        let (satellite_count, center_count) = (self.fleet.satellite_count, self.fleet.center_count);
+        let satellite_count = self.fleet.satellite_count;
+        let center_count = self.fleet.center_count;
         let mut spec = orbital_root::create_fleet_spec(satellite_count, center_count, &self.plan, self.ground.wan);
         let validity_ms = &mut spec.parameters.max_command_validity_ms;
         *validity_ms = self.get_validity_end().0.max(*validity_ms);

@@ -54,8 +54,10 @@ impl History {
             faults,
         };
         let fleet = TestFleet::create_stand_in(&scenario.create_fleet_spec());
-        let (observer, order) = (Observer::new(&scenario, fleet.create_verifier()), scenario.create_order(0, 0).0);
-        let (leaves, boot) = (Vec::new(), BootId([0; 16]));
+        let observer = Observer::new(&scenario, fleet.create_verifier());
+        let order = scenario.create_order(0, 0).0;
+        let leaves = Vec::new();
+        let boot = BootId([0; 16]);
         let mut history = Self {
             fleet,
             observer,
@@ -79,7 +81,8 @@ impl History {
     fn log_link(&mut self, hours: f64, event: ChainEvent) {
         let (sequence, previous) =
             self.last_link.as_ref().map_or((0, Hash([0; 32])), |link| (link.sequence + 1, link.compute_hash()));
-        let (time, boot) = (convert_hours(hours), self.boot);
+        let time = convert_hours(hours);
+        let boot = self.boot;
         let link =
             ChainLink { satellite: TARGET, incarnation: 0, boot, sequence, previous, final_count: 0, time, event };
         let signed = link.clone().sign(&self.fleet.context, &*self.fleet.create_signer(KeyOwner::Satellite(TARGET)));
@@ -88,7 +91,8 @@ impl History {
     }
 
     fn create_outcome(&self, hours: f64, kind: OutcomeKind) -> Outcome {
-        let (command, time) = (self.order.compute_id(), convert_hours(hours));
+        let command = self.order.compute_id();
+        let time = convert_hours(hours);
         Outcome { command, center: LOG.center, satellite: TARGET, kind, time }
     }
 
@@ -125,7 +129,8 @@ impl History {
         }));
         leaves.sort_by_key(|leaf| leaf.time);
         leaves.iter_mut().zip(0..).for_each(|(leaf, sequence)| leaf.sequence = sequence);
-        let (mut log, mut head) = (FillerLog::default(), fleet.genesis.create_snapshot());
+        let mut log = FillerLog::default();
+        let mut head = fleet.genesis.create_snapshot();
         for time in (0..self.last_anchor_hour).map(|hour| convert_hours(hour as f64 + 0.5)) {
             for leaf in leaves[log.get_size() as usize..].iter().take_while(|leaf| leaf.time <= time) {
                 log.append_leaf(leaf.clone());
@@ -317,12 +322,15 @@ fn detect_execution_on_private_receipt_whose_outcome_or_bundle_is_unlogged() {
         let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 32]).unwrap();
         history.order.action = CommandAction::Packet { bytes };
         history.execute_command(2.0);
-        let (command, time) = (history.fleet.sign_command(history.order.clone(), &OPERATORS[..1]), convert_hours(2.0));
-        let (client, ground_proof) = (OPERATORS[0], None);
+        let command = history.fleet.sign_command(history.order.clone(), &OPERATORS[..1]);
+        let time = convert_hours(2.0);
+        let client = OPERATORS[0];
+        let ground_proof = None;
         let copy =
             CommandCopy { log: LOG, index: 99, time, client, tagged_sequence: 0, position: 0, command, ground_proof };
         if has_outcome {
-            let (outcome, copy) = (history.create_outcome(2.0, Executed), has_copy.then(|| Box::new(copy)));
+            let outcome = history.create_outcome(2.0, Executed);
+            let copy = has_copy.then(|| Box::new(copy));
             history.log_link(2.0, ChainEvent::Outcome { outcome, copy });
         }
         let expected = [expected, if has_copy { &[] } else { &["never logged"] }].concat();

@@ -68,7 +68,8 @@ impl History {
 
     /// Acknowledges `entry` as the only entry of a new branch.
     fn create_branch(&mut self, subject: Subject, entry: Entry) -> (FillerLog, EntryKey) {
-        let (mut branch, leaf) = (FillerLog::default(), TestFleet::create_leaf(MissionTime::ZERO, entry));
+        let mut branch = FillerLog::default();
+        let leaf = TestFleet::create_leaf(MissionTime::ZERO, entry);
         let key = self.observer.observe_receipt(NOW, subject, LOG, branch.append_leaf(leaf.clone()), &leaf);
         (branch, key)
     }
@@ -145,7 +146,8 @@ impl History {
 fn report_correct_history_without_violation() {
     let mut history = History::new(None);
     let entry = history.log_command();
-    let (genesis, head) = (history.genesis.clone(), history.finalize_branch(&entry.0));
+    let genesis = history.genesis.clone();
+    let head = history.finalize_branch(&entry.0);
     assert_eq!(history.read_entry(&entry, &genesis), Some(EntryStatus::GroundFinal));
     assert_eq!(history.observer.list_unsettled_entries(LOG.center), [entry.1]);
     history.observer.observe_head(NOW, TARGET, &genesis);
@@ -197,7 +199,8 @@ fn detect_replaced_entry_as_loss_or_as_unflagged_branch() {
 #[test]
 fn detect_orphaned_entry_of_honest_center() {
     let mut history = History::new(None);
-    let (entry, head) = (history.create_probe_branch(1), history.close_epoch(EpochStatus::Closed));
+    let entry = history.create_probe_branch(1);
+    let head = history.close_epoch(EpochStatus::Closed);
     history.read_entry(&entry, &head);
     history.assert_violation(Promise::P1, "did not fork");
 }
@@ -228,7 +231,8 @@ fn detect_conflicting_heads_at_equal_and_different_heights() {
 #[test]
 fn detect_reverted_head_unless_node_restarted() {
     let mut history = History::new(None);
-    let (genesis, head) = (history.genesis.clone(), history.close_epoch(EpochStatus::Closed));
+    let genesis = history.genesis.clone();
+    let head = history.close_epoch(EpochStatus::Closed);
     history.observer.observe_head(NOW, TARGET, &head);
     history.observer.observe_restart(TARGET);
     history.observer.observe_head(NOW, TARGET, &genesis);
@@ -261,8 +265,10 @@ fn detect_head_without_certificate() {
 #[test]
 fn detect_final_status_against_root_final_entry() {
     let mut history = History::create_forking();
-    let (winner, loser) = (history.create_probe_branch(1), history.create_probe_branch(2));
-    let (genesis, head) = (history.genesis.clone(), history.finalize_branch(&winner.0));
+    let winner = history.create_probe_branch(1);
+    let loser = history.create_probe_branch(2);
+    let genesis = history.genesis.clone();
+    let head = history.finalize_branch(&winner.0);
     history.read_entry(&winner, &head);
     assert_eq!(history.observer.get_violations(), []);
     history.read_entry(&loser, &genesis);
@@ -273,7 +279,8 @@ fn detect_final_status_against_root_final_entry() {
 fn detect_final_status_after_orphaned_status() {
     let mut history = History::create_forking();
     let entry = history.create_probe_branch(1);
-    let (genesis, head) = (history.genesis.clone(), history.close_epoch(EpochStatus::Closed));
+    let genesis = history.genesis.clone();
+    let head = history.close_epoch(EpochStatus::Closed);
     history.read_entry(&entry, &head);
     history.read_entry(&entry, &genesis);
     history.assert_violation(Promise::P3, "read as orphaned");
@@ -376,7 +383,8 @@ fn detect_repeated_misdirected_and_unlogged_executions() {
 #[test]
 fn detect_execution_from_orphaned_branch() {
     let mut history = History::create_forking();
-    let (entry, head) = (history.log_command(), history.close_epoch(EpochStatus::Closed));
+    let entry = history.log_command();
+    let head = history.close_epoch(EpochStatus::Closed);
     history.execute_command(NOW, TARGET);
     history.read_entry(&entry, &head);
     history.assert_violation(Promise::Command, "orphaned branch");
@@ -386,7 +394,8 @@ fn detect_execution_from_orphaned_branch() {
 fn accept_orphaned_receipt_only_if_anchored_branch_holds_its_command() {
     for is_on_both_branches in [false, true] {
         let mut history = History::create_forking();
-        let (orphaned, mut winner) = (history.log_command(), FillerLog::default());
+        let orphaned = history.log_command();
+        let mut winner = FillerLog::default();
         let entry = match is_on_both_branches {
             true => Entry::Command(Box::new(history.command.clone())),
             false => Entry::OperatorAction { bytes: vec![1] },

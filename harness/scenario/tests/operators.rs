@@ -13,7 +13,9 @@ fn create_order() -> CommandOrder {
 
 /// Returns one link per (boot, outcome). Without an outcome, the link starts its boot.
 fn create_chain(events: &[(u8, Option<OutcomeKind>)]) -> Vec<ChainLink> {
-    let (mut chain, command, time) = (Vec::<ChainLink>::new(), create_order().compute_id(), MissionTime::ZERO);
+    let mut chain = Vec::<ChainLink>::new();
+    let command = create_order().compute_id();
+    let time = MissionTime::ZERO;
     for &(boot, kind) in events {
         let event = kind.map_or(ChainEvent::Start { is_disk_current: false, disk_time: MissionTime::ZERO }, |kind| {
             ChainEvent::Outcome {
@@ -21,15 +23,18 @@ fn create_chain(events: &[(u8, Option<OutcomeKind>)]) -> Vec<ChainLink> {
                 copy: None,
             }
         });
-        let (sequence, previous) = (chain.len() as u64, chain.last().map(Statement::compute_hash).unwrap_or_default());
-        let (satellite, boot) = (SATELLITE, BootId([boot; 16]));
+        let sequence = chain.len() as u64;
+        let previous = chain.last().map(Statement::compute_hash).unwrap_or_default();
+        let satellite = SATELLITE;
+        let boot = BootId([boot; 16]);
         chain.push(ChainLink { satellite, incarnation: 0, boot, sequence, previous, final_count: 0, time, event });
     }
     chain
 }
 
 fn create_operators<'a>(links: impl IntoIterator<Item = &'a ChainLink>) -> Operators {
-    let (fleet, mut operators) = (TestFleet::create_stand_in(&FleetSpec::new(4, 1)), Operators::default());
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let mut operators = Operators::default();
     operators.record_order(0, create_order());
     for link in links {
         let signed = link.clone().sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(SATELLITE)));
@@ -66,7 +71,8 @@ fn ignore_hold_of_command_that_ledger_shows_as_run() {
 
 #[test]
 fn cancel_hold_on_branch_or_if_telemetry_shows_run() {
-    let (lost_branch, chain) = (create_chain(&[(1, None), (1, Some(OutcomeKind::Accepted))]), create_held_chain());
+    let lost_branch = create_chain(&[(1, None), (1, Some(OutcomeKind::Accepted))]);
+    let chain = create_held_chain();
     assert_eq!(get_answer(&mut create_operators(lost_branch.iter().chain(&chain)), 0, false), create_cancellation());
     assert_eq!(get_answer(&mut create_operators(&chain), 0, true), create_cancellation());
 }

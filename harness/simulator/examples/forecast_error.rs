@@ -27,7 +27,8 @@ fn main() -> anyhow::Result<()> {
     let image_bytes = std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?;
     let extra_orders = if image_bytes == 0 { ExtraOrders::new() } else { add_loads(&mut scenario, image_bytes) };
     let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
-    let (mut forecasts, mut execution_times) = (Vec::new(), BTreeMap::new());
+    let mut forecasts = Vec::new();
+    let mut execution_times = BTreeMap::new();
     for now in (0..scenario.duration.0).step_by(STEP_MS as usize).map(MissionTime) {
         simulation.run_until(now)?;
         for (index, command) in scenario.commands.iter().enumerate() {
@@ -55,9 +56,11 @@ fn main() -> anyhow::Result<()> {
             }
         }
     }
-    let (report, mut rows) = (simulation.finish_run()?, BTreeMap::<_, Vec<_>>::new());
+    let report = simulation.finish_run()?;
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
     for &(delay_ms, index, forecast) in &forecasts {
-        let (command, executed_s) = (&report.commands[index], execution_times.get(&index).copied());
+        let command = &report.commands[index];
+        let executed_s = execution_times.get(&index).copied();
         let results = match extra_orders.get(&index).map(|order| order.predecessor) {
             None => vec![
                 ("root proof", command.root_final_s, forecast.root_final),
@@ -94,16 +97,19 @@ fn create_image(satellite: NodeId, size: usize) -> Vec<u8> {
 
 /// Spreads the loads over the second and third sixths of the run.
 fn add_loads(scenario: &mut Scenario, image_bytes: usize) -> ExtraOrders {
-    let (mut orders, centers) = (ExtraOrders::new(), Vec::from_iter(scenario.fleet.get_centers()));
+    let mut orders = ExtraOrders::new();
+    let centers = Vec::from_iter(scenario.fleet.get_centers());
     let burn = CommandAction::Packet { bytes: create_telecommand_packet(BURN_APID, &[0]).expect("the APID is valid") };
-    let (satellite_count, sixth_ms) = (scenario.fleet.satellite_count, scenario.duration.0 / 6);
+    let satellite_count = scenario.fleet.satellite_count;
+    let sixth_ms = scenario.duration.0 / 6;
     for (satellite, &center) in (1..=satellite_count).zip(centers.iter().cycle()) {
         let start_ms = sixth_ms + 2 * sixth_ms * u64::from(satellite) / u64::from(satellite_count);
         let image =
             BlobId::from_bytes(&create_image(NodeId(satellite), image_bytes)).expect("the image is below 4 GiB");
         let mut predecessor = None;
         for (action, delay_ms) in [(CommandAction::SoftwareLoad { image }, 0), (burn.clone(), HOUR_MS)] {
-            let (not_before, index) = (MissionTime(start_ms / STEP_MS * STEP_MS + delay_ms), scenario.commands.len());
+            let not_before = MissionTime(start_ms / STEP_MS * STEP_MS + delay_ms);
+            let index = scenario.commands.len();
             scenario.commands.push(ScenarioCommand::new(
                 not_before.add_ms(1),
                 center,
@@ -125,7 +131,8 @@ fn forecast_command(
     extra_orders: &ExtraOrders,
     index: usize,
 ) -> Option<Forecast> {
-    let (ScenarioCommand { center, satellite: target, .. }, now) = (scenario.commands[index], simulation.get_time());
+    let ScenarioCommand { center, satellite: target, .. } = scenario.commands[index];
+    let now = simulation.get_time();
     let reports = simulation.collect_link_reports();
     let predecessor = extra_orders.get(&index).and_then(|order| order.predecessor);
     let first_index = index - usize::from(predecessor.is_some_and(|id| !simulation.get_observer().was_executed(id)));
@@ -171,6 +178,7 @@ fn print_row(label: &str, delay_ms: u64, results: &[(f64, f64, Estimate)]) {
         results.iter().filter(|(_, actual_s, estimate)| *actual_s <= convert_time(estimate.late)).count();
     let Distribution { p50: bias, .. } = errors.clone().collect();
     let Distribution { p50, p99, sample_count, .. } = errors.map(f64::abs).collect();
-    let (hours, covered_percent) = (delay_ms / HOUR_MS, 100 * covered_count / sample_count.max(1));
+    let hours = delay_ms / HOUR_MS;
+    let covered_percent = 100 * covered_count / sample_count.max(1);
     println!("| {label} | {hours} | {sample_count} | {bias:+.1}% | {p50:.1}% | {p99:.0}% | {covered_percent}% |");
 }

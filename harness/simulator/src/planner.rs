@@ -27,10 +27,11 @@ impl PlannerAction {
         simulation: &mut Simulation,
         center: NodeId,
     ) -> anyhow::Result<()> {
-        let (keys, now) = (simulation.get_keys(), simulation.get_time());
+        let keys = simulation.get_keys();
+        let now = simulation.get_time();
         let registry = &keys.genesis.registry;
-        let (planner, base_plan) =
-            (find_planner(registry).context("genesis has no planner")?, registry.contact_plan.digest);
+        let planner = find_planner(registry).context("genesis has no planner")?;
+        let base_plan = registry.contact_plan.digest;
         let create_change = |sequence, difference| PlanChange {
             planner,
             base_plan,
@@ -63,7 +64,8 @@ impl PlannerAction {
                 .map(|index| create_change(u64::MAX, index.to_le_bytes().repeat(MAX_PLAN_DIFFERENCE_BYTES / 2)))
                 .collect(),
         };
-        let (context, signer) = (keys.context.clone(), keys.create_signer(KeyOwner::Principal(planner)));
+        let context = keys.context.clone();
+        let signer = keys.create_signer(KeyOwner::Principal(planner));
         for change in changes {
             simulation.submit_entry(
                 center,

@@ -64,7 +64,8 @@ impl Disk for BufferedDisk {
 fn run_validator(arguments: &Arguments, directory: &Directory, start: Instant) -> Result<Histogram<u64>> {
     let (mut wal, _) = Wal::open(&directory.open_subdirectory("wal")?, WalOptions::default())?;
     let mut log = EntryLog::open(&directory.open_subdirectory("log")?, TestFleet::LOG, LogOptions::default())?;
-    let (syncer, durable_size) = (log.get_syncer(), AtomicU64::new(0));
+    let syncer = log.get_syncer();
+    let durable_size = AtomicU64::new(0);
     let block_entry_count = (arguments.entries_per_s / arguments.blocks_per_s).clamp(1, 4096);
     let entries = vec![Entry::Telemetry { satellite: NodeId(1), digest: Hash([1; 32]) }; block_entry_count as usize];
     let submission =

@@ -66,7 +66,8 @@ impl ForkBenchmark {
     pub fn run_benchmark(&self, data_directory: &Path) -> Result<ForkReport> {
         let Self { entry_count, fork_index, winning_count } = *self;
         self.check_arguments(data_directory)?;
-        let (loser_path, winner_path) = (data_directory.join("loser"), data_directory.join("winner"));
+        let loser_path = data_directory.join("loser");
+        let winner_path = data_directory.join("winner");
         let losing_branch = BranchGenerator::new(entry_count, fork_index, 1);
         let winning_branch = BranchGenerator::new(winning_count, fork_index, 2);
 
@@ -81,7 +82,8 @@ impl ForkBenchmark {
             (build_store(&losing_branch, &loser_path), winner.join().expect("the builder does not panic"))
         });
         progress.finish_and_clear();
-        let ((losing_checkpoint, build_ms), (winning_checkpoint, _)) = (loser?, winner?);
+        let (losing_checkpoint, build_ms) = loser?;
+        let (winning_checkpoint, _) = winner?;
         let disk_bytes = count_file_bytes(&loser_path)?;
 
         // Both stores are reopened, so that nothing is answered from what the builders left in memory.
@@ -93,7 +95,8 @@ impl ForkBenchmark {
             find_first_difference(&log.get_reader(), &mut peer, &winning_checkpoint)?.context("found no difference")
         })?;
         ensure!(found_index == fork_index, "found_index {found_index} differs from fork_index {fork_index}");
-        let (search_bytes, search_round_trip_count) = (peer.exchanged_bytes, peer.request_count);
+        let search_bytes = peer.exchanged_bytes;
+        let search_round_trip_count = peer.request_count;
         let ((), rollback_ms) = measure_ms(|| Ok(log.detach_branch(found_index)?))?;
         let ((), fetch_ms) = measure_ms(|| fetch_branch(&mut log, &mut peer, &winning_checkpoint))?;
 
@@ -177,7 +180,8 @@ fn measure_proofs(
     let mut random = ChaCha8Rng::seed_from_u64(checkpoint.size);
     for index in (0..PROOF_COUNT_PER_BRANCH).map(|_| random.random_range(0..expected.size)) {
         let start = Instant::now();
-        let (leaf, inclusion) = (reader.read_leaf(index)?, prove_inclusion(reader, index, checkpoint.size)?);
+        let leaf = reader.read_leaf(index)?;
+        let inclusion = prove_inclusion(reader, index, checkpoint.size)?;
         latencies_us.record(start.elapsed().as_micros() as u64)?;
         ensure!(leaf == expected.create_leaf(index), "the entry at index {index} is wrong");
         checkpoint.verify_inclusion(leaf.compute_hash(), index, &inclusion)?;

@@ -22,8 +22,8 @@ const LINGER_TIME: Duration = Duration::from_secs(1);
 
 /// Runs the `satellite-byzantine` fault until the process is killed.
 pub fn run_byzantine_satellite(config: &SatelliteConfig) -> anyhow::Result<()> {
-    let (directory, log) =
-        (Directory::open(&config.node.data_directory)?, ExecutionLog::open(&config.node.log_directory)?);
+    let directory = Directory::open(&config.node.data_directory)?;
+    let log = ExecutionLog::open(&config.node.log_directory)?;
     let mut process = SatelliteProcess::open(config, directory, ByzantineSatellite::new, log)?;
     loop {
         process.run_iteration()?;

@@ -182,7 +182,8 @@ impl CenterClient {
 
     /// Shows the observer the root-final control entries of the center's logs.
     pub async fn collect_outcomes(&self) -> Result<(), ClientError> {
-        let (center, head) = (self.center, self.get_client().get_session().get_head());
+        let center = self.center;
+        let head = self.get_client().get_session().get_head();
         self.context.update_observer(|observer, now| observer.observe_head(now, center, &head));
         for epoch in 0..=self.get_client().get_session().get_current_log(center)?.epoch {
             let mut start = EntryLocation { log: LogId { center, epoch }, index: 0 };
@@ -203,7 +204,8 @@ impl CenterClient {
     /// Tests whether a quorum of the center's validators has had power at all times since `start`.
     pub fn has_power_since(&self, start: MissionTime) -> bool {
         let scenario = &self.context.scenario;
-        let (now, fault_times) = (self.context.clock.get_time(), scenario.get_fault_times());
+        let now = self.context.clock.get_time();
+        let fault_times = scenario.get_fault_times();
         fault_times.into_iter().filter(|time| (start..=now).contains(time)).chain([start]).all(|time| {
             let conditions = scenario.compute_conditions(time);
             let numbers = (0..VALIDATOR_COUNT.into()).map(orbital_protocol::ValidatorId::from_index);
@@ -250,7 +252,8 @@ impl CenterClient {
 
     /// Returns the command with the signatures that its class needs, and its image.
     fn create_command(&self, index: usize) -> (Entry, Option<Vec<u8>>) {
-        let (session, scenario) = (self.get_client().get_session(), &self.context.scenario);
+        let session = self.get_client().get_session();
+        let scenario = &self.context.scenario;
         let incarnation = session.get_head().state.get_incarnation(scenario.commands[index].satellite);
         let (order, image) = scenario.create_order(index, incarnation);
         self.context.operators.lock().record_order(index, order.clone());

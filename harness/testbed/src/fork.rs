@@ -41,11 +41,15 @@ impl Fork {
         log: LogId,
         faulty_validators: &[ValidatorId],
     ) -> anyhow::Result<Self> {
-        let (center, cluster, validators) = (log.center, &context.cluster, context.list_validators(log.center));
+        let center = log.center;
+        let cluster = &context.cluster;
+        let validators = context.list_validators(log.center);
         let get_id = |number| ProcessId::Validator { center, number };
         validators.iter().for_each(|validator| processes.kill_process(get_id(validator.number)));
 
-        let (mut ports, mut proxies, switch) = (PortReservation::default(), Vec::new(), IsolationSwitch::default());
+        let mut ports = PortReservation::default();
+        let mut proxies = Vec::new();
+        let switch = IsolationSwitch::default();
         switch.isolate_node();
         let mut branches: [Vec<ValidatorAddress>; 2] = Default::default();
         // The honest validators of each branch, as the other branch's honest validators dial them.
@@ -67,14 +71,16 @@ impl Fork {
         let twin_cluster = create_twin_cluster(cluster, log)?;
         for (branch, members) in branches.iter().enumerate().rev() {
             for member in members {
-                let (id, is_faulty) = (get_id(member.number), faulty_validators.contains(&member.number));
+                let id = get_id(member.number);
+                let is_faulty = faulty_validators.contains(&member.number);
                 let mut config = ValidatorConfig::read_file(&cluster.get_config_path(id))?;
                 config.validators = members.iter().copied().filter(|peer| peer != member).collect();
                 config.validators.extend(partitioned[1 - branch].iter().filter(|_| !is_faulty));
                 let directory = if is_faulty && branch == 1 { &twin_cluster } else { cluster };
                 if is_faulty && branch == 1 {
                     copy_directory(&config.node.data_directory, &directory.get_data_directory(id))?;
-                    (config.listen, config.node.data_directory) = (member.address, directory.get_data_directory(id));
+                    config.listen = member.address;
+                    config.node.data_directory = directory.get_data_directory(id);
                 }
                 config.write_file(&directory.get_config_path(id))?;
             }
@@ -147,7 +153,8 @@ async fn extend_branches(context: Arc<Context>, clients: [Arc<CenterClient>; 2],
             tasks.spawn(async move { drop(client.follow_entry(key).await) });
         }
         if round == 0 {
-            let (switch, delay) = (switch.clone(), convert_duration(PARTITION));
+            let switch = switch.clone();
+            let delay = convert_duration(PARTITION);
             tasks.spawn(async move {
                 tokio::time::sleep(delay).await;
                 switch.reconnect_node();

@@ -17,7 +17,9 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 impl CenterClient {
     /// Confirms or cancels held commands, for as long as it runs.
     pub async fn answer_holds(self: Arc<Self>, context: Arc<Context>) {
-        let (scenario, mut next_indexes, mut submissions) = (&context.scenario, BTreeMap::new(), JoinSet::new());
+        let scenario = &context.scenario;
+        let mut next_indexes = BTreeMap::new();
+        let mut submissions = JoinSet::new();
         let verifier = RootVerifier::new(&context.genesis, Arc::new(StandardScheme::default()));
         loop {
             tokio::time::sleep(REVIEW_INTERVAL).await;
@@ -31,7 +33,8 @@ impl CenterClient {
             {
                 let has_run = |id| may_have_run(&context, command.satellite, id);
                 let Some(order) = context.operators.lock().answer_hold(now, index, has_run) else { continue };
-                let (client, entry) = (self.clone(), self.sign_command(order, &OPERATORS));
+                let client = self.clone();
+                let entry = self.sign_command(order, &OPERATORS);
                 submissions.spawn(async move {
                     client.follow_entry(client.submit_entry(Subject::Probe, entry).await).await;
                 });
@@ -46,7 +49,8 @@ impl CenterClient {
         verifier: &RootVerifier,
         next_indexes: &mut BTreeMap<LogId, u64>,
     ) -> anyhow::Result<()> {
-        let (client, center) = (self.get_client(), self.center);
+        let client = self.get_client();
+        let center = self.center;
         for log in (0..=client.get_session().get_current_log(center)?.epoch).map(|epoch| LogId { center, epoch }) {
             let index = next_indexes.entry(log).or_default();
             while let entries @ [.., (last, _)] =

@@ -25,7 +25,8 @@ impl ClockPeriod {
     /// The process must not be running.
     pub fn start_now(cluster: &Cluster, id: ProcessId, offset_ms: i64) -> anyhow::Result<Self> {
         let directory = get_log_directory(cluster, id);
-        let (events, executions) = (read_events(&directory)?, read_executions(&directory)?);
+        let events = read_events(&directory)?;
+        let executions = read_executions(&directory)?;
         Ok(Self { offset_ms, first_event_index: events.len(), first_execution_index: executions.len() })
     }
 }
@@ -52,7 +53,8 @@ pub(crate) fn observe_bookings(context: &Context) -> anyhow::Result<()> {
 
 /// Observes the bytes of each pass, and returns the number of passes in which each node could transmit.
 pub(crate) fn observe_passes(context: &Context) -> anyhow::Result<BTreeMap<NodeId, u32>> {
-    let (mut observer, mut pass_counts) = (context.observer.lock(), BTreeMap::new());
+    let mut observer = context.observer.lock();
+    let mut pass_counts = BTreeMap::new();
     for pass in read_pass_records(&context.cluster.get_data_directory(ProcessId::Emulator))? {
         observer.observe_pass(MissionTime(pass.start_ms), NodeId(pass.sender), pass.sent_bytes);
         *pass_counts.entry(NodeId(pass.sender)).or_default() += 1;
@@ -65,7 +67,8 @@ pub(crate) fn observe_nodes(
     context: &Context,
     clock_periods: &BTreeMap<ProcessId, Vec<ClockPeriod>>,
 ) -> anyhow::Result<()> {
-    let (scenario, mut observer) = (&context.scenario, context.observer.lock());
+    let scenario = &context.scenario;
+    let mut observer = context.observer.lock();
     observe_faults(scenario, &mut observer);
     let mut views = Vec::new();
     for id in context.cluster.get_process_ids() {

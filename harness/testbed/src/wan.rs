@@ -25,7 +25,8 @@ impl Wan {
     /// Points every address in another center at a proxy, if the scenario has a partition or a delay that a proxy
     /// can add. Call it inside a tokio runtime, before any process starts.
     pub fn install_proxies(context: &Context) -> anyhow::Result<Self> {
-        let (scenario, mut wan) = (&context.scenario, Self::default());
+        let scenario = &context.scenario;
+        let mut wan = Self::default();
         let delay = context.clock.convert_to_wall_duration(Duration::from_millis(scenario.ground.wan_delay_ms));
         let delay = if delay < MIN_DELAY { Duration::ZERO } else { delay };
         let has_partition = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::WanPartition { .. }));

@@ -132,7 +132,8 @@ impl ReplicaScan<'_> {
             }
             return;
         };
-        let (expected, finding) = (&self.expected.submissions[index], &mut self.findings[index]);
+        let expected = &self.expected.submissions[index];
+        let finding = &mut self.findings[index];
         if *finding != Finding::Absent {
             self.repeated_count += u64::from(stored.entry_count);
         }

@@ -45,7 +45,8 @@ impl CommandIssuer {
         let rng = create_rng(workload.seed, ("command times", center.center));
         let mut scheduled_times = Vec::new();
         for scheduled_time in clock.pace_arrivals(workload.hazardous_rate, rng) {
-            let (sender, clock) = (sender.clone(), clock.clone());
+            let sender = sender.clone();
+            let clock = clock.clone();
             let report_result =
                 move |result: Result<_, _>| drop(sender.send(result.map(|_| clock.get_time() - scheduled_time)));
             match self.submitter.submit_with_callback(vec![self.create_burn()], report_result) {

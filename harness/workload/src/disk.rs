@@ -73,7 +73,8 @@ mod tests {
     #[test]
     fn flip_one_bit_of_written_data_in_a_copy() {
         let directory = tempfile::tempdir().unwrap();
-        let (source, copy) = (directory.path().join("source"), directory.path().join("copy"));
+        let source = directory.path().join("source");
+        let copy = directory.path().join("copy");
         fs::create_dir_all(source.join("log")).unwrap();
         assert_eq!(flip_stored_bit(&source, &mut create_rng(1, ())).unwrap(), None);
         let content = [vec![0xa5; 1000], vec![0; 100_000]].concat();

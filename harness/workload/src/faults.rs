@@ -134,7 +134,8 @@ impl<'a> FaultInjector<'a> {
 
     fn apply_step(&mut self, step: Step, fault_index: usize, validator: Validator) -> anyhow::Result<()> {
         let Fault { kind, delay_ms, strategy, .. } = self.workload.faults[fault_index];
-        let (id, delay) = (get_process_id(validator), Duration::from_secs_f64(delay_ms.unwrap_or(0.0) / 1e3));
+        let id = get_process_id(validator);
+        let delay = Duration::from_secs_f64(delay_ms.unwrap_or(0.0) / 1e3);
         tracing::info!(?kind, %id, ?step, "fault");
         match (kind, step) {
             (FaultKind::Kill | FaultKind::StaleDisk, Step::Start) => self.kill_validator(validator),

@@ -108,7 +108,8 @@ impl LoadGenerator {
             std::thread::available_parallelism().map_or(2, |count| (count.get() / cores_per_thread).clamp(2, 8));
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(thread_count).thread_name("load").enable_all().build()?;
-        let (workload, genesis) = (Arc::new(workload.clone()), cluster.read_genesis()?);
+        let workload = Arc::new(workload.clone());
+        let genesis = cluster.read_genesis()?;
         let centers = {
             let _context = runtime.enter();
             let create_center =
@@ -132,8 +133,9 @@ impl LoadGenerator {
         for center in self.centers.clone() {
             if self.workload.is_closed_loop() {
                 for client_index in 0..center.clients.len() {
-                    let (center, clock, outstanding_count) =
-                        (center.clone(), clock.clone(), self.workload.outstanding_per_client);
+                    let center = center.clone();
+                    let clock = clock.clone();
+                    let outstanding_count = self.workload.outstanding_per_client;
                     self.runtime.spawn(async move {
                         (0..outstanding_count).for_each(|_| center.refill_window(&clock, client_index))
                     });
@@ -142,11 +144,15 @@ impl LoadGenerator {
                 self.start_pacers(&center, &clock);
             }
             if center.commands.is_some() {
-                let (workload, center, clock) = (self.workload.clone(), center.clone(), clock.clone());
+                let workload = self.workload.clone();
+                let center = center.clone();
+                let clock = clock.clone();
                 self.threads.push(std::thread::spawn(move || center.run_commands(&workload, &clock)));
             }
             if self.workload.read_rate > 0.0 {
-                let (workload, clock, runtime) = (self.workload.clone(), clock.clone(), self.runtime.handle().clone());
+                let workload = self.workload.clone();
+                let clock = clock.clone();
+                let runtime = self.runtime.handle().clone();
                 self.threads
                     .push(std::thread::spawn(move || crate::reads::run_reads(&workload, &center, &clock, &runtime)));
             }
@@ -163,8 +169,9 @@ impl LoadGenerator {
         for pacer_index in 0..pacer_count {
             let schedule =
                 ArrivalSchedule::create_for_pacer(self.workload.clone(), center.center, pacer_index, pacer_count);
-            let (mut caller, center, clock) =
-                (Caller::new(&self.workload, center.center, pacer_index), center.clone(), clock.clone());
+            let mut caller = Caller::new(&self.workload, center.center, pacer_index);
+            let center = center.clone();
+            let clock = clock.clone();
             self.threads.push(std::thread::spawn(move || {
                 run_open_loop(&clock, schedule, |arrival| center.send_submission(&clock, &mut caller, arrival));
             }));
@@ -288,7 +295,8 @@ impl CenterLoad {
             entry_count: shape.entry_count,
             entries_checksum: compute_checksum(&entries),
         };
-        let (center, result_clock) = (self.clone(), clock.clone());
+        let center = self.clone();
+        let result_clock = clock.clone();
         if let Err(error) =
             submitter.submit_with_callback(entries, move |result| center.handle_result(result_clock, call, result))
         {
@@ -347,7 +355,8 @@ impl CenterLoad {
     }
 
     pub fn count_error(&self, error: &ClientError) {
-        let (mut errors, text) = (self.errors.lock(), error.to_string());
+        let mut errors = self.errors.lock();
+        let text = error.to_string();
         let is_listed = errors.len() < MAX_ERROR_TEXT_COUNT || errors.contains_key(&text);
         *errors.entry(if is_listed { text } else { "other errors".to_owned() }).or_default() += 1;
     }
@@ -355,12 +364,14 @@ impl CenterLoad {
     async fn drain_submissions(&self) {
         let count_pending =
             |client: &LoadClient| client.submitter.read().as_ref().map_or(0, |submitter| submitter.get_pending_count());
-        let (mut last_count, mut last_change_time) = (usize::MAX, Instant::now());
+        let mut last_count = usize::MAX;
+        let mut last_change_time = Instant::now();
         while last_count > 0 && last_change_time.elapsed() < DRAIN_TIMEOUT {
             tokio::time::sleep(Duration::from_millis(20)).await;
             let pending_count = self.clients.iter().map(count_pending).sum();
             if pending_count != last_count {
-                (last_count, last_change_time) = (pending_count, Instant::now());
+                last_count = pending_count;
+                last_change_time = Instant::now();
             }
         }
         for client in &self.clients {

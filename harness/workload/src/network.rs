@@ -47,7 +47,8 @@ impl EmulatedNetwork {
         let handle = network.runtime.handle().clone();
         let _context = handle.enter();
         for validator @ (center, number) in list_validators(cluster) {
-            let (id, mut result) = (get_process_id(validator), Ok(()));
+            let id = get_process_id(validator);
+            let mut result = Ok(());
             let mut address = cluster.get_address(id)?;
             network.insert_proxy(&mut address, None, Some(validator))?;
             network.client_addresses.push(ValidatorAddress { center, number, address });

@@ -94,8 +94,8 @@ impl Route {
         let mut outbound = TcpStream::connect(self.target).await?;
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
-        let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
-            (inbound.split(), outbound.split());
+        let (inbound_reader, inbound_writer) = inbound.split();
+        let (outbound_reader, outbound_writer) = outbound.split();
         tokio::join!(
             self.forward_bytes(inbound_reader, outbound_writer, &self.shapings[0]),
             self.forward_bytes(outbound_reader, inbound_writer, &self.shapings[1])

@@ -45,7 +45,8 @@ pub(crate) fn run_reads(workload: &Workload, center: &Arc<CenterLoad>, clock: &A
             });
             continue;
         };
-        let (center, clock) = (center.clone(), clock.clone());
+        let center = center.clone();
+        let clock = clock.clone();
         runtime.spawn(async move {
             let result = match client.get_entry(location, None).await {
                 Ok(proven) => {

@@ -98,12 +98,14 @@ impl Replica<'_> {
     }
 
     fn wait_for_size(&self, expected_size: u64) -> anyhow::Result<u64> {
-        let (mut largest_size, mut growth_time) = (0, Instant::now());
+        let mut largest_size = 0;
+        let mut growth_time = Instant::now();
         loop {
             let result = self.get_size();
             let size = *result.as_ref().unwrap_or(&0);
             if size > largest_size {
-                (largest_size, growth_time) = (size, Instant::now());
+                largest_size = size;
+                growth_time = Instant::now();
             }
             if size >= expected_size || !self.is_awaited || growth_time.elapsed() > CATCH_UP_TIMEOUT {
                 return result;
@@ -128,7 +130,8 @@ impl Replica<'_> {
     }
 
     fn scan_served_log(&self, start_index: u64, size: u64, scan: &mut ReplicaScan<'_>) -> anyhow::Result<()> {
-        let (mut index, mut leaves) = (start_index, Vec::<Leaf>::new());
+        let mut index = start_index;
+        let mut leaves = Vec::<Leaf>::new();
         while index < size {
             let start = EntryLocation { log: self.log, index };
             let max_count = (size - index).min(MAX_BATCH_ENTRY_COUNT.into()) as u32;
@@ -149,7 +152,8 @@ impl Replica<'_> {
 fn add_leaves(scan: &mut ReplicaScan<'_>, end_index: u64, leaves: &mut Vec<Leaf>) {
     let Some(&Leaf { time, client, sequence, .. }) = leaves.first() else { return };
     let entries: Vec<_> = leaves.drain(..).map(|leaf| leaf.entry).collect();
-    let (entry_count, entries_checksum) = (entries.len() as u32, compute_checksum(&entries));
+    let entry_count = entries.len() as u32;
+    let entries_checksum = compute_checksum(&entries);
     let first_index = end_index - u64::from(entry_count);
     scan.add_submission(&LoggedSubmission { client, sequence, first_index, entry_count, time, entries_checksum });
 }

@@ -60,7 +60,8 @@ pub fn run_local_workload(
         scope.spawn(|| watch_load(&generator, &clock, show_progress));
         injector.run_faults(&clock, |center| generator.find_leader(center)).inspect_err(|_| clock.stop_load())
     });
-    let (usages, byzantine) = (injector.collect_usages(), injector.collect_byzantine_validators());
+    let usages = injector.collect_usages();
+    let byzantine = injector.collect_byzantine_validators();
     let generator_cpu_s = read_own_cpu_s() - initial_cpu_s;
     let mut record = generator.stop_load();
     record.fault_periods = fault_periods?;

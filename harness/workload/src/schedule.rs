@@ -84,8 +84,8 @@ pub struct ArrivalSchedule {
 impl ArrivalSchedule {
     /// Returns the schedule of one of `pacer_count` threads that share the load of `center`.
     pub fn create_for_pacer(workload: Arc<Workload>, center: NodeId, pacer_index: u32, pacer_count: u32) -> Self {
-        let (rng, rate_share) =
-            (create_rng(workload.seed, ("arrivals", center, pacer_index)), 1.0 / f64::from(pacer_count));
+        let rng = create_rng(workload.seed, ("arrivals", center, pacer_index));
+        let rate_share = 1.0 / f64::from(pacer_count);
         let clients = create_zipf(workload.client_count as usize, workload.client_zipf);
         Self { shapes: ShapeSampler::new(workload), clients, rng, rate_share, window_index: 0, entry_balance: 0.0 }
     }

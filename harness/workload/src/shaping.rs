@@ -65,7 +65,8 @@ mod tests {
     fn share_one_cap_between_connections_and_add_delays() {
         let link = Some(Arc::new(CappedLink::new(8.0)));
         let first = Shaping { delay: Duration::from_millis(1), link, ..Shaping::default() };
-        let (second, now) = (first.clone(), Instant::now());
+        let second = first.clone();
+        let now = Instant::now();
         let schedule_ms = |shaping: &Shaping| {
             let (arrival_time, resume_time) = shaping.schedule_bytes(now, 15_000);
             [arrival_time, resume_time].map(|time| (time - now).as_millis())

@@ -208,7 +208,8 @@ impl Workload {
     }
 
     pub fn list_centers(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let (centers, selected_center) = (FIRST_CENTER..FIRST_CENTER + self.center_count, self.selected_center);
+        let centers = FIRST_CENTER..FIRST_CENTER + self.center_count;
+        let selected_center = self.selected_center;
         centers.map(NodeId).filter(move |center| selected_center.is_none_or(|selected| selected == *center))
     }
 

@@ -75,7 +75,8 @@ async fn issue_campaign(session: &ClientSession, path: &Path, is_dry_run: bool) 
     let describe_file = || format!("{} is not a valid campaign", path.display());
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();
     let file = CampaignFile::parse_named(&file_name, &orbital_config::read_text(path)?).with_context(describe_file)?;
-    let (mut image_ids, mut images) = (BTreeMap::new(), Vec::new());
+    let mut image_ids = BTreeMap::new();
+    let mut images = Vec::new();
     for name in file.list_image_paths() {
         let (id, bytes) = read_image(&path.with_file_name(name))?;
         image_ids.insert(name.to_owned(), id);
@@ -91,7 +92,8 @@ async fn issue_campaign(session: &ClientSession, path: &Path, is_dry_run: bool) 
     for bytes in images {
         upload_image(session, bytes).await?;
     }
-    let (id, submitter) = (orders[orders.len() - 1].compute_id(), session.client.open_submitter(session.center));
+    let id = orders[orders.len() - 1].compute_id();
+    let submitter = session.client.open_submitter(session.center);
     let result = session.await_receipt(&submitter, submitter.issue_campaign(orders)).await;
     result.with_context(|| format!("cannot issue campaign {id}"))?;
     report_campaign(session, TrackArguments { id, wait: false })
@@ -100,7 +102,8 @@ async fn issue_campaign(session: &ClientSession, path: &Path, is_dry_run: bool) 
 }
 
 async fn read_reports(session: &ClientSession, id: CommandId) -> anyhow::Result<Vec<CommandReport>> {
-    let (mut reports, now) = (session.client.get_campaign_reports(session.center, id).await?, session.get_time()?);
+    let mut reports = session.client.get_campaign_reports(session.center, id).await?;
+    let now = session.get_time()?;
     reports.iter_mut().for_each(|report| report.apply_time(now));
     Ok(reports)
 }
@@ -134,7 +137,8 @@ async fn list_campaigns(session: &ClientSession, arguments: &ClientArguments) ->
     let selected_center = arguments.get_selected_center()?;
     campaigns.retain(|campaign| selected_center.is_none_or(|center| center == campaign.center));
     let format_line = |campaign: &orbital_history::CampaignSummary| {
-        let (time, name) = (session.utc.format_time(campaign.issued_at), quote_text(&campaign.name));
+        let time = session.utc.format_time(campaign.issued_at);
+        let name = quote_text(&campaign.name);
         let signers = format_signers(&campaign.signers, campaign.issued_at, session.utc);
         format!("{}  {time}  {name}  {}  {signers}", campaign.id, campaign.stage_counts)
     };

@@ -23,7 +23,8 @@ fn remove_row_fields(order: &CommandOrder) -> CommandOrder {
 }
 
 pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> anyhow::Result<()> {
-    let (last, format) = (&views[views.len() - 1], OrderFormat::new(session)?);
+    let last = &views[views.len() - 1];
+    let format = OrderFormat::new(session)?;
     let name = &last.order.get_final_campaign_link().expect("the campaign is verified").name;
     let reports = Vec::from_iter(views.iter().filter_map(|view| view.report));
     let numbers: HashMap<_, _> = views.iter().map(|view| view.order.compute_id()).zip(1..).collect();

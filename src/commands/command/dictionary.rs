@@ -4,7 +4,8 @@ use crate::commands::client_session::ClientSession;
 use orbital_protocol::escape_text;
 
 pub async fn print_dictionary(session: &ClientSession, pattern: &str) -> anyhow::Result<()> {
-    let (dictionaries, head) = (session.load_dictionaries(&[]).await, session.client.get_session().get_head());
+    let dictionaries = session.load_dictionaries(&[]).await;
+    let head = session.client.get_session().get_head();
     let mut commands = dictionaries.get_current(&head.state.registry)?.list_commands();
     let total_count = commands.len();
     commands.retain(|command| command.name.to_lowercase().contains(&pattern.to_lowercase()));

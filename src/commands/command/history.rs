@@ -106,7 +106,8 @@ pub async fn print_history(
     let period = arguments.period.resolve_period(session.utc, clock.get_time())?;
     let follower = session.client.follow_commands();
     let unread_logs = follower.read_logs(Duration::MAX).await;
-    let (mut reports, now) = (follower.list_reports(center, &unread_logs).await, clock.get_time());
+    let mut reports = follower.list_reports(center, &unread_logs).await;
+    let now = clock.get_time();
     spinner.finish_and_clear();
     for report in &mut reports {
         report.apply_time(now);
@@ -141,11 +142,14 @@ fn print_reports(
     unread_logs: &[UnreadLog],
     csv_path: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let (utc, rows) = (session.utc, views.iter().filter_map(|view| Some((view, view.report?))));
+    let utc = session.utc;
+    let rows = views.iter().filter_map(|view| Some((view, view.report?)));
     let Some(path) = csv_path else {
         let format_line = |(view, report): (&CommandView<'_>, &CommandReport)| {
-            let (class, satellite) = (format_variant(report.class), report.command.order.satellite);
-            let (stage, signers) = (report.stage.to_string(), format_signers(&report.signers, report.logged_at, utc));
+            let class = format_variant(report.class);
+            let satellite = report.command.order.satellite;
+            let stage = report.stage.to_string();
+            let signers = format_signers(&report.signers, report.logged_at, utc);
             let note = if report.cancellations.is_empty() { "" } else { "  (cancellation requested)" };
             let reason = crate::commands::order_text::format_reason(view.order);
             format!(

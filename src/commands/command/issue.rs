@@ -88,8 +88,8 @@ impl IssueArguments {
                 let values: orbital_orders::Arguments =
                     self.arguments.iter().map(|(name, value)| (name.clone(), value.as_str().into())).collect();
                 ensure!(values.len() == self.arguments.len(), "an argument is given twice");
-                let (dictionaries, head) =
-                    (session.load_dictionaries(&[]).await, session.client.get_session().get_head());
+                let dictionaries = session.load_dictionaries(&[]).await;
+                let head = session.client.get_session().get_head();
                 Ok(dictionaries.get_current(&head.state.registry)?.encode_packet(name, &values)?)
             }
             (_, Some(bytes), ..) => Ok(bytes.to_vec()),
@@ -126,7 +126,8 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     if let Some(bytes) = image_bytes {
         upload_image(session, bytes).await?;
     }
-    let (id, submitter) = (order.compute_id(), session.client.open_submitter(session.center));
+    let id = order.compute_id();
+    let submitter = session.client.open_submitter(session.center);
     session
         .await_receipt(&submitter, submitter.issue_command(order))
         .await

@@ -44,7 +44,8 @@ impl OrderFormat {
                 self.format_forecast_time(late)
             ),
         };
-        let (forecast, mut lines) = (progress.forecast.filter(|_| stage.is_under_way())?, Vec::new());
+        let forecast = progress.forecast.filter(|_| stage.is_under_way())?;
+        let mut lines = Vec::new();
         let is_root_final = !matches!(stage, CommandStage::AwaitingApproval | CommandStage::AwaitingRoot);
         let is_accepted = matches!(stage, CommandStage::Reported(_));
         if class == CommandClass::Hazardous {
@@ -73,7 +74,8 @@ impl OrderFormat {
 
     /// Returns a line for each signed field, except the target and the links to other commands.
     pub fn format_order(&self, view: &CommandView<'_>) -> String {
-        let (order, mut fields) = (view.order, vec![("action", view.format_action())]);
+        let order = view.order;
+        let mut fields = vec![("action", view.format_action())];
         let OrderExtensions { owner, reason, needs_approver, .. } = &order.extensions;
         if let Some(Decoding::Decoded(command)) = &view.decoded {
             fields.extend(command.description.iter().map(|description| ("purpose", escape_text(description))));
@@ -102,7 +104,8 @@ impl OrderFormat {
     }
 
     pub fn format_view(&self, view: &CommandView<'_>) -> anyhow::Result<String> {
-        let (order, class) = (view.order, format_variant(view.class));
+        let order = view.order;
+        let class = format_variant(view.class);
         let mut text = view.report.map_or(format!("dry run: nothing was logged\n  class      {class}"), |report| {
             format!("{}\n  command    {} ({class})", report.stage, report.id)
         });
@@ -146,8 +149,8 @@ impl OrderFormat {
         for (label, requests) in [("cancel", &report.cancellations), ("confirm", &report.confirmations)] {
             for CommandRequest { id, stage, is_authorized, signers, issued_at, .. } in requests {
                 let authority = if *is_authorized { "" } else { ", without the signatures that it needs" };
-                let (signers, issued_at) =
-                    (format_signers(signers, *issued_at, self.utc), self.format_time(*issued_at));
+                let signers = format_signers(signers, *issued_at, self.utc);
+                let issued_at = self.format_time(*issued_at);
                 write!(text, "\n  {label:<9}  requested by {signers} at {issued_at}{authority}: {stage} ({id})")?;
             }
         }

@@ -21,7 +21,8 @@ pub struct CommandView<'a> {
 
 impl<'a> CommandView<'a> {
     pub async fn from_drafts(session: &ClientSession, orders: &'a [CommandOrder]) -> anyhow::Result<Vec<Self>> {
-        let (orders, now) = (Vec::from_iter(orders), session.get_time()?);
+        let orders = Vec::from_iter(orders);
+        let now = session.get_time()?;
         let mut views = Self::decode_orders(session, &orders).await;
         add_forecasts(session, &mut views, async |plan| {
             session.client.forecast_orders(session.center, &orders, plan, now).await
@@ -60,7 +61,8 @@ impl<'a> CommandView<'a> {
     }
 
     async fn decode_orders(session: &ClientSession, orders: &[&'a CommandOrder]) -> Vec<Self> {
-        let (dictionaries, head) = (session.load_dictionaries(orders).await, session.client.get_session().get_head());
+        let dictionaries = session.load_dictionaries(orders).await;
+        let head = session.client.get_session().get_head();
         let create_view = |&order: &&'a CommandOrder| Self {
             order,
             class: head.state.registry.hazard_table.classify_action(&order.action),

@@ -109,7 +109,8 @@ async fn draft_action(
     action: &actions::ActionArguments,
     consent: ConsentArguments,
 ) -> anyhow::Result<()> {
-    let (context, head) = (session.client.get_session().get_context(), session.client.get_session().get_head());
+    let context = session.client.get_session().get_context();
+    let head = session.client.get_session().get_head();
     let mut earlier_actions = Vec::new();
     let mut keeps_commands = consent.keep_commands;
     if path.exists() {
@@ -212,7 +213,8 @@ fn cover_key_replacement(
 
 fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_commands: bool) -> anyhow::Result<()> {
     let context = orbital_config::read_genesis(genesis_path)?.create_context(Arc::new(StandardScheme::default()));
-    let (mut file, keys) = (read_operation(path, &context)?, orbital_config::read_secret_keys(key_path)?);
+    let mut file = read_operation(path, &context)?;
+    let keys = orbital_config::read_secret_keys(key_path)?;
     let key_sets = file.governance.operation.get_required_signers(&file.governance_keys).to_vec();
     let signer_keys: std::collections::BTreeSet<_> = key_sets.iter().flat_map(|set| &set.keys).collect();
     ensure!(

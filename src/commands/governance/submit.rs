@@ -16,7 +16,8 @@ pub async fn submit_operation(
     consent: ConsentArguments,
 ) -> anyhow::Result<()> {
     let client = &session.client;
-    let (context, head) = (client.get_session().get_context(), client.get_session().get_head());
+    let context = client.get_session().get_context();
+    let head = client.get_session().get_head();
     let OperationFile { governance, open_commands: drafted_commands, .. } = read_operation(path, context)?;
     let mut expected_state = head.state.clone();
     expected_state.apply_governance(context, &governance).context("the root would refuse this operation")?;
@@ -94,7 +95,8 @@ async fn wait_for_effect(
     governance: &SignedGovernance,
     expected_registry: &Hashed<Registry>,
 ) -> anyhow::Result<()> {
-    let (id, client) = (governance.operation.compute_id(), &session.client);
+    let id = governance.operation.compute_id();
+    let client = &session.client;
     loop {
         let state = &client.get_session().get_head().state;
         match state.registry.find_operation_record(id.hash).map(|record| record.result) {

@@ -98,7 +98,8 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
         "--submit takes seconds from the plan's epoch or RFC 3339; for a command that waits now, use --command"
     );
     let mut loader = arguments.plan_options.create_loader()?;
-    let (opportunities, plan) = (loader.read_plan(&arguments.opportunities)?, loader.read_plan(path)?);
+    let opportunities = loader.read_plan(&arguments.opportunities)?;
+    let plan = loader.read_plan(path)?;
     let nodes = &plan.collect_nodes() | &opportunities.collect_nodes();
     let center = arguments.client.resolve_center(&loader.get_context().names)?;
     let center = center.or(nodes.iter().copied().find(|node| node.is_center()));
@@ -122,14 +123,17 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
 async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments: &Arguments) -> anyhow::Result<()> {
     let client = &session.client;
     let mut loader = arguments.plan_options.name_options.create_fleet_loader(session.utc)?;
-    let (opportunities, plan) = (loader.read_plan(&arguments.opportunities)?, client.get_contact_plan().await?);
+    let opportunities = loader.read_plan(&arguments.opportunities)?;
+    let plan = client.get_contact_plan().await?;
     let mut report = client.get_command_report(session.center, id).await?;
     let now = session.get_time()?;
     report.apply_time(now);
     ensure!(report.stage.awaits_delivery(), "command {id} is {}, so no pass can expedite it", report.stage);
-    let (order, progress) = (&report.command.order, client.get_command_votes(&report).await?);
+    let order = &report.command.order;
+    let progress = client.get_command_votes(&report).await?;
     let registry = &client.get_session().get_head().state.registry;
-    let (clock_speed, center) = (session.profile.read_clock()?.get_speed(), report.location.log.center);
+    let clock_speed = session.profile.read_clock()?.get_speed();
+    let center = report.location.log.center;
     let mut health = client.get_fleet_health(&plan, now).await;
     health.miss_probability = arguments.model.miss_probability.unwrap_or(health.miss_probability);
     for (node, node_health) in health.list_nodes() {

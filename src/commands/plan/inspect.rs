@@ -33,7 +33,8 @@ struct Summary {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let (loader, text) = (arguments.plan_options.create_loader()?, orbital_config::read_text(&arguments.file)?);
+    let loader = arguments.plan_options.create_loader()?;
+    let text = orbital_config::read_text(&arguments.file)?;
     let file = PlanFile::parse_in_context(&text, loader.get_context())
         .with_context(|| arguments.file.display().to_string())?;
     let summary = summarize_plan(&file, &arguments.centers)?;

@@ -97,13 +97,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let has_directory = std::path::absolute(path)?.parent().is_some_and(Path::is_dir);
         ensure!(has_directory && !path.is_dir(), "{} is not a file in an existing directory", path.display());
     }
-    let (mut loader, mut fixed) = (arguments.plan_options.create_loader()?, Vec::new());
+    let mut loader = arguments.plan_options.create_loader()?;
+    let mut fixed = Vec::new();
     let mut read_plan = |path: &Path| {
         let file = loader.read_file(path)?;
         fixed.extend(file.fixed_contacts.iter().flat_map(Contact::try_from));
         ContactPlan::from_file(&file).with_context(|| path.display().to_string())
     };
-    let (opportunities, baseline) = (read_plan(&arguments.opportunities)?, read_plan(&arguments.baseline)?);
+    let opportunities = read_plan(&arguments.opportunities)?;
+    let baseline = read_plan(&arguments.baseline)?;
     let listed = arguments.fixed.as_deref().map(read_plan).transpose()?.unwrap_or_default();
     let options = OptimizeOptions {
         rules: arguments.rules.to_rules(),

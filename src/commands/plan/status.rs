@@ -22,7 +22,8 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
-        let (plan, now) = (session.client.get_fleet_plan().await?, session.get_time()?);
+        let plan = session.client.get_fleet_plan().await?;
+        let now = session.get_time()?;
         let remaining = plan.current.select_unfinished_contacts(now);
         let loader = arguments.name_options.create_fleet_loader(session.utc)?;
         if let Some(path) = &arguments.output {
@@ -30,7 +31,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         let registry = &session.client.get_session().get_head().state.registry;
         let ends_at = plan.current.compute_quorum_end(&registry.committee);
-        let (pass_count, change_count) = (remaining.list_passes().count(), plan.list_differences().count());
+        let pass_count = remaining.list_passes().count();
+        let change_count = plan.list_differences().count();
         let health = session.client.get_fleet_health(&plan.current, now).await;
         let NoticeSummary { service, outages, .. } = NoticeSummary::from_changes(&plan.changes, now);
         let result = serde_json::json!({

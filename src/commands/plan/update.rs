@@ -56,8 +56,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::Result<()> {
-    let (client, now) = (&session.client, session.get_time()?);
-    let (plan, registry) = (client.get_fleet_plan().await?, &client.get_session().get_head().state.registry);
+    let client = &session.client;
+    let now = session.get_time()?;
+    let plan = client.get_fleet_plan().await?;
+    let registry = &client.get_session().get_head().state.registry;
     let previous = plan.current.select_unfinished_contacts(now);
     let (target, listed) = read_target(arguments, &plan, session.utc, now)?;
     let target = target.select_unfinished_contacts(now);
@@ -65,7 +67,8 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let is_registered = |contact: &Contact| {
         [contact.sender, contact.receiver].iter().all(|&node| registry.get_node_keys(node).is_some())
     };
-    let (added, removed) = (target.subtract_plan(&previous), previous.subtract_plan(&target));
+    let added = target.subtract_plan(&previous);
+    let removed = previous.subtract_plan(&target);
     let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
     let centers: Vec<_> = registry.centers.keys().copied().collect();
     target

@@ -172,7 +172,8 @@ impl Channel {
         validator: ValidatorAddress,
         preferred_key: Option<Ed25519PublicKey>,
     ) -> Result<Self, ClientError> {
-        let ((handshake, key), state) = (oneshot::channel(), Arc::new(CloseGuard(Arc::default())));
+        let (handshake, key) = oneshot::channel();
+        let state = Arc::new(CloseGuard(Arc::default()));
         let connection = Connection { validator, preferred_key, handshake: Some(handshake), state: state.0.clone() };
         client.add_effect(|effects| effects.connections.push(connection));
         let key = key.await.map_err(|_| state.0.lock().get_failure())?;

@@ -38,7 +38,8 @@ impl Drop for ClientState {
 impl Client {
     /// Returns a client, and the machine that its driver must run. Connections are opened on first use.
     pub fn new(session: Session, signer: Arc<dyn Signer>) -> (Self, ClientMachine) {
-        let (clock, scheduler) = (session.0.clock.clone(), Arc::<Mutex<Scheduler>>::default());
+        let clock = session.0.clock.clone();
+        let scheduler = Arc::<Mutex<Scheduler>>::default();
         let mut machine = ClientMachine { clock, scheduler: scheduler.clone(), tasks: Default::default() };
         let (preferred_validators, timeout_times, idle_routes) = Default::default();
         let client = Self(Arc::new(ClientState {

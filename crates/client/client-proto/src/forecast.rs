@@ -205,7 +205,9 @@ impl Client {
         let mut inputs = Vec::new();
         for subject @ &ForecastSubject { ref order, stage, location, logged_at, .. } in &pending {
             let progress = &votes[&subject.get_vote_key(registry)];
-            let (center, target, not_after) = (location.log.center, order.satellite, order.get_start_deadline());
+            let center = location.log.center;
+            let target = order.satellite;
+            let not_after = order.get_start_deadline();
             let input = ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, health };
             let prerequisites = Prerequisites {
                 predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
@@ -273,9 +275,11 @@ impl Client {
         requested: Vec<ForecastSubject>,
         now: MissionTime,
     ) -> Result<Vec<ForecastSubject>, ClientError> {
-        let (mut remaining, mut sorted) = (VecDeque::from(requested), Vec::<ForecastSubject>::new());
+        let mut remaining = VecDeque::from(requested);
+        let mut sorted = Vec::<ForecastSubject>::new();
         while let Some(subject) = remaining.pop_front() {
-            let (center, mut chain) = (subject.location.log.center, vec![subject]);
+            let center = subject.location.log.center;
+            let mut chain = vec![subject];
             while let Some(id) =
                 chain.last().filter(|last| last.stage.is_under_way()).and_then(|last| last.order.predecessor)
                 && chain.len() <= MAX_PREDECESSOR_COUNT

@@ -42,7 +42,8 @@ impl Client {
         for gateway in &self.get_session().0.gateways {
             responses.push(async move { (gateway.center, self.send_gateway_request(gateway, request).await) });
         }
-        let (mut answers, mut failures) = (Vec::new(), Vec::new());
+        let mut answers = Vec::new();
+        let mut failures = Vec::new();
         while answers.len() < max_count
             && let Some((center, response)) = responses.next().await
         {

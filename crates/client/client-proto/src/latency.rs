@@ -45,7 +45,8 @@ impl CenterLatencies {
         let sample = now - send_time;
         let known = self.get_latency(index, now, MEASUREMENT_LIFETIME);
         let mut latency = known.unwrap_or(ValidatorLatency { mean: sample, ..Default::default() });
-        (latency.mean, latency.receipt_time) = ((latency.mean * 7 + sample) / 8, now);
+        latency.mean = (latency.mean * 7 + sample) / 8;
+        latency.receipt_time = now;
         let baseline = self.baseline.map_or(sample, |baseline| latency.mean.min((baseline * 63 + latency.mean) / 64));
         // The median, and not the minimum, keeps the clients of a healthy center spread over all of its validators.
         let peers = (0..self.validators.len()).filter(|peer| *peer != index && !self.is_slow(*peer, now));
@@ -56,9 +57,11 @@ impl CenterLatencies {
         if latency.mean <= limit {
             latency.slow_round_count = 0;
         } else if sample > limit && send_time >= latency.round_end {
-            (latency.slow_round_count, latency.round_end) = (latency.slow_round_count.saturating_add(1), now);
+            latency.slow_round_count = latency.slow_round_count.saturating_add(1);
+            latency.round_end = now;
         }
-        (self.validators[index], self.baseline) = (Some(latency), Some(baseline));
+        self.validators[index] = Some(latency);
+        self.baseline = Some(baseline);
         self.receipt_count += 1;
         self.is_slow(index, now)
             || (self.receipt_count >= EXPLORATION_RECEIPT_COUNT && self.validators.iter().flatten().count() == 1)

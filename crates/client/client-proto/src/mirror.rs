@@ -57,7 +57,8 @@ impl Client {
     where
         Attempt: Future<Output = Result<T, ClientError>>,
     {
-        let (session, timeouts) = (self.get_session(), self.get_timeouts());
+        let session = self.get_session();
+        let timeouts = self.get_timeouts();
         let Some(log) = query.log.or_else(|| session.get_current_log(query.center).ok()) else {
             return self.query_validators(query, attempt).await;
         };
@@ -216,10 +217,12 @@ impl Client {
 
     /// The probes run in their own tasks, so that one outlasts a read that a mirror answers first.
     async fn wait_for_outage(&self, log: LogId) {
-        let (outages, interval) = (&self.get_session().0.outages, self.get_probe_interval());
+        let outages = &self.get_session().0.outages;
+        let interval = self.get_probe_interval();
         loop {
             {
-                let (mut probe_times, now) = (outages.probe_times.lock(), self.get_time());
+                let mut probe_times = outages.probe_times.lock();
+                let now = self.get_time();
                 if probe_times.get(&log).is_none_or(|probe_time| *probe_time <= now) {
                     probe_times.insert(log, now + interval);
                     self.start_task(self.clone().probe_validators(log));

@@ -28,7 +28,8 @@ impl MirrorReport {
         statuses: &[(NodeId, &ValidatorStatus)],
     ) -> Option<Self> {
         let registry = &head.state.registry;
-        let (current_log, mirror_centers) = (registry.get_current_log(center)?, list_mirror_centers(registry, center));
+        let current_log = registry.get_current_log(center)?;
+        let mirror_centers = list_mirror_centers(registry, center);
         if !registry.parameters.has_wan || mirror_centers.is_empty() {
             return None;
         }

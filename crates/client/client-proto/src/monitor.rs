@@ -15,8 +15,10 @@ use std::time::Duration;
 
 /// Every client runs this task, and in each interval one of a session's clients does the work.
 pub(crate) fn run_monitor(client: &Client) -> impl Future<Output = ()> + use<> {
-    let (state, scheduler) = (Arc::downgrade(&client.0), client.0.scheduler.clone());
-    let (clock, interval) = (client.get_session().0.clock.clone(), client.get_timeouts().monitor_interval);
+    let state = Arc::downgrade(&client.0);
+    let scheduler = client.0.scheduler.clone();
+    let clock = client.get_session().0.clock.clone();
+    let interval = client.get_timeouts().monitor_interval;
     async move {
         loop {
             Scheduler::sleep_until(&scheduler, &clock, clock().saturating_add(interval)).await;
@@ -71,7 +73,8 @@ impl Client {
     pub async fn fetch_revocations(&self, center: NodeId) -> Result<Vec<SignedGovernance>, ClientError> {
         let fetch_verified = |channel: Arc<Channel>| async move {
             let operations = expect_response!(channel, Request::GetRevocations, Revocations);
-            let (context, head) = (self.get_session().get_context(), self.get_session().get_head());
+            let context = self.get_session().get_context();
+            let head = self.get_session().get_head();
             // A failure means that the validator is faulty, or that its head has other governance keys.
             let is_valid =
                 |signed: &SignedGovernance| signed.verify(context, &head.state.registry.governance_keys).is_ok();
@@ -97,7 +100,8 @@ impl Client {
     ///
     /// A long-lived client does this in the background; a short-lived one should call it before it exits.
     pub async fn audit_certificates(&self) -> Vec<LogId> {
-        let (trust, head) = (self.get_trust(), self.get_session().get_head());
+        let trust = self.get_trust();
+        let head = self.get_session().get_head();
         let audits: Vec<_> = {
             let mut audits = trust.audits.lock();
             audits.retain(|log, _| {

@@ -75,7 +75,8 @@ impl Client {
 
     /// Signs `changes`, logs them at `center`, and waits until a gateway holds them.
     pub async fn log_plan_changes(&self, center: NodeId, changes: &[PlanChange]) -> Result<(), ClientError> {
-        let (planner, session) = (self.get_principal()?, self.get_session());
+        let planner = self.get_principal()?;
+        let session = self.get_session();
         if !session
             .get_head()
             .state
@@ -85,7 +86,8 @@ impl Client {
         {
             return Err(SubmissionError::MissingRole { client: planner, position: 0, roles: &[Role::Planner] }.into());
         }
-        let (submitter, timeout) = (self.open_submitter(center), self.get_timeouts().request);
+        let submitter = self.open_submitter(center);
+        let timeout = self.get_timeouts().request;
         let create_timeout = |failure: &str| ClientError::Timeout {
             center,
             timeout_ms: timeout.as_millis(),

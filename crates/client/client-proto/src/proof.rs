@@ -66,7 +66,8 @@ impl Client {
         location: EntryLocation,
         leaf_hash: Option<Hash>,
     ) -> Result<ProvenEntry, ClientError> {
-        let (log, is_uncertified) = (location.log, &AtomicBool::new(false));
+        let log = location.log;
+        let is_uncertified = &AtomicBool::new(false);
         let read_entry = async |asks_all| {
             let fetch_entry = |channel| async move {
                 let result = self.fetch_entry(channel, location, leaf_hash).await.and_then(|proven| {

@@ -77,7 +77,8 @@ impl<T> Tally<T> {
         let list_keys =
             |predicate: fn(&Refusal) -> bool| list_refusals().filter(move |(_, refusal)| predicate(refusal));
         let count_keys = |predicate| count_voters(voters, list_keys(predicate).flat_map(|(key, _)| key));
-        let (one_honest, quorum) = (Agreement::OneHonest.get_answer_count(voters), voters.get_quorum_size());
+        let one_honest = Agreement::OneHonest.get_answer_count(voters);
+        let quorum = voters.get_quorum_size();
         // A refused handshake has no channel and so no key. Each address still counts only once.
         let invalid_refusals: Vec<_> = list_keys(|refusal| matches!(refusal, Refusal::Invalid(_))).collect();
         if invalid_refusals.len() >= one_honest {
@@ -146,7 +147,8 @@ impl Client {
     where
         Attempt: Future<Output = Result<T, ClientError>>,
     {
-        let (slots, attempt) = (self.get_session().get_slots(center).ok()?, &attempt);
+        let slots = self.get_session().get_slots(center).ok()?;
+        let attempt = &attempt;
         let attempts = slots.iter().map(|slot| Box::pin(async move { attempt(self.get_channel(slot).await?).await }));
         let result = self.limit_time(self.get_timeouts().failover * 20, select_ok(attempts)).await;
         Some(result?.ok()?.0)
@@ -227,7 +229,8 @@ impl Client {
                 }
             }
             if self.get_time() >= deadline {
-                let (timeout_ms, failures) = (timeouts.request.as_millis(), tally.describe_failures(slots));
+                let timeout_ms = timeouts.request.as_millis();
+                let failures = tally.describe_failures(slots);
                 return Err(ClientError::Timeout { center, timeout_ms, failures });
             }
             if !is_progress {

@@ -66,7 +66,8 @@ impl Client {
     /// return. Those above the root's last anchor are orphaned. Those below it cannot be compared with that anchor,
     /// because later entries are lost. The result is empty at the end of them.
     pub async fn read_non_final_entries(&self, start: EntryLocation, max_count: u32) -> Result<Vec<Leaf>, ClientError> {
-        let (log, max_count) = (start.log, max_count.clamp(1, MAX_BATCH_ENTRY_COUNT));
+        let log = start.log;
+        let max_count = max_count.clamp(1, MAX_BATCH_ENTRY_COUNT);
         let fetch_leaves = |channel: Arc<Channel>| async move {
             let request = Request::ReadNonFinalEntries { log, start_index: start.index, max_count };
             let batch = *expect_response!(channel, request, Entries);
@@ -225,7 +226,8 @@ impl Client {
         is_expected: impl Fn(&EntryLocation, &Leaf) -> bool,
     ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
         let entries = &Mutex::new(BTreeMap::new());
-        let (request, is_expected) = (&request, &is_expected);
+        let request = &request;
+        let is_expected = &is_expected;
         // Each validator proves the entries that it names, so one that names false ones delays only its own answer.
         let prove_entry = |channel, location| async move {
             if entries.lock().contains_key(&location) {

@@ -92,7 +92,8 @@ impl Subscription {
 
     /// Returns the anchor of the current log and whether that log is active, unless it is active and undisputed.
     fn get_ruling(&self) -> Option<(Checkpoint, bool)> {
-        let (log, session) = (self.position.log, self.client.get_session());
+        let log = self.position.log;
+        let session = self.client.get_session();
         let state = session.get_root_log(log)?;
         let is_active = state.status.is_active();
         (!is_active || session.get_evidence(log).is_some()).then(|| (state.get_checkpoint(log), is_active))
@@ -160,12 +161,16 @@ impl Subscription {
     }
 
     fn rewind_position(&mut self, index: u64) -> ClientError {
-        (self.position.index, self.frontier, self.root_final_index) = (index, None, index);
+        self.position.index = index;
+        self.frontier = None;
+        self.root_final_index = index;
         ClientError::SubscriptionRewound(self.position)
     }
 
     fn enter_next_epoch(&mut self) {
         let log = LogId { epoch: self.position.log.epoch + 1, ..self.position.log };
-        (self.position, self.frontier, self.root_final_index) = (EntryLocation { log, index: 0 }, None, 0);
+        self.position = EntryLocation { log, index: 0 };
+        self.frontier = None;
+        self.root_final_index = 0;
     }
 }

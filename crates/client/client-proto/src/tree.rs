@@ -98,7 +98,8 @@ impl Client {
         root_record: &RecordProof,
         channel: &Channel,
     ) -> Result<AcceptedTree, ClientError> {
-        let (trust, anchor) = (self.get_trust(), root_record.record.checkpoint);
+        let trust = self.get_trust();
+        let anchor = root_record.record.checkpoint;
         if *certificate.get_checkpoint() != anchor {
             return Err(ClientError::from_invalid_answer("the root record is for another tree"));
         }
@@ -122,7 +123,8 @@ impl Client {
     ) -> Result<(), ClientError> {
         let is_first_smaller = first.get_checkpoint().size <= second.get_checkpoint().size;
         let (smaller, larger) = if is_first_smaller { (first, second) } else { (second, first) };
-        let (prefix, tree) = (smaller.get_checkpoint(), larger.get_checkpoint());
+        let prefix = smaller.get_checkpoint();
+        let tree = larger.get_checkpoint();
         let (proof, prefix_root) = match extension.filter(|_| is_first_smaller) {
             _ if prefix.size == tree.size => (None, tree.root),
             Some(proof) => {

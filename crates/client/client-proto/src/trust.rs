@@ -265,7 +265,8 @@ impl TrustStore {
 pub(crate) fn check_same_block(head: &RootSnapshot, other: &orbital_protocol::BlockHeader) -> Result<(), ClientError> {
     let known = &head.head.header;
     if known.get_position() == other.get_position() && known != other {
-        let (known_hash, other_hash) = (known.compute_id().hash, other.compute_id().hash);
+        let known_hash = known.compute_id().hash;
+        let other_hash = other.compute_id().hash;
         return Err(ClientError::ConflictingHeads { height: known.height, known_hash, other_hash });
     }
     Ok(())

@@ -68,10 +68,8 @@ impl OrderCodec {
         now_ms: u64,
         read_image: &Bound<'_, PyAny>,
     ) -> PyResult<String> {
-        let (file, mut images) = (
-            CampaignFile::parse_named(file_name, text).map_err(create_value_error)?,
-            std::collections::BTreeMap::new(),
-        );
+        let file = CampaignFile::parse_named(file_name, text).map_err(create_value_error)?;
+        let mut images = std::collections::BTreeMap::new();
         for path in file.list_image_paths() {
             images.extend(BlobId::from_bytes(read_image.call1((path,))?.extract()?).map(|id| (path.to_owned(), id)));
         }

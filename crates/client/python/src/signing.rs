@@ -57,7 +57,8 @@ impl SigningKey {
         sequence: u64,
         entries_json: &str,
     ) -> PyResult<(Vec<u8>, u32)> {
-        let (log, entries) = (LogId { center: NodeId(center), epoch }, parse_json("entries", entries_json)?);
+        let log = LogId { center: NodeId(center), epoch };
+        let entries = parse_json("entries", entries_json)?;
         let stream = SubmissionStream { id: rand::random(), is_continuation: false };
         let submission = Submission { log, client: PrincipalId(principal), sequence, stream, entries };
         Ok((codec::encode(&submission.sign(&genesis.context, &self.0)), stream.get_tag()))

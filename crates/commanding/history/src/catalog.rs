@@ -187,8 +187,8 @@ impl CommandCatalog {
     fn evict_entry(&mut self, location: EntryLocation) {
         let is_order = |entry: &LoggedEntry| matches!(entry.leaf.entry, Entry::Command(_));
         let entry = &self.entries[&location];
-        let (principal, command) =
-            (entry.leaf.client, Self::get_command_id(&entry.leaf.entry).filter(|_| is_order(entry)));
+        let principal = entry.leaf.client;
+        let command = Self::get_command_id(&entry.leaf.entry).filter(|_| is_order(entry));
         self.evicted_principals.entry(location.log).or_default().insert(principal);
         self.remove_entry(location);
         let command = command.filter(|command| !self.list_entries(command).any(is_order));

@@ -201,7 +201,8 @@ impl CommandReport {
         let (copy, authorization, former_authorization) = judge_copies(keys, copies, !outcomes.is_empty())?;
 
         let Authorization { class, is_authorized, registry_sequence } = authorization;
-        let (status, last_kind) = (copy.entry.status, outcomes.last().map(|outcome| outcome.kind));
+        let status = copy.entry.status;
+        let last_kind = outcomes.last().map(|outcome| outcome.kind);
         let has_finality = |class| class == CommandClass::Routine || status == EntryStatus::RootFinal;
         let stage = match (last_kind, status) {
             (Some(kind), _) => CommandStage::Reported(kind),
@@ -296,7 +297,9 @@ fn list_satellite_statements<'a>(
     keys: FleetKeys<'_>,
     entries: &[&'a LoggedEntry],
 ) -> (Vec<&'a LoggedEntry>, Vec<&'a LoggedEntry>) {
-    let (mut encodings, mut statements, mut replaced_key_statements) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let mut encodings = BTreeSet::new();
+    let mut statements = Vec::new();
+    let mut replaced_key_statements = Vec::new();
     for entry in entries {
         let Some(outcome) = entry.leaf.entry.get_outcome() else { continue };
         let is_new = encodings.insert(codec::encode(&entry.leaf.entry));
@@ -320,7 +323,8 @@ fn list_satellite_statements<'a>(
 /// Boots are ordered by their first entry and the outcomes of a boot by sequence number, so neither a replay nor the
 /// satellite's clock can reorder them.
 fn sort_outcomes(statements: &[&LoggedEntry], target: NodeId) -> Vec<(Outcome, Option<BootId>)> {
-    let (mut boots, mut ranked) = (Vec::new(), Vec::<(_, &Outcome, _)>::new());
+    let mut boots = Vec::new();
+    let mut ranked = Vec::<(_, &Outcome, _)>::new();
     for entry in statements.iter().map(|entry| &entry.leaf.entry) {
         let Some(outcome) = entry.get_outcome().filter(|outcome| outcome.satellite == target) else { continue };
         let (boot, sequence) = entry.get_link().map(|signed| (signed.link.boot, signed.link.sequence)).unzip();
@@ -337,7 +341,8 @@ fn sort_outcomes(statements: &[&LoggedEntry], target: NodeId) -> Vec<(Outcome, O
 
 /// Lists the distinct claims of gateways. A claim that the window ended counts only if the ledger's time agrees.
 fn list_deliveries(entries: &[&LoggedEntry], order: &CommandOrder) -> Vec<Delivery> {
-    let (mut encodings, mut deliveries) = (BTreeSet::new(), Vec::new());
+    let mut encodings = BTreeSet::new();
+    let mut deliveries = Vec::new();
     for Leaf { time, entry, .. } in entries.iter().map(|entry| &entry.leaf) {
         let Entry::Delivery(delivery) = entry else { continue };
         if delivery.event == DeliveryEvent::Expired && *time < order.not_after {

@@ -3,7 +3,7 @@
 use crate::FleetKeys;
 use orbital_protocol::*;
 
-/// The standing of the key that signed a statement, at the time when the statement was logged.
+/// The voting_status of the key that signed a statement, at the time when the statement was logged.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum KeyValidity {
     Valid,

@@ -83,7 +83,9 @@ impl CampaignFile {
                 format!("a campaign needs a name of 1 to {MAX_NAME_BYTES} bytes, and at least one [[step]]").into()
             );
         }
-        let (mut orders, mut follows_previous, mut sequences) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut orders = Vec::new();
+        let mut follows_previous = Vec::new();
+        let mut sequences = BTreeMap::new();
         for (step, number) in self.steps.iter().zip(1..) {
             let add_number = |error| OrderError::InvalidInput(format!("step {number}: {error}"));
             let action = step.create_action(&context.state.registry, dictionaries, images).map_err(add_number)?;
@@ -188,7 +190,8 @@ impl Step {
 fn link_orders(name: &str, orders: &mut [CommandOrder], follows_previous: &[bool], registry: &Registry) {
     let needs_approver = orders.iter().any(|order| order.needs_two_signers(registry));
     let command_count = u16::try_from(orders.len()).expect("the caller has checked MAX_CAMPAIGN_COMMAND_COUNT");
-    let (mut previous, mut last_by_satellite) = (None, BTreeMap::new());
+    let mut previous = None;
+    let mut last_by_satellite = BTreeMap::new();
     for ((order, follows_previous), index) in orders.iter_mut().zip(follows_previous).zip(0..) {
         order.predecessor = last_by_satellite.get(&order.satellite).copied().filter(|_| *follows_previous);
         order.extensions.needs_approver = needs_approver;
@@ -214,8 +217,8 @@ impl Sequence {
         is_independent: bool,
         context: &DraftContext,
     ) -> Result<(), OrderError> {
-        let (satellite, ready_time) =
-            (order.satellite, if is_independent { MissionTime::ZERO } else { self.earliest_time });
+        let satellite = order.satellite;
+        let ready_time = if is_independent { MissionTime::ZERO } else { self.earliest_time };
         self.earliest_time = ready_time.max(order.execute_at.unwrap_or(order.not_before));
         self.command_count += 1;
         if self.command_count > MAX_COMMANDS_PER_SATELLITE {

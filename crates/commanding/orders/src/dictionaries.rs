@@ -61,7 +61,8 @@ impl Dictionaries {
     }
 
     fn decode_packet(&self, registry: &Registry, order: &CommandOrder, packet: &[u8]) -> Result<Decoding, OrderError> {
-        let (id, registered) = (select_dictionary(registry, order)?, &registry.extensions.dictionaries);
+        let id = select_dictionary(registry, order)?;
+        let registered = &registry.extensions.dictionaries;
         let mut decoding = self.get_dictionary(id)?.decode_packet(packet);
         let Decoding::Decoded(command) = &mut decoding else { return Ok(decoding) };
         if id != registered[0] {

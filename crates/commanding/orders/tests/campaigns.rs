@@ -36,7 +36,8 @@ impl Fixture {
     }
 
     fn set_dictionary(&mut self, text: &str) {
-        let (id, mut registry) = (BlobId::from_bytes(text.as_bytes()).unwrap(), Registry::clone(&self.state.registry));
+        let id = BlobId::from_bytes(text.as_bytes()).unwrap();
+        let mut registry = Registry::clone(&self.state.registry);
         registry.extensions.set_dictionary(id);
         self.state.registry = Hashed::new(registry);
         self.dictionaries.insert_download(id, Ok(text.into()));
@@ -48,7 +49,8 @@ impl Fixture {
 
     /// The mission starts at 2030-01-01T00:00:00Z.
     fn draft_file(&self, file_name: &str, text: &str) -> Result<Vec<CommandOrder>, OrderError> {
-        let (owner, utc) = (FleetSpec::FIRST_OPERATOR, UtcScale::new(1_893_456_000_000));
+        let owner = FleetSpec::FIRST_OPERATOR;
+        let utc = UtcScale::new(1_893_456_000_000);
         let context = DraftContext { state: self.state.clone(), owner, utc, now: MissionTime(1000) };
         CampaignFile::parse_named(file_name, text)?.draft_orders(&context, &self.dictionaries, &Default::default())
     }
@@ -116,7 +118,8 @@ fn name_the_step_and_cause_of_each_mistake() {
 #[test]
 fn decode_under_the_signed_dictionary_only_if_the_registry_names_it() {
     let mut fixture = Fixture::new();
-    let (first_state, old_burn) = (fixture.state.clone(), fixture.draft_orders(CAMPAIGN).unwrap().remove(3));
+    let first_state = fixture.state.clone();
+    let old_burn = fixture.draft_orders(CAMPAIGN).unwrap().remove(3);
     fixture.set_dictionary(&DICTIONARY.replace("m/s", "km/s"));
     let text = fixture.decode_order(&old_burn);
     assert!(text.starts_with("/fleet/burn(delta_v = 0.5 m/s") && text.contains("gives /fleet/burn(delta_v = 0.5 km/s"));

@@ -27,7 +27,8 @@ impl BitWriter {
         if self.position >= MAX_BIT_COUNT {
             return Err(format!("the packet exceeds {MAX_COMMAND_PACKET_BYTES} bytes"));
         }
-        let (index, mask) = (self.position / 8, 0x80 >> (self.position % 8));
+        let index = self.position / 8;
+        let mask = 0x80 >> (self.position % 8);
         self.bytes.resize(self.bytes.len().max(index + 1), 0);
         self.bytes[index] = if bit { self.bytes[index] | mask } else { self.bytes[index] & !mask };
         self.position += 1;

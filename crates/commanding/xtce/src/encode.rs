@@ -204,7 +204,8 @@ impl<'a> Encoder<'a> {
         }
         let used_bits = self.writer.position - start;
         let size_bits = size_bits.unwrap_or(used_bits);
-        let (needed_bits, max_bits) = (used_bits.max(size_bits), size_bits.min(buffer.max_size_bits));
+        let needed_bits = used_bits.max(size_bits);
+        let max_bits = size_bits.min(buffer.max_size_bits);
         if needed_bits > max_bits {
             return Err(format!("the value takes {} bytes; the limit is {}", needed_bits.div_ceil(8), max_bits / 8));
         }

@@ -254,7 +254,9 @@ impl Scalar {
                 _ => Err(format!("{raw} does not fit a 32-bit float")),
             };
         }
-        let (integer, range, modulus) = (raw.to_integer()?, self.get_integer_range(), 1 << self.size_bits);
+        let integer = raw.to_integer()?;
+        let range = self.get_integer_range();
+        let modulus = 1 << self.size_bits;
         if !range.contains(&integer) {
             return Err(format!("the raw value {integer} does not fit {} bits ({range:?})", self.size_bits));
         }
@@ -267,7 +269,8 @@ impl Scalar {
     }
 
     pub fn unpack_raw(&self, bits: u64) -> Number {
-        let (integer, modulus) = (i128::from(bits), 1 << self.size_bits);
+        let integer = i128::from(bits);
+        let modulus = 1 << self.size_bits;
         match self.encoding {
             NumberEncoding::Ieee754 if self.size_bits == 64 => Number::Float(f64::from_bits(bits)),
             NumberEncoding::Ieee754 => {

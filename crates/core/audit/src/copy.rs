@@ -31,7 +31,8 @@ impl LogCopy {
 
     /// Lists the unverified governance entries before the first corrupt record.
     pub fn list_operations(&self) -> Result<Vec<LoggedOperation>, StorageError> {
-        let (mut operations, mut offset) = (Vec::new(), 0);
+        let mut operations = Vec::new();
+        let mut offset = 0;
         while let (records, byte_count @ 1..) = self.read_records(offset)? {
             for record in records {
                 for entry in record.signed.submission.entries {

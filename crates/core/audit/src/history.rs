@@ -70,7 +70,8 @@ impl HistoryCollector {
             .iter()
             .filter_map(|log| Some((log, log.find_record(&self.witnessed_anchors, &self.heads)?)))
             .collect();
-        let (mut entries, mut sources) = (Vec::new(), BTreeMap::new());
+        let mut entries = Vec::new();
+        let mut sources = BTreeMap::new();
         for (log, record) in &anchored_logs {
             for (index, leaf) in log.leaves.iter().filter(|(index, _)| *index < record.record.checkpoint.size) {
                 let location = EntryLocation { log: log.log, index: *index };

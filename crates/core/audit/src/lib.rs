@@ -207,8 +207,10 @@ impl Scan {
         are_keys_complete: bool,
         stored_tree: Option<&LogReader>,
     ) -> Result<(), Finding> {
-        let (submission, start) = (&record.signed.submission, self.frontier.get_end());
-        let (client, sequence) = (submission.client, submission.sequence);
+        let submission = &record.signed.submission;
+        let start = self.frontier.get_end();
+        let client = submission.client;
+        let sequence = submission.sequence;
         let create_finding = |cause| Finding { indexes: start..start + submission.entries.len().max(1) as u64, cause };
         let next_sequence = self.next_sequences.entry(client).or_default();
         if (submission.log, record.first_index, sequence) != (self.log, start, *next_sequence)
@@ -217,7 +219,8 @@ impl Scan {
         {
             return Err(create_finding(Cause::Order));
         }
-        (*next_sequence, self.last_time) = (sequence + 1, record.time);
+        *next_sequence = sequence + 1;
+        self.last_time = record.time;
         if !is_signed {
             if are_keys_complete {
                 return Err(create_finding(Cause::Signature { client, sequence }));

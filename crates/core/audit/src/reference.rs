@@ -21,8 +21,10 @@ pub fn find_first_altered_entry(copy: &LogCopy, reference: &LogCopy) -> Result<O
             return Ok(None);
         }
         let range = offset..offset + byte_count;
-        let (actual, expected) = (copy.read_bytes(range.clone())?, reference.read_bytes(range)?);
-        let (mut actual, mut expected) = (&actual[..], &expected[..]);
+        let actual = copy.read_bytes(range.clone())?;
+        let expected = reference.read_bytes(range)?;
+        let mut actual = &actual[..];
+        let mut expected = &expected[..];
         for record in &records {
             let length = get_record_bytes(record) as usize;
             let actual = actual.split_off(..length.min(actual.len())).unwrap_or_default();

@@ -86,10 +86,12 @@ mod tests {
 
     #[test]
     fn match_single_hashes_at_every_length() {
-        let (mut hasher, mut expected) = (BatchHasher::default(), Vec::new());
+        let mut hasher = BatchHasher::default();
+        let mut expected = Vec::new();
         for length in 0..=200u8 {
             let bytes = Vec::from_iter(0..length);
-            let (left, right) = (hash_leaf(&bytes), Hash([length; 32]));
+            let left = hash_leaf(&bytes);
+            let right = Hash([length; 32]);
             hasher.add_leaf(&bytes);
             hasher.add_children(&left, &right);
             expected.extend([left, hash_children(&left, &right)]);
@@ -101,8 +103,10 @@ mod tests {
     fn append_leaves_like_single_appends() {
         let leaves = Vec::from_iter((0..150u8).map(|index| hash_leaf(&[index])));
         for (start, split_index) in (0..10).flat_map(|start| (0..=150).map(move |index| (start, index))) {
-            let (mut batched, mut single) = (CompactRange::create_empty(start), CompactRange::create_empty(start));
-            let (mut nodes, mut expected_nodes) = (Vec::new(), Vec::new());
+            let mut batched = CompactRange::create_empty(start);
+            let mut single = CompactRange::create_empty(start);
+            let mut nodes = Vec::new();
+            let mut expected_nodes = Vec::new();
             for part in [&leaves[..split_index], &leaves[split_index..]] {
                 batched.append_leaves(part, |level, hashes| nodes.extend(hashes.iter().map(|hash| (level, *hash))));
             }

@@ -65,7 +65,8 @@ pub fn verify_consistency(
     // The first node is the old tree's last subtree. The proof omits it if it is the whole old tree.
     let seed_count = usize::from(nodes.first().is_some_and(|leaves| leaves.end == old_size));
     let seed = if seed_count == 1 { proof[0] } else { old_root };
-    let (mut old_hash, mut new_hash) = (seed, seed);
+    let mut old_hash = seed;
+    let mut new_hash = seed;
     for (leaves, sibling) in nodes.iter().zip(proof).skip(seed_count) {
         if leaves.start >= old_size {
             new_hash = hash_children(&new_hash, sibling);

@@ -183,8 +183,9 @@ pub struct HashedRange {
 
 impl HashedRange {
     pub fn new(start: u64, leaf_hashes: &[Hash]) -> Self {
-        let (mut nodes, mut hasher, mut offset) =
-            (Vec::with_capacity(2 * leaf_hashes.len()), BatchHasher::default(), 0);
+        let mut nodes = Vec::with_capacity(2 * leaf_hashes.len());
+        let mut hasher = BatchHasher::default();
+        let mut offset = 0;
         nodes.extend_from_slice(leaf_hashes);
         for (height, _) in list_subtrees(start, start + leaf_hashes.len() as u64) {
             let mut row = offset..offset + (1 << height);

@@ -12,7 +12,8 @@ fn parse_proof(case: &Value) -> Option<Vec<Hash>> {
 }
 
 fn check_inclusion(case: &Value) -> Option<()> {
-    let (index, tree_size) = (case["leaf_index"].as_u64().unwrap(), case["tree_size"].as_u64().unwrap());
+    let index = case["leaf_index"].as_u64().unwrap();
+    let tree_size = case["tree_size"].as_u64().unwrap();
     verify_inclusion(
         parse_hash(&case["leaf_hash"])?,
         index,
@@ -24,8 +25,10 @@ fn check_inclusion(case: &Value) -> Option<()> {
 }
 
 fn check_consistency(case: &Value) -> Option<()> {
-    let (old_size, new_size) = (case["old_size"].as_u64().unwrap(), case["new_size"].as_u64().unwrap());
-    let (old_root, new_root) = (parse_hash(&case["old_root_hash"])?, parse_hash(&case["new_root_hash"])?);
+    let old_size = case["old_size"].as_u64().unwrap();
+    let new_size = case["new_size"].as_u64().unwrap();
+    let old_root = parse_hash(&case["old_root_hash"])?;
+    let new_root = parse_hash(&case["new_root_hash"])?;
     verify_consistency(old_size, new_size, &parse_proof(case)?, old_root, new_root).ok()
 }
 

@@ -38,7 +38,8 @@ proptest! {
         let leaves = list_leaves(size);
         let tree: MemoryTree = leaves.iter().copied().collect();
         let old_size = last_old_index + 1;
-        let (root, old_root) = (compute_reference_root(&leaves), compute_reference_root(&leaves[..old_size as usize]));
+        let root = compute_reference_root(&leaves);
+        let old_root = compute_reference_root(&leaves[..old_size as usize]);
         prop_assert_eq!(tree.compute_root(), root);
         prop_assert_eq!(compute_root(&tree, old_size), Ok(old_root));
 

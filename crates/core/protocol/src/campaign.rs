@@ -37,7 +37,8 @@ impl CommandOrder {
 
 /// Splits `entries` into the fewest submissions, in order.
 pub fn split_submissions(entries: impl IntoIterator<Item = Entry>) -> Vec<Vec<Entry>> {
-    let (mut submissions, mut last_bytes) = (Vec::<Vec<Entry>>::new(), 0);
+    let mut submissions = Vec::<Vec<Entry>>::new();
+    let mut last_bytes = 0;
     for entry in entries {
         let size = codec::get_encoded_size(&entry);
         last_bytes += size;

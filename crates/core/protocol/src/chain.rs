@@ -85,7 +85,8 @@ impl CommandCopy {
             }
             CommandFinality::RootFinal(_) => None,
         };
-        let (log, command) = (bundle.get_checkpoint().log, bundle.get_command()?.clone());
+        let log = bundle.get_checkpoint().log;
+        let command = bundle.get_command()?.clone();
         Ok(Self { log, index: bundle.index, time, client, tagged_sequence, position, command, ground_proof })
     }
 
@@ -129,7 +130,8 @@ pub const MAX_LINK_BYTES: usize = 12 * 1024;
 impl SignedLink {
     /// Checks the satellite's signature and that the parts of the link agree. It does not check the copy's signatures.
     pub fn verify(&self, verifier: &RootVerifier) -> Result<KeyStatus, ChainError> {
-        let (link, size) = (&self.link, codec::get_encoded_size(self));
+        let link = &self.link;
+        let size = codec::get_encoded_size(self);
         if size > MAX_LINK_BYTES {
             return Err(ChainError::LinkTooLarge(size));
         }
@@ -195,13 +197,14 @@ pub struct ReceivedChainHead {
 impl ReceivedChainHead {
     /// Returns how far the satellite's clock is ahead of the gateway's, less the transmission delay.
     pub fn get_clock_offset_ms(&self) -> i64 {
-        let (time, received_at) = (self.signed.head.time.0, self.received_at.0);
+        let time = self.signed.head.time.0;
+        let received_at = self.received_at.0;
         let magnitude = i64::try_from(time.abs_diff(received_at)).unwrap_or(i64::MAX);
         if time < received_at { -magnitude } else { magnitude }
     }
 }
 
-/// The standing of the key that signed a satellite's statement, under the newest committee that the verifier knows.
+/// The voting_status of the key that signed a satellite's statement, under the newest committee that the verifier knows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum KeyStatus {

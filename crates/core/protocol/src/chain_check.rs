@@ -127,7 +127,8 @@ impl ChainReport {
             && [last.cause, period.cause] == [UnprovenCause::Branch; 2]
             && last.from.max(period.from) <= last.until.min(period.until)
         {
-            (last.from, last.until) = (last.from.min(period.from), last.until.max(period.until));
+            last.from = last.from.min(period.from);
+            last.until = last.until.max(period.until);
         } else {
             self.unproven_periods.push(period);
         }
@@ -142,7 +143,8 @@ pub fn check_chain(points: impl IntoIterator<Item = ChainPoint>, period: RangeIn
     let points = sort_points(points);
     let mut report = ChainReport { branches: find_branches(&points, &period), ..ChainReport::default() };
     let clip_period = |first: MissionTime, second: MissionTime, cause: UnprovenCause| {
-        let (from, until) = (first.min(second).max(*period.start()), first.max(second).min(*period.end()));
+        let from = first.min(second).max(*period.start());
+        let until = first.max(second).min(*period.end());
         (from <= until).then_some(UnprovenPeriod { from, until, cause })
     };
     let mut previous: Option<&ChainPoint> = None;
@@ -176,7 +178,8 @@ fn get_proven_time(previous_time: MissionTime, point: &ChainPoint, cause: Unprov
 
 /// Returns the points in chain order. Copies of one link may differ in time, and the earliest remains.
 fn sort_points(points: impl IntoIterator<Item = ChainPoint>) -> Vec<ChainPoint> {
-    let (mut sorted, mut link_hashes) = (Vec::new(), BTreeSet::new());
+    let mut sorted = Vec::new();
+    let mut link_hashes = BTreeSet::new();
     for point in BTreeSet::from_iter(points) {
         let is_new = match point.kind {
             PointKind::Link { .. } => link_hashes.insert(point.hash),

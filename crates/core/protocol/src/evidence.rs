@@ -94,7 +94,8 @@ impl ForkEvidence {
     }
 
     fn check_conflict(&self) -> Result<(), EvidenceError> {
-        let (smaller, larger) = (self.smaller.get_checkpoint(), self.larger.get_checkpoint());
+        let smaller = self.smaller.get_checkpoint();
+        let larger = self.larger.get_checkpoint();
         if smaller.log != larger.log {
             return Err(EvidenceError::DifferentLogs(smaller.log, larger.log));
         }

@@ -173,7 +173,8 @@ impl SignedGovernance {
             let signatures = self.signatures.iter().filter(|(key, _)| set.keys.contains(key));
             let claims: Vec<_> =
                 signatures.map(|&(key, signature)| SignatureClaim { key, message, signature }).collect();
-            let (signer_count, quorum_size) = (claims.len(), set.threshold.into());
+            let signer_count = claims.len();
+            let quorum_size = set.threshold.into();
             if signer_count < quorum_size {
                 return Err(CertificateError::InsufficientSigners { signer_count, quorum_size }.into());
             }

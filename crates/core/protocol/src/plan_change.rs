@@ -165,7 +165,8 @@ impl PlanChangeSet {
     }
 
     fn evict_excess_changes(&mut self) {
-        let (mut counts, mut evicted_keys) = (BTreeMap::<PrincipalId, usize>::new(), Vec::new());
+        let mut counts = BTreeMap::<PrincipalId, usize>::new();
+        let mut evicted_keys = Vec::new();
         for (key, signed) in self.changes.iter().rev() {
             let count = counts.entry(signed.change.planner).or_default();
             *count += 1;

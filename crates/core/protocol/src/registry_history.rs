@@ -219,7 +219,8 @@ impl Replay<'_> {
     }
 
     fn collect_ancestors(&self, head_index: usize) -> RegistryHistory {
-        let (mut pending_indexes, mut versions) = (BTreeSet::from([head_index]), Vec::new());
+        let mut pending_indexes = BTreeSet::from([head_index]);
+        let mut versions = Vec::new();
         while let Some(index) = pending_indexes.pop_last() {
             versions.push(self.create_version(&self.steps[index]));
             pending_indexes.extend(&self.steps[index].parent_indexes);

@@ -93,7 +93,8 @@ fn derive_proof_file_of_each_entry_in_every_selection() {
 #[test]
 fn reject_batch_with_any_byte_changed() {
     let fleet = TestFleet::create_standard(&FleetSpec::new(4, 1));
-    let (verifier, proofs) = (fleet.create_verifier(), prove_entries(&fleet, 13, 23));
+    let verifier = fleet.create_verifier();
+    let proofs = prove_entries(&fleet, 13, 23);
     for batch in [create_batch(&proofs[12], 0b10_0110), create_batch(&proofs[21], 0b1_0011 << 13)] {
         assert_eq!(batch.verify(&verifier).unwrap().len(), 4);
         let bytes = codec::encode(&batch);

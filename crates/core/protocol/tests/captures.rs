@@ -19,7 +19,8 @@ fn read_counts(input: &[u8], layout: CaptureLayout) -> (u64, u64, u64) {
 }
 
 fn read_packets(input: &[u8], layout: CaptureLayout) -> Result<Vec<Vec<u8>>, CaptureError> {
-    let (mut reader, mut packets) = (CaptureReader::new(input, layout)?, Vec::new());
+    let mut reader = CaptureReader::new(input, layout)?;
+    let mut packets = Vec::new();
     while let Some(packet) = reader.read_packet()? {
         packets.push(packet.get_bytes().to_vec());
     }
@@ -62,7 +63,8 @@ fn read_stated_layout_and_refuse_unstated_one() {
             _ => CaptureLayout { has_zero_fill: true, ..BARE },
         };
         let mut input: Vec<u8> = (0..layout.header_bytes).map(|_| generator.random()).collect();
-        let (identification, mut expected) = (generator.random_range(0x800..0x1000), Vec::new());
+        let identification = generator.random_range(0x800..0x1000);
+        let mut expected = Vec::new();
         for sequence_count in 0..generator.random_range(5..40) {
             let mut packet = create_packet(identification, sequence_count, generator.random_range(1..200));
             packet[6..].fill_with(|| if generator.random() { generator.random() } else { 0 });
@@ -106,7 +108,8 @@ fn count_packets_of_published_captures() {
     for (name, packet_count, prefix_bytes) in
         [("cygnss-f7-2022-086.tlm", 101, 0), ("europa-clipper-ecm.bin", 1030, 0), ("suda-2022-130-prefixed.spl", 13, 4)]
     {
-        let (input, layout) = (std::fs::read(directory.join(name)).unwrap(), CaptureLayout { prefix_bytes, ..BARE });
+        let input = std::fs::read(directory.join(name)).unwrap();
+        let layout = CaptureLayout { prefix_bytes, ..BARE };
         assert_eq!(read_counts(&input, layout), (packet_count, 0, 0), "{name}");
         assert_eq!(read_counts(&[&input[..], &[0; 512]].concat(), layout), (packet_count, 512, 0), "{name}");
         for cut_size in 1..20 {

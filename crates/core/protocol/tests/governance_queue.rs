@@ -157,7 +157,8 @@ fn apply_jointly_signed_revocation_before_or_after_the_replacement() {
 #[test]
 fn require_the_threshold_of_every_key_set() {
     let fleet = create_fleet();
-    let (signed, old_keys) = (sign_joint_revocation(&fleet), &fleet.genesis.registry.governance_keys);
+    let signed = sign_joint_revocation(&fleet);
+    let old_keys = &fleet.genesis.registry.governance_keys;
     for keys in [old_keys, &create_new_governance_keys()] {
         for index in 0..signed.signatures.len() {
             let mut altered = signed.clone();
@@ -210,7 +211,9 @@ fn match_known_encoding() {
         9,
         vec![RevokePrincipal { id: PrincipalId(80) }, RevokeKey { key }, readmission],
     );
-    let (key_hex, hash_hex, nonce_hex) = ("aa".repeat(32), "bb".repeat(32), "cc".repeat(16));
+    let key_hex = "aa".repeat(32);
+    let hash_hex = "bb".repeat(32);
+    let nonce_hex = "cc".repeat(16);
     let expected = format!(
         "0000000000000000 04000000 01 50000000 0e {key_hex} 0f 01000000 020000000300 0400000000000000 {hash_hex} \
          060000000700 01000000 0500 {nonce_hex} 00 0d 0900000000000000"
@@ -232,7 +235,8 @@ fn match_known_encoding() {
 
 #[test]
 fn keep_one_byte_per_old_operation_and_still_refuse_and_replay_it() {
-    let (fleet, mut operations) = (create_fleet(), Vec::new());
+    let fleet = create_fleet();
+    let mut operations = Vec::new();
     // The root takes each pair in reverse order of drafting, and refuses one operation in ten.
     for sequence in (0..MAX_OPERATION_RECORD_COUNT as u64 + 400).step_by(2) {
         let block_window = if sequence % 10 == 0 { 0 } else { 1 + sequence as u16 % 7 };

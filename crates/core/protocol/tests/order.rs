@@ -53,7 +53,8 @@ fn encode_order_to_known_bytes() {
         (all, "800500000000000000810600000000000000828309000000"),
         (annotations, &annotations_hex),
     ] {
-        let (order, bytes) = (create_order(extensions), create_bytes(extensions_hex));
+        let order = create_order(extensions);
+        let bytes = create_bytes(extensions_hex);
         assert_eq!(codec::encode(&order), bytes);
         assert_eq!(codec::decode(&bytes).as_ref(), Ok(&order));
         assert_eq!(serde_json::from_str::<CommandOrder>(&serde_json::to_string(&order).unwrap()).unwrap(), order);

@@ -30,7 +30,8 @@ fn append_boot(chain: &[ChainLink], boot: u8, is_disk_current: bool, times: &[u6
 
 fn create_head(last: &ChainLink, time: u64) -> ChainHead {
     let ChainLink { satellite, incarnation, boot, sequence, .. } = *last;
-    let (hash, time) = (last.compute_hash(), MissionTime(time));
+    let hash = last.compute_hash();
+    let time = MissionTime(time);
     ChainHead { satellite, incarnation, boot, link_count: sequence + 1, hash, final_count: 0, time }
 }
 
@@ -155,7 +156,9 @@ fn verify_links_of_rekeyed_and_retired_satellites() {
 #[test]
 fn reject_a_link_with_the_outcome_of_another_satellite() {
     let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
-    let (command, center, time) = (Hash::default(), NodeId::FIRST_CENTER, MissionTime::ZERO);
+    let command = Hash::default();
+    let center = NodeId::FIRST_CENTER;
+    let time = MissionTime::ZERO;
     let outcome = Outcome { command, center, satellite: NodeId(2), kind: OutcomeKind::Executed, time };
     let event = ChainEvent::Outcome { outcome, copy: None };
     let link = ChainLink { event, ..append_boot(&[], 1, false, &[10]).remove(0) };

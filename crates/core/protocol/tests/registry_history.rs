@@ -44,7 +44,8 @@ fn assert_keys(fleet: &TestFleet, history: &RegistryHistory, time_ms: u64, key_n
 #[test]
 fn list_only_keys_that_were_logged_by_a_time() {
     let fleet = create_fleet();
-    let (first, second) = (create_rekey(&fleet, 0, 100), create_rekey(&fleet, 1, 200));
+    let first = create_rekey(&fleet, 0, 100);
+    let second = create_rekey(&fleet, 1, 200);
     let repeated = LoggedOperation { logged_at: MissionTime(900), ..first.clone() };
     let pending = create_rekey(&fleet, 2, 300);
     let history = reconstruct_history(&fleet, &[&first, &second], &[&repeated, &pending, &second, &first]);
@@ -66,7 +67,8 @@ fn exclude_competing_operation_that_lost() {
 #[test]
 fn exclude_operation_without_governance_signatures() {
     let fleet = create_fleet();
-    let (first, second) = (create_rekey(&fleet, 0, 100), create_rekey(&fleet, 1, 200));
+    let first = create_rekey(&fleet, 0, 100);
+    let second = create_rekey(&fleet, 1, 200);
     let mut forged = create_rekey(&fleet, 0, 50);
     forged.governance.signatures.clone_from(&first.governance.signatures);
     let history = reconstruct_history(&fleet, &[&first, &second], &[&forged, &first, &second]);

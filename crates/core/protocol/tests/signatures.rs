@@ -24,7 +24,8 @@ fn certify_chain(fleet: &TestFleet, chain: &[BlockHeader], voters: impl IntoIter
 #[test]
 fn count_descendant_votes_toward_quorum() {
     let fleet = create_fleet();
-    let (chain, committee) = (create_chain(&fleet), &fleet.genesis.registry.committee);
+    let chain = create_chain(&fleet);
+    let committee = &fleet.genesis.registry.committee;
     let certificate = certify_chain(&fleet, &chain, 1..=21);
     assert_eq!(certificate.verify(&fleet.context, committee), Ok(()));
     assert_eq!(certificate.compute_block_id(), chain[0].compute_id());
@@ -35,7 +36,8 @@ fn count_descendant_votes_toward_quorum() {
 #[test]
 fn reject_signer_in_two_groups() {
     let fleet = create_fleet();
-    let (chain, committee) = (create_chain(&fleet), &fleet.genesis.registry.committee);
+    let chain = create_chain(&fleet);
+    let committee = &fleet.genesis.registry.committee;
     let votes: Vec<_> = (1..=7).flat_map(|voter| chain.iter().map(move |header| (voter, header))).collect();
     let votes: Vec<_> =
         votes.into_iter().map(|(voter, header)| fleet.sign_vote(NodeId(voter), Phase::Commit, header)).collect();
@@ -46,7 +48,8 @@ fn reject_signer_in_two_groups() {
 #[test]
 fn reject_altered_certificate() {
     let fleet = create_fleet();
-    let (chain, committee) = (create_chain(&fleet), &fleet.genesis.registry.committee);
+    let chain = create_chain(&fleet);
+    let committee = &fleet.genesis.registry.committee;
     let alterations: [fn(&mut QuorumCertificate); 7] = [
         |certificate| certificate.phase = Phase::Prepare,
         |certificate| certificate.view.rank += 1,
@@ -92,7 +95,8 @@ fn reject_degenerate_and_unproven_keys() {
     let keys = SecretKeys::from_seed([1; 32]).get_node_keys();
     assert!(scheme.verify_node_keys(&keys));
     let mut infinity = NodeKeys { bls: BlsPublicKey([0; 96]), bls_possession: BlsSignature([0; 48]), ..keys.clone() };
-    (infinity.bls.0[0], infinity.bls_possession.0[0]) = (0xc0, 0xc0);
+    infinity.bls.0[0] = 0xc0;
+    infinity.bls_possession.0[0] = 0xc0;
     assert!(!scheme.verify_node_keys(&infinity));
     let other_keys = SecretKeys::from_seed([2; 32]).get_node_keys();
     assert!(!scheme.verify_node_keys(&NodeKeys { bls: other_keys.bls, ..keys.clone() }));
@@ -102,7 +106,8 @@ fn reject_degenerate_and_unproven_keys() {
 
 #[test]
 fn reject_bls_batch_whose_errors_cancel() {
-    let (scheme, message) = (StandardScheme::default(), Hash::compute(b"vote"));
+    let scheme = StandardScheme::default();
+    let message = Hash::compute(b"vote");
     let signers = [SecretKeys::from_seed([1; 32]), SecretKeys::from_seed([2; 32])];
     let mut claims = signers.map(|signer| BlsClaim {
         key: signer.get_node_keys().bls,
@@ -117,7 +122,8 @@ fn reject_bls_batch_whose_errors_cancel() {
 /// Cofactorless verification accepts a signature with a torsion component in some batches and not in others.
 #[test]
 fn accept_same_ed25519_signatures_alone_and_in_batch() {
-    let (scheme, signer) = (StandardScheme::default(), SecretKeys::from_seed([1; 32]));
+    let scheme = StandardScheme::default();
+    let signer = SecretKeys::from_seed([1; 32]);
     let message = Hash::compute(b"entry");
     let valid = Ed25519Claim { key: signer.get_ed25519_key(), message, signature: signer.sign_ed25519(&message) };
     let torsion_points = curve25519_dalek::constants::EIGHT_TORSION.map(|point| point.compress().0);
@@ -136,12 +142,15 @@ fn accept_same_ed25519_signatures_alone_and_in_batch() {
 /// Two colluding satellites can register the keys `P` and `-P`, each with a valid proof of possession.
 #[test]
 fn accept_aggregate_with_group_whose_keys_cancel() {
-    let (scheme, messages) = (StandardScheme::default(), [Hash::compute(b"parent"), Hash::compute(b"child")]);
+    let scheme = StandardScheme::default();
+    let messages = [Hash::compute(b"parent"), Hash::compute(b"child")];
     let [honest, faulty] = [1, 2].map(|seed| SecretKeys::from_seed([seed; 32]));
-    let (honest_key, faulty_key) = (honest.get_node_keys().bls, faulty.get_node_keys().bls);
+    let honest_key = honest.get_node_keys().bls;
+    let faulty_key = faulty.get_node_keys().bls;
     let signatures = [honest.sign_bls(&messages[0]), faulty.sign_bls(&messages[1])];
     // The third bit of a compressed point is its sign.
-    let (mut negated_key, mut negated_signature) = (faulty_key, signatures[1]);
+    let mut negated_key = faulty_key;
+    let mut negated_signature = signatures[1];
     negated_key.0[0] ^= 0x20;
     negated_signature.0[0] ^= 0x20;
     assert!(scheme.verify_bls(&[BlsClaim { key: negated_key, message: messages[1], signature: negated_signature }]));
@@ -165,7 +174,8 @@ fn reject_note_signature_that_only_zip_215_accepts() {
     let checkpoint = Checkpoint { log: TestFleet::LOG, size: 1, root: Hash::default() };
     let note = CheckpointNote::new(Hash::default(), &checkpoint);
     let text = note.format_note(&[]);
-    let (secret, nonce) = (Scalar::from(5_u8), Scalar::from(7_u8));
+    let secret = Scalar::from(5_u8);
+    let nonce = Scalar::from(7_u8);
     let key = EdwardsPoint::mul_base(&secret).compress().0;
     for (torsion_index, torsion) in EIGHT_TORSION.into_iter().enumerate() {
         let commitment = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;

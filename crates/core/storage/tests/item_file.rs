@@ -8,7 +8,8 @@ fn open_items(directory: &Directory) -> (ItemFile, Vec<Vec<u8>>) {
 #[test]
 fn keep_exactly_the_items_before_any_flipped_bit_or_truncation() {
     let temporary = tempfile::tempdir().unwrap();
-    let (directory, path) = (Directory::open(temporary.path()).unwrap(), temporary.path().join("items"));
+    let directory = Directory::open(temporary.path()).unwrap();
+    let path = temporary.path().join("items");
     let payloads = [b"ab".to_vec(), b"cd".to_vec(), b"ef".to_vec()];
     let mut items = open_items(&directory).0;
     assert_eq!(payloads.each_ref().map(|payload| items.append_item(payload).unwrap()), [0, 10, 20]);

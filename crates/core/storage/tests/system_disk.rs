@@ -99,7 +99,8 @@ fn replace_file_atomically_with_its_owner_and_mode() {
         chown(&path, Some(1234), Some(5678)).unwrap();
     }
     let get_attributes = || fs::metadata(&path).map(|metadata| (metadata.uid(), metadata.gid(), metadata.mode()));
-    let (expected_attributes, open_file) = (get_attributes().unwrap(), File::open(&path).unwrap());
+    let expected_attributes = get_attributes().unwrap();
+    let open_file = File::open(&path).unwrap();
     replace_file(&path, b"new").unwrap();
     assert_eq!(io::read_to_string(open_file).unwrap(), "old");
     assert_eq!((fs::read(&path).unwrap(), get_attributes().unwrap()), (b"new".into(), expected_attributes));

@@ -23,9 +23,11 @@ fn get_numbers(recovery: &WalRecovery) -> Vec<u64> {
 #[test]
 fn keep_committed_records_through_power_loss() {
     for seed in 0..150 {
-        let (disk, mut random) = (FaultyDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
+        let disk = FaultyDisk::new(seed);
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut appended: Vec<Vec<u8>> = Vec::new();
-        let (mut committed_count, mut released_before) = (0, 0);
+        let mut committed_count = 0;
+        let mut released_before = 0;
         for max_retained_count in [4, 8, 2, 8, 30, 8, 30, 30] {
             let (mut wal, recovery) = open_wal(&disk);
             let next_number = wal.get_next_record_number();

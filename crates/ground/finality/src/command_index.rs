@@ -90,7 +90,8 @@ impl CommandIndex {
 
     /// Adds the leaf at `index`. Calls must be in log order. `registry` is the newest that the caller knows.
     pub fn add_leaf(&mut self, verifier: &RootVerifier, registry: &Registry, index: u64, leaf: &Leaf) {
-        let (context, author) = (verifier.get_context(), leaf.client);
+        let context = verifier.get_context();
+        let author = leaf.client;
         match &leaf.entry {
             Entry::Command(command) => self.add_command(context, registry, index, author, command),
             Entry::Governance(governance) => self.add_governance(context, registry, index, author, governance),
@@ -180,7 +181,8 @@ impl CommandIndex {
         command: &SignedCommand,
     ) {
         let is_authorized = || command.authorize(context, registry).is_ok();
-        let (order, id) = (&command.order, command.order.compute_id());
+        let order = &command.order;
+        let id = command.order.compute_id();
         let signature_count = command.signatures.len().min(MAX_COMMAND_SIGNATURE_COUNT + 1) as u32;
         let mut slot = Slot {
             command: compute_fingerprint(&id),

@@ -181,7 +181,8 @@ impl CommandTracker {
             self.remove_command(evicted_index);
         }
         let CommandOrder { satellite, not_after, .. } = command.order;
-        let (id, delivery_end) = (command.order.compute_id(), not_after.add_ms(EXPIRED_DELIVERY_MS));
+        let id = command.order.compute_id();
+        let delivery_end = not_after.add_ms(EXPIRED_DELIVERY_MS);
         let is_expired = now > delivery_end;
         self.latest_expiry = self.latest_expiry.max(is_expired.then_some(delivery_end));
         let class = if is_expired { None } else { command.authorize(context, registry).ok() };
@@ -242,7 +243,8 @@ impl CommandTracker {
         for (index, command) in &mut self.open {
             command.is_expired = now > command.delivery_end;
             if command.is_expired {
-                (command.class, command.released) = (None, None);
+                command.class = None;
+                command.released = None;
                 self.shares.entry(command.author).or_default().set_class(*index, None);
                 self.hazardous_indexes.remove(index);
                 expired.push((command.delivery_end, *index));

@@ -48,7 +48,8 @@ impl GatewayEntryTracker {
 }
 
 fn read_batch(view: &dyn LogView, indexes: &VecDeque<u64>, size: u64) -> Result<Vec<IncludedLeaf>, MerkleError> {
-    let (mut leaves, mut byte_count) = (Vec::new(), 0);
+    let mut leaves = Vec::new();
+    let mut byte_count = 0;
     for &index in indexes.iter().take_while(|index| **index < size) {
         if byte_count >= MAX_PROOF_BYTES {
             break;

@@ -48,7 +48,7 @@ pub enum ReadError {
     Storage(#[from] MerkleError),
 }
 
-/// An immutable view of a log's standing with the root. It checks each Merkle path before it returns it.
+/// An immutable view of a log's voting_status with the root. It checks each Merkle path before it returns it.
 #[derive(Debug)]
 pub struct Prover {
     genesis_hash: Hash,
@@ -226,7 +226,8 @@ fn read_inclusion(view: &dyn LogView, checkpoint: Checkpoint, index: u64) -> Res
     if index >= checkpoint.size || checkpoint.size > view.get_size() {
         return Ok(None);
     }
-    let (leaf_bytes, path) = (read_leaf_bytes(view, index)?, prove_inclusion(view, index, checkpoint.size)?);
+    let leaf_bytes = read_leaf_bytes(view, index)?;
+    let path = prove_inclusion(view, index, checkpoint.size)?;
     let result = checkpoint.verify_inclusion(hash_leaf(&leaf_bytes), index, &path);
     discard_mismatch(result.map(|()| Inclusion { checkpoint, index, leaf_bytes, path }))
 }

@@ -77,10 +77,12 @@ mod tests {
 
     #[test]
     fn limit_flood_to_burst_and_share() {
-        let (budget, cost) = (ProcessingBudget::new(0.05), Duration::from_millis(10));
+        let budget = ProcessingBudget::new(0.05);
+        let cost = Duration::from_millis(10);
         // An hour without messages saves no more than one burst.
         let start = Instant::now() + Duration::from_secs(3_600);
-        let (mut now, mut message_count) = (start, 0);
+        let mut now = start;
+        let mut message_count = 0;
         while now < start + Duration::from_secs(100) {
             budget.add_cost(now, cost);
             now += cost.max(budget.compute_delay(now));
@@ -91,7 +93,8 @@ mod tests {
 
     #[tokio::test]
     async fn wait_while_peer_has_full_queue() {
-        let (budget, mut permits) = (ProcessingBudget::new(0.05), Vec::new());
+        let budget = ProcessingBudget::new(0.05);
+        let mut permits = Vec::new();
         for _ in 0..MAX_QUEUED_MESSAGE_COUNT {
             permits.push(budget.acquire_permit().await);
         }

@@ -217,7 +217,8 @@ impl Endpoint {
         }
         let hello: Hello<T> = decode_message(payload)?;
         if hello.genesis_hash != self.genesis_hash {
-            let (local_hash, peer_hash) = (self.genesis_hash, hello.genesis_hash);
+            let local_hash = self.genesis_hash;
+            let peer_hash = hello.genesis_hash;
             return Err(NetError::GenesisMismatch { local_hash, peer_hash });
         }
         Ok(hello.body)

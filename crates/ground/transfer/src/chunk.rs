@@ -130,10 +130,11 @@ impl RecordChunk {
         target: &Checkpoint,
         skip_leaves: impl Fn(&mut CompactRange, u64),
     ) -> Result<CompactRange, SourceFault> {
-        let (mut frontier, mut leaf_hashes) = (frontier.clone(), Vec::new());
+        let mut frontier = frontier.clone();
+        let mut leaf_hashes = Vec::new();
         for LogRecord { first_index, time, signed } in &self.records {
-            let (end_index, start_index) =
-                (frontier.get_end() + leaf_hashes.len() as u64, target.size.min(*first_index));
+            let end_index = frontier.get_end() + leaf_hashes.len() as u64;
+            let start_index = target.size.min(*first_index);
             if end_index < start_index {
                 frontier.append_leaves(&std::mem::take(&mut leaf_hashes), |_, _| {});
                 skip_leaves(&mut frontier, start_index);

@@ -38,7 +38,8 @@ impl ForkSearch {
             return LogRequest::Prefix { prefix_size: self.common_size, tree_size: self.winner.size };
         };
         let height = parent_level.min(LEVELS_PER_REQUEST);
-        let (level, first_index) = ((parent_level - height) as u8, parent_index << height);
+        let level = (parent_level - height) as u8;
+        let first_index = parent_index << height;
         LogRequest::Nodes { level, first_index, count: 1 << height }
     }
 

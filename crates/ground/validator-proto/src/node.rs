@@ -275,7 +275,8 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     }
 
     pub fn handle_job_result(&mut self, JobResult(work): JobResult<Log>) {
-        let (epochs, effects) = (&mut self.epochs, &mut self.effects);
+        let epochs = &mut self.epochs;
+        let effects = &mut self.effects;
         match work {
             FinishedWork::Verification(log, result) => {
                 if let Ok(consensus) = get_copy(epochs, log).get_consensus() {
@@ -332,7 +333,8 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         peer: ValidatorId,
         message: PeerMessage,
     ) -> Result<(), InputRejection> {
-        let (epoch, origin) = (get_copy(&mut self.epochs, log), Origin::Peer(peer));
+        let epoch = get_copy(&mut self.epochs, log);
+        let origin = Origin::Peer(peer);
         let consensus = epoch.get_consensus()?;
         consensus.record_message(peer)?;
         match message {

@@ -50,7 +50,8 @@ impl<Reader: BranchReader> EpochView<Reader> {
         let branch = &self.active_branch;
         match request {
             LogRequest::Summary => {
-                let (matching_size, receipt) = (self.get_matching_size(), branch.receipt.clone());
+                let matching_size = self.get_matching_size();
+                let receipt = branch.receipt.clone();
                 Some(LogResponse::Summary(LogSummary { size: branch.reader.get_size(), matching_size, receipt }))
             }
             LogRequest::MatchingHead => {

@@ -107,7 +107,8 @@ impl<Log: EpochLog> OpenedLog<Log> {
         if let Some(head) = &newest_head {
             verifier.verify_snapshot(head)?;
         }
-        let (reader, receipts) = (writer.get_reader(), receipts.unwrap_or_default());
+        let reader = writer.get_reader();
+        let receipts = receipts.unwrap_or_default();
         let holds_anchor = |head: &Arc<RootSnapshot>| {
             let anchor = head.state.chain.logs.get(&log).map(|state| state.get_checkpoint(log));
             anchor.is_some_and(|anchor| holds_checkpoint(&reader, &anchor))

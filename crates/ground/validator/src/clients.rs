@@ -91,7 +91,8 @@ impl Session {
 
     async fn read_messages(&self, mut reader: FrameReader) -> anyhow::Result<()> {
         loop {
-            let (mut submissions, mut weight) = (Vec::new(), 0);
+            let mut submissions = Vec::new();
+            let mut weight = 0;
             let mut next_payload = Some(reader.read_frame().await?);
             while let Some(payload) = next_payload {
                 match orbital_net::decode_message(&payload)? {
@@ -114,7 +115,8 @@ impl Session {
 
     async fn start_request(&self, id: u64, mirrored_log: Option<LogId>, request: Request) -> anyhow::Result<()> {
         let permit = self.request_permits.clone().acquire_owned().await?;
-        let (node, reply_address) = (self.node.clone(), self.reply_address.clone());
+        let node = self.node.clone();
+        let reply_address = self.reply_address.clone();
         tokio::spawn(async move {
             let mut result = answer_read(&node, ClientRead::new(mirrored_log, request)).await;
             if let Ok(Response::Status(status)) = &mut result {
@@ -128,7 +130,9 @@ impl Session {
     }
 
     async fn route_submissions(&self, submissions: Vec<SharedSubmission>) {
-        let (view, reply_address, mut accepted) = (self.node.get_view(), self.reply_address.clone(), Vec::new());
+        let view = self.node.get_view();
+        let reply_address = self.reply_address.clone();
+        let mut accepted = Vec::new();
         for signed in submissions {
             match view.check_submission(self.client, &signed) {
                 Ok(()) => accepted.push(signed),
@@ -152,7 +156,8 @@ impl Session {
         let mut encoder = AnswerEncoder::default();
         loop {
             queue.recv_many(&mut answers, MAX_ANSWERS_PER_WRITE).await;
-            let (mut frames, mut request_permits) = (Vec::new(), Vec::new());
+            let mut frames = Vec::new();
+            let mut request_permits = Vec::new();
             let answer_count = answers.len();
             for answer in answers.drain(..) {
                 match answer {

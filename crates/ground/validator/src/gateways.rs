@@ -68,7 +68,8 @@ pub(crate) async fn maintain_connections(node: Arc<Node>) {
 
 /// Dials each configured gateway that has no dialer for the current address and keys.
 fn update_dialers(node: &Arc<Node>) {
-    let (snapshot, identity) = (node.get_snapshot(), node.get_identity());
+    let snapshot = node.get_snapshot();
+    let identity = node.get_identity();
     let mut dialers = node.gateways.0.write();
     let gateways = node.gateway_addresses.borrow().clone();
     dialers.retain(|center, _| gateways.iter().any(|gateway| gateway.center == *center));
@@ -79,7 +80,8 @@ fn update_dialers(node: &Arc<Node>) {
         };
         let route = (gateway.address, [key, identity.keys.get_ed25519_key()]);
         if dialers.get(&center).is_none_or(|(dialed_route, _)| *dialed_route != route) {
-            let (peer, node) = (RemotePeer { address: gateway.address, key }, node.clone());
+            let peer = RemotePeer { address: gateway.address, key };
+            let node = node.clone();
             let endpoint = identity.endpoint.clone();
             let handle_event = move |event| handle_event(node.clone(), center, event);
             let connection = PeerConnection::spawn_dialer(endpoint, peer, Service::Anchoring, OPTIONS, handle_event);

@@ -22,7 +22,8 @@ pub(crate) async fn accept_connections(node: Arc<Node>, listener: TcpListener) {
 }
 
 fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Caller, String> {
-    let (view, center) = (node.get_view(), node.config.center);
+    let view = node.get_view();
+    let center = node.config.center;
     match service {
         Service::Ledger => {
             view.find_client(key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))

@@ -58,7 +58,8 @@ impl PlanDifference {
 }
 
 fn encode_passes(plan: &ContactPlan) -> Vec<EncodedPass> {
-    let (mut passes, mut previous_start) = (Vec::new(), MissionTime::ZERO);
+    let mut passes = Vec::new();
+    let mut previous_start = MissionTime::ZERO;
     for (Contact { start, end, sender, receiver, bytes_per_s }, is_two_way) in plan.list_passes() {
         passes.push((start.0 - previous_start.0, end.0 - start.0, sender.0, receiver.0, bytes_per_s, is_two_way));
         previous_start = start;
@@ -67,10 +68,13 @@ fn encode_passes(plan: &ContactPlan) -> Vec<EncodedPass> {
 }
 
 fn decode_passes(passes: Vec<EncodedPass>) -> ContactPlan {
-    let (mut contacts, mut start) = (Vec::new(), MissionTime::ZERO);
+    let mut contacts = Vec::new();
+    let mut start = MissionTime::ZERO;
     for (delay_ms, duration_ms, sender, receiver, bytes_per_s, is_two_way) in passes {
         start = start.add_ms(delay_ms);
-        let (end, sender, receiver) = (start.add_ms(duration_ms), NodeId(sender), NodeId(receiver));
+        let end = start.add_ms(duration_ms);
+        let sender = NodeId(sender);
+        let receiver = NodeId(receiver);
         let contact = Contact { start, end, sender, receiver, bytes_per_s };
         contacts.push(contact);
         contacts.extend(is_two_way.then_some(contact.reverse_direction()));

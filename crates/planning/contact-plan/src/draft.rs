@@ -91,7 +91,8 @@ impl FleetPlan {
         {
             return Err(DraftError::TooDense { sender, start });
         }
-        let (removed, added) = (self.current.subtract_plan(&target), target.subtract_plan(&self.current));
+        let removed = self.current.subtract_plan(&target);
+        let added = target.subtract_plan(&self.current);
         let incremental =
             Splitter { target: &target, edits: Some([&removed, &added]) }.split_changes(&removed.merge_plan(&added));
         let changes = self.wrap_differences(incremental, planner, now)?;
@@ -179,7 +180,8 @@ impl Splitter<'_> {
     fn split_changes(&self, changed: &ContactPlan) -> Vec<PlanDifference> {
         let mut starts: Vec<MissionTime> = changed.get_contacts().iter().map(|contact| contact.start).collect();
         starts.dedup();
-        let (mut differences, mut remaining) = (Vec::new(), &starts[..]);
+        let mut differences = Vec::new();
+        let mut remaining = &starts[..];
         while let Some(&first_start) = remaining.first() {
             let create_difference = |last_start: MissionTime| self.create_difference(first_start..last_start.add_ms(1));
             let candidates = &remaining[..remaining.len().min(MAX_DIFFERENCE_CONTACT_COUNT)];

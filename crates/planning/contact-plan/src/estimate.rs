@@ -43,12 +43,14 @@ pub fn estimate_finality(file: &PlanFile, centers: &BTreeSet<u64>) -> Option<Fin
     let select_nodes = |is_center: bool| -> Vec<NodeId> {
         node_ids.iter().filter(|(node, _)| centers.contains(node) == is_center).map(|(_, &id)| NodeId(id)).collect()
     };
-    let (satellites, centers) = (select_nodes(false), select_nodes(true));
+    let satellites = select_nodes(false);
+    let centers = select_nodes(true);
     if satellites.is_empty() || centers.is_empty() {
         return None;
     }
 
-    let (first_start_ms, last_end_ms) = (file.get_first_start_ms()?, file.get_last_end_ms()?);
+    let first_start_ms = file.get_first_start_ms()?;
+    let last_end_ms = file.get_last_end_ms()?;
     let quorum_size = compute_quorum_size(satellites.len());
     let summarize_waits = |has_wan: bool, phase_count: usize| {
         let topology = Topology::new(&plan, satellites.iter().copied(), centers.iter().copied(), has_wan);

@@ -204,7 +204,8 @@ impl PlanBuilder {
 
     pub fn finish_file(mut self) -> PlanFile {
         if self.expired_count > 0 {
-            let (count, epoch) = (self.expired_count, self.file.epoch.unwrap_or_default());
+            let count = self.expired_count;
+            let epoch = self.file.epoch.unwrap_or_default();
             self.file.warnings.push(format!("{count} contacts are left out: they end before the epoch, {epoch}"));
         }
         if let count @ 1.. = self.file.cancelled_contacts.len() {

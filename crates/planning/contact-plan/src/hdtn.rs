@@ -32,7 +32,8 @@ struct JsonContact {
 
 pub(crate) fn parse_json(text: &str) -> Result<PlanFile, ParseError> {
     let plan: JsonPlan = serde_json::from_str(text)?;
-    let (mut contacts, mut warnings) = (Vec::new(), Vec::new());
+    let mut contacts = Vec::new();
+    let mut warnings = Vec::new();
     for (index, contact @ JsonContact { start_time, end_time, .. }) in plan.contacts.iter().enumerate() {
         // Four of the plans that HDTN ships have such contacts.
         if end_time < start_time {

@@ -70,7 +70,8 @@ impl Parser<'_> {
             ["a", "contact", fields @ ..] => self.add_contact(fields)?,
             ["c", "contact", start, sender, receiver, rate, confidence @ ..] => {
                 check_confidence(confidence)?;
-                let (keys, rate) = (self.parse_selector(start, sender, receiver)?, parse_decimal("rate", rate)?);
+                let keys = self.parse_selector(start, sender, receiver)?;
+                let rate = parse_decimal("rate", rate)?;
                 for (_, (_, bytes_per_s)) in self.contacts.range_mut(keys) {
                     *bytes_per_s = rate;
                 }
@@ -111,7 +112,8 @@ impl Parser<'_> {
             ["-1", _, _, _, ..] | ["0", "0", _, _, ..] => Ok(()),
             [start, end, sender, receiver, rate, confidence @ ..] => {
                 check_confidence(confidence)?;
-                let (start_ms, end_ms) = (self.parse_time(start)?, self.parse_time(end)?);
+                let start_ms = self.parse_time(start)?;
+                let end_ms = self.parse_time(end)?;
                 check_interval(start_ms, end_ms)?;
                 let key = (self.parse_node(sender)?, self.parse_node(receiver)?, start_ms, self.line_number);
                 self.contacts.insert(key, (end_ms, parse_decimal("rate", rate)?));
@@ -131,7 +133,8 @@ impl Parser<'_> {
         receiver: &str,
     ) -> Result<RangeInclusive<ContactKey>, String> {
         let start_ms = if start == "*" { None } else { Some(self.parse_time(start)?) };
-        let (sender, receiver) = (self.parse_node(sender)?, self.parse_node(receiver)?);
+        let sender = self.parse_node(sender)?;
+        let receiver = self.parse_node(receiver)?;
         Ok((sender, receiver, start_ms.unwrap_or(i64::MIN), 0)
             ..=(sender, receiver, start_ms.unwrap_or(i64::MAX), usize::MAX))
     }

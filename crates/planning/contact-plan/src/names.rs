@@ -19,7 +19,8 @@ impl NodeNames {
     pub fn parse_table(text: &str) -> Result<Self, String> {
         let table = Table::parse(text, &NODE_COLUMNS)?
             .ok_or("expected CSV with the header node,name, as `orbital plan predict --names-output` writes it")?;
-        let (node, name) = (table.require_column(&NODE_COLUMNS)?, table.require_column(&["name", "station"])?);
+        let node = table.require_column(&NODE_COLUMNS)?;
+        let name = table.require_column(&["name", "station"])?;
         let rows = table.parse_rows(|row| {
             let field = row.get_field(node);
             let number = parse_integer(field).ok_or_else(|| format!("node `{field:.40}` is not a node number"))?;

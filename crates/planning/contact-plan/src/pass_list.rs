@@ -281,7 +281,8 @@ fn parse_time(row: &Row, (seconds, utc): (Column, Column)) -> Result<(FileTime, 
 
 /// Returns the node and the column of its name, or `None` if both fields are empty.
 fn parse_node(row: &Row, columns: (Column, Column), names: &NodeNames) -> Result<Option<(NodeId, Column)>, String> {
-    let (field, name) = (row.get_field(columns.0), row.get_field(columns.1));
+    let field = row.get_field(columns.0);
+    let name = row.get_field(columns.1);
     let Some(text) = [field, name].into_iter().find(|text| !text.is_empty()) else { return Ok(None) };
     let node = names.parse_node(text).map_err(|reason| format!("{} {reason}", columns.0.name))?;
     match names.find_node(name) {

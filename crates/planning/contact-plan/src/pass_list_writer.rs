@@ -49,7 +49,8 @@ impl ContactPlan {
 
     fn list_pass_rows(&self) -> impl Iterator<Item = PassRow> {
         let convert_pass = |(contact, is_two_way): (Contact, bool)| {
-            let (satellite, other) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
+            let satellite = contact.sender.min(contact.receiver);
+            let other = contact.sender.max(contact.receiver);
             let direction = match (is_two_way, contact.sender == satellite) {
                 (true, _) => "",
                 (false, true) => "send",

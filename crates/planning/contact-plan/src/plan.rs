@@ -149,10 +149,12 @@ impl ContactPlan {
     fn decode_compact(body: &[u8]) -> Result<Self, PlanError> {
         let contacts: Vec<CompactContact> =
             postcard::from_bytes(body).map_err(|error| DecodeError::Malformed(error.to_string()))?;
-        let (mut start, mut expanded) = (MissionTime::ZERO, Vec::with_capacity(contacts.len()));
+        let mut start = MissionTime::ZERO;
+        let mut expanded = Vec::with_capacity(contacts.len());
         for (delay_ms, duration_ms, sender, receiver, bytes_per_s) in contacts {
             start = start.add_ms(delay_ms);
-            let (sender, receiver) = (NodeId(sender), NodeId(receiver));
+            let sender = NodeId(sender);
+            let receiver = NodeId(receiver);
             expanded.push(Contact { start, end: start.add_ms(duration_ms), sender, receiver, bytes_per_s });
         }
         Some(Self::new(expanded)).filter(|plan| plan.encode_compact()[1..] == *body).ok_or(PlanError::NotCanonical)

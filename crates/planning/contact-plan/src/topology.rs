@@ -191,7 +191,8 @@ struct Flood {
 
 impl Flood {
     fn new(topology: &Topology, quorum_size: usize, phase_count: usize) -> Self {
-        let (node_count, satellite_count) = (topology.nodes.len(), topology.satellite_count);
+        let node_count = topology.nodes.len();
+        let satellite_count = topology.satellite_count;
         Self {
             satellite_count,
             quorum_size,

@@ -76,7 +76,8 @@ impl UtcScale {
                 let unsigned = fields.iter_mut().filter(|(name, _)| !SIGNED_FIELDS.contains(&name.as_str()));
                 unsigned.for_each(|(_, field)| self.add_utc_fields(field));
                 let convert_field = |(name, field): (&String, &Value)| {
-                    let (time, stem) = (MissionTime(field.as_u64()?), find_time_stem(name)?);
+                    let time = MissionTime(field.as_u64()?);
+                    let stem = find_time_stem(name)?;
                     let text = self.to_timestamp(time).map(|_| self.format_time(time));
                     Some((format!("{stem}_utc"), Value::from(text)))
                 };

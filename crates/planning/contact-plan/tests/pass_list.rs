@@ -161,7 +161,8 @@ proptest! {
 
     #[test]
     fn read_written_plan_back(contacts in prop::collection::vec(generate_contact(), 0..80)) {
-        let (plan, context) = (ContactPlan::new(contacts), create_context("2027-03-01T00:00:00.123Z"));
+        let plan = ContactPlan::new(contacts);
+        let context = create_context("2027-03-01T00:00:00.123Z");
         for text in format_plan(&plan, &context) {
             prop_assert_eq!(&ContactPlan::parse_in_context(&text, &context).unwrap().0, &plan);
             prop_assert_eq!(&ContactPlan::parse(&text).unwrap(), &plan);

@@ -61,7 +61,8 @@ impl Fixture {
 }
 
 fn create_pass(start_s: u64, satellite: u16) -> [Contact; 2] {
-    let (start, sender) = (MissionTime::from_seconds(start_s), NodeId(satellite));
+    let start = MissionTime::from_seconds(start_s);
+    let sender = NodeId(satellite);
     let contact =
         Contact { start, end: start.add_ms(480_000), sender, receiver: NodeId::FIRST_CENTER, bytes_per_s: 2000 };
     [contact, contact.reverse_direction()]
@@ -121,7 +122,8 @@ fn keep_few_changes_through_a_year_of_daily_extensions() {
 fn reject_unauthorized_changes() {
     use PlanChangeError::*;
     let mut fixture = Fixture::new(ContactPlan::default(), 2);
-    let (valid, operator) = (fixture.create_change(PLANNERS[0], 1, Vec::new()), FleetSpec::FIRST_OPERATOR);
+    let valid = fixture.create_change(PLANNERS[0], 1, Vec::new());
+    let operator = FleetSpec::FIRST_OPERATOR;
     let size = MAX_PLAN_DIFFERENCE_BYTES + 1;
     for (change, signer, expected) in [
         (valid.clone(), PLANNERS[1], InvalidSignature(PLANNERS[0])),
@@ -213,7 +215,9 @@ proptest! {
         base in generate_plan(),
         updates in prop::collection::vec((generate_plan(), generate_plan(), 0..2usize, 0..60u64), 1..10),
     ) {
-        let (mut fixture, mut now, mut target) = (Fixture::new(base.clone(), 170), MissionTime::ZERO, base);
+        let mut fixture = Fixture::new(base.clone(), 170);
+        let mut now = MissionTime::ZERO;
+        let mut target = base;
         for (added, removed, planner_index, delay_hours) in updates {
             target = target.merge_plan(&added).subtract_plan(&removed);
             fixture.update_plan(&target, PLANNERS[planner_index], now).unwrap();
@@ -238,12 +242,14 @@ proptest! {
 #[test]
 #[ignore = "a benchmark"]
 fn measure_cost_of_largest_forged_plan() {
-    let (satellites, centers) = ((1..=31).map(NodeId), (1001..=1006).map(NodeId));
+    let satellites = (1..=31).map(NodeId);
+    let centers = (1001..=1006).map(NodeId);
     for (name, interval_ms, duration_ms) in [("overlapping", 1, 100 * HOUR_MS), ("at the hourly limit", 4000, HOUR_MS)]
     {
         let mut fixture = Fixture::new(ContactPlan::default(), 1);
         let mut contacts = (0u64..).map(|index| {
-            let (start, sender) = (MissionTime(index * interval_ms), NodeId((index % 30 + 1) as u16));
+            let start = MissionTime(index * interval_ms);
+            let sender = NodeId((index % 30 + 1) as u16);
             let receiver = NodeId(((index + index / 30 % 29 + 1) % 30 + 1) as u16);
             Contact { start, end: start.add_ms(duration_ms), sender, receiver, bytes_per_s: 1 }
         });
@@ -258,7 +264,8 @@ fn measure_cost_of_largest_forged_plan() {
         let update_time = start.elapsed();
         // Satellite 31 has no contact, so the query reads the whole plan.
         assert_eq!(topology.compute_arrival(NodeId(1), NodeId(31), MissionTime::ZERO), None);
-        let (contact_count, query_time) = (plan.get_contacts().len(), start.elapsed() - update_time);
+        let contact_count = plan.get_contacts().len();
+        let query_time = start.elapsed() - update_time;
         println!("{name}: {contact_count} contacts, update {update_time:?}, route {query_time:?}");
     }
 }

@@ -151,8 +151,8 @@ fn compute_transfer_end<'a>(
         return Some(time);
     }
     for contact in uplinks {
-        let (start, bytes_per_ms) =
-            (time.max(contact.start), IMAGE_EFFICIENCY * f64::from(contact.bytes_per_s) / 1000.0);
+        let start = time.max(contact.start);
+        let bytes_per_ms = IMAGE_EFFICIENCY * f64::from(contact.bytes_per_s) / 1000.0;
         let capacity_bytes = contact.end.get_ms_since(start) as f64 * bytes_per_ms;
         if capacity_bytes >= remaining_bytes {
             return Some(start.add_ms((remaining_bytes / bytes_per_ms) as u64));

@@ -172,7 +172,8 @@ impl ForecastInput<'_> {
     /// Lists the planned contacts from the command's entry to the horizon, without the past ones that would have
     /// brought a vote that the gateway lacks.
     fn list_possible_contacts(&self) -> Vec<Contact> {
-        let (start, end) = (self.logged_at.min(self.now), self.now.add_ms(HORIZON_MS));
+        let start = self.logged_at.min(self.now);
+        let end = self.now.add_ms(HORIZON_MS);
         let planned = self.plan.get_contacts().iter().take_while(|contact| contact.start < end);
         let mut contacts: Vec<Contact> = planned.filter(|contact| contact.end > start).copied().collect();
         if self.progress.is_final {
@@ -187,7 +188,8 @@ impl ForecastInput<'_> {
             let is_complete = phase == 0 && self.progress.is_prepared;
             let Some(phase_start) = phase_start.filter(|_| !is_complete) else { continue };
             contacts.retain(|contact| {
-                let (satellite, center) = (contact.sender.min(contact.receiver), contact.sender.max(contact.receiver));
+                let satellite = contact.sender.min(contact.receiver);
+                let center = contact.sender.max(contact.receiver);
                 let is_heard = center == self.center || (center.is_center() && self.registry.parameters.has_wan);
                 !(is_heard && phase_start < contact.end && contact.end <= self.now && !voters.contains(&satellite))
             });
@@ -311,7 +313,8 @@ mod tests {
         health: &FleetHealth,
     ) -> Forecast {
         let plan = ContactPlan::new((1..40).flat_map(|hour| {
-            let (satellite, start) = (NodeId((hour - 1) % 4 + 1), convert_hours(hour.into()));
+            let satellite = NodeId((hour - 1) % 4 + 1);
+            let start = convert_hours(hour.into());
             [(satellite, CENTER), (CENTER, satellite)].map(|(sender, receiver)| Contact {
                 start,
                 end: start.add_ms(480_000),
@@ -408,7 +411,8 @@ mod tests {
             input.not_after = convert_hours(10);
             let steps = [create_load(b"a"), create_load(b"a"), create_load(b"b"), successor, blocked];
             let forecasts = compute_forecasts(&steps.map(|step| (*input, step)));
-            let (first, second) = (Some(convert_hours(7).add_ms(240_000)), Some(convert_hours(11).add_ms(480_000)));
+            let first = Some(convert_hours(7).add_ms(240_000));
+            let second = Some(convert_hours(11).add_ms(480_000));
             let late = Some(WindowWarning::ExpectedToMissWindow);
             assert_eq!(
                 Vec::from_iter(forecasts.iter().map(|forecast| (forecast.executed.expected, forecast.warning))),

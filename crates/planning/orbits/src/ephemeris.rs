@@ -64,7 +64,8 @@ impl Ephemeris {
             sgp4::Constants::new(sgp4::WGS72, sgp4::iau_epoch_to_sidereal_time, epoch_years, elements.drag_term, orbit)
                 .map_err(|error| error.to_string())?;
 
-        let (age_s, mut resonance) = (start.duration_since(elements.epoch).as_secs_f64(), constants.initial_state());
+        let age_s = start.duration_since(elements.epoch).as_secs_f64();
+        let mut resonance = constants.initial_state();
         let get_valid_position = |prediction: Result<sgp4::Prediction, sgp4::Error>| {
             Some(DVec3::from(prediction.ok()?.position)).filter(|position| valid_radii_km.contains(&position.length()))
         };
@@ -98,8 +99,10 @@ impl Ephemeris {
     pub fn compute_position(&self, time_s: f64) -> DVec3 {
         let steps = time_s * (1.0 / STEP_S);
         let index = (steps as usize).min(self.positions.len() - 4);
-        let (fraction, samples) = (steps - index as f64, &self.positions[index..index + 4]);
-        let (inner, outer) = (fraction * (fraction - 1.0) * (1.0 / 6.0), (fraction + 1.0) * (fraction - 2.0) * 0.5);
+        let fraction = steps - index as f64;
+        let samples = &self.positions[index..index + 4];
+        let inner = fraction * (fraction - 1.0) * (1.0 / 6.0);
+        let outer = (fraction + 1.0) * (fraction - 2.0) * 0.5;
         (samples[3] * (fraction + 1.0) - samples[0] * (fraction - 2.0)) * inner
             + (samples[1] * (fraction - 1.0) - samples[2] * fraction) * outer
     }

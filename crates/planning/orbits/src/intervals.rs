@@ -18,13 +18,15 @@ impl IntervalSearch {
         if self.end_s <= 0.0 {
             return Vec::new();
         }
-        let (mut time_s, mut margin) = (0.0, compute_margin(0.0));
+        let mut time_s = 0.0;
+        let mut margin = compute_margin(0.0);
         let mut boundaries = Vec::from_iter((margin > 0.0).then_some(0.0));
         while time_s < self.end_s {
             let next_time_s = (time_s + (margin.abs() / self.max_slope).max(self.min_step_s)).min(self.end_s);
             let next_margin = compute_margin(next_time_s);
             if (margin > 0.0) != (next_margin > 0.0) {
-                let (mut low_s, mut high_s) = (time_s, next_time_s);
+                let mut low_s = time_s;
+                let mut high_s = next_time_s;
                 while high_s - low_s > TOLERANCE_S {
                     let middle_s = low_s.midpoint(high_s);
                     *if (compute_margin(middle_s) > 0.0) == (margin > 0.0) { &mut low_s } else { &mut high_s } =
@@ -32,7 +34,8 @@ impl IntervalSearch {
                 }
                 boundaries.push(low_s.midpoint(high_s));
             }
-            (time_s, margin) = (next_time_s, next_margin);
+            time_s = next_time_s;
+            margin = next_margin;
         }
         boundaries.extend((margin > 0.0).then_some(self.end_s));
         boundaries.as_chunks().0.to_vec()

@@ -67,7 +67,9 @@ fn split_kvn(text: &str) -> Vec<Fields> {
 fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
     use quick_xml::events::Event;
     let mut reader = quick_xml::Reader::from_str(text);
-    let (mut messages, mut fields, mut open_count) = (Vec::new(), Fields::new(), 0usize);
+    let mut messages = Vec::new();
+    let mut fields = Fields::new();
+    let mut open_count = 0usize;
     // The offset of the content of the current element, as long as it has no child.
     let mut content_start = None;
     // The attribute `units` of the current element, in the notation of KVN.
@@ -79,7 +81,8 @@ fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
             Event::Start(tag) => {
                 let unit = tag.try_get_attribute("units").map_err(|error| create_error(&error))?;
                 unit_suffix = unit.map_or_else(String::new, |unit| format!("[{}]", unit.value));
-                (content_start, open_count) = (Some(reader.buffer_position() as usize), open_count + 1);
+                content_start = Some(reader.buffer_position() as usize);
+                open_count += 1;
             }
             Event::End(tag) => {
                 open_count -= 1;

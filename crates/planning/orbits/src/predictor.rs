@@ -224,7 +224,8 @@ impl Pass {
 
 /// The margin is the satellite's height above the cone of the least elevation, in kilometers.
 fn find_station_intervals(ephemeris: &Ephemeris, station: &Station) -> Vec<[f64; 2]> {
-    let ((location, zenith), min_sine) = (station.compute_location(), station.min_elevation_deg.to_radians().sin());
+    let (location, zenith) = station.compute_location();
+    let min_sine = station.min_elevation_deg.to_radians().sin();
     let max_slope = ephemeris.max_speed_km_per_s * (1.0 + min_sine.abs());
     IntervalSearch { end_s: ephemeris.end_s, max_slope, min_step_s: 1.0 }.find_intervals(|time_s| {
         let line_of_sight = ephemeris.compute_position(time_s) - location;

@@ -91,7 +91,8 @@ pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, Str
         }
     })?;
     let has_numbers = rows.iter().any(|(number, _)| number.is_some()) || names.list_nodes().any(NodeId::is_center);
-    let (mut stations, mut centers) = (Vec::new(), BTreeSet::new());
+    let mut stations = Vec::new();
+    let mut centers = BTreeSet::new();
     for (((number, station), row), default_number) in rows.into_iter().zip(&table.rows).zip(NodeId::FIRST_CENTER.0..) {
         let line_number = row.line_number;
         let center = (number.or((!has_numbers).then_some(NodeId(default_number)))).ok_or_else(|| {

@@ -37,7 +37,8 @@ impl WalkerFleet {
         ] {
             check_range(name, value, range)?;
         }
-        let (year, inclination_deg) = (date_time.year() % 100, self.inclination_deg);
+        let year = date_time.year() % 100;
+        let inclination_deg = self.inclination_deg;
         let day = f64::from(date_time.day_of_year()) + epoch.as_second().rem_euclid(86_400) as f64 / 86_400.0;
         let mean_motion =
             (EARTH_GRAVITY_KM3_PER_S2 / (EARTH_RADIUS_KM + self.altitude_km).powi(3)).sqrt() * 86_400.0 / TAU;

@@ -138,7 +138,8 @@ fn never_count_renamed_object_as_two_satellites() {
         let text = format!("OBJECT A\n{}DOVE\n{}", format_tle("27060", "27050"), format_tle("", ""));
         let mut element_sets = parse_elements(&text).unwrap();
         element_sets.iter_mut().for_each(|elements| elements.catalog_number = Some(catalog_number));
-        let (start, names) = (element_sets[1].epoch, NodeNames::parse_table(&format!("node,name\n{names}")).unwrap());
+        let start = element_sets[1].epoch;
+        let names = NodeNames::parse_table(&format!("node,name\n{names}")).unwrap();
         number_satellites(element_sets, &names, start).map(|satellites| satellites.len())
     };
     assert!(count_satellites(50_000, "").unwrap_err().contains("catalog number 50000 has several names"));
@@ -262,7 +263,8 @@ proptest! {
         let mut lines = LINES.map(str::to_owned);
         lines[line_index].replace_range(offset..offset + patch.len(), &patch);
         if let Ok(element_sets) = parse_elements(&lines.map(|line| append_checksum(&line)).concat()) {
-            let (start, names) = (element_sets[0].epoch, NodeNames::default());
+            let start = element_sets[0].epoch;
+            let names = NodeNames::default();
             let satellites = number_satellites(element_sets, &names, start).unwrap();
             let stations = parse_stations("lat,lon,alt_m,min_elevation\n78,15,0,5", &names).unwrap();
             let duration = std::time::Duration::from_secs(7200);

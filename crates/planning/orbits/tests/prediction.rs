@@ -7,7 +7,8 @@ const ORBITS: &str = include_str!("data/orbits.tle");
 const EPOCH: &str = "2027-03-01T00:00:00Z";
 
 fn create_predictor(element_sets: Vec<ElementSet>, start: &str, duration_s: u64) -> Predictor {
-    let (names, start) = (NodeNames::default(), start.parse().unwrap());
+    let names = NodeNames::default();
+    let start = start.parse().unwrap();
     let stations = parse_stations(include_str!("data/stations.csv"), &names).unwrap();
     let satellites = number_satellites(element_sets, &names, start).unwrap();
     Predictor::new(&satellites, &stations, start, Duration::from_secs(duration_s)).unwrap()

@@ -15,7 +15,8 @@ const MAX_EXTRA_IDLE_MS: u64 = 210 * 60_000;
 /// default `rules` the idle time is 1.5 to 5 hours, which makes about 6 ground passes per satellite and day.
 pub fn create_baseline(opportunities: &ContactPlan, rules: &BookingRules, seed: u64) -> ContactPlan {
     let passes = list_two_way_passes(opportunities.get_contacts());
-    let (mut random, mut booked) = (SmallRng::seed_from_u64(seed), Vec::<Pass>::new());
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut booked = Vec::<Pass>::new();
     let mut free_times: BTreeMap<Radio, MissionTime> = BTreeMap::new();
     for pass in &passes {
         for radio in pass.get_radios().into_iter().filter(|radio| radio.node.is_satellite()) {

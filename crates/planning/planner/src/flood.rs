@@ -222,7 +222,8 @@ fn replay_sized<const WORD_COUNT: usize, Links: Iterator<Item = Link>>(
     let target = origin.target.and_then(|target| flood.fleet.get_index(target));
     flood.reset_knowledge(center, origin.votes);
     let mut links = links.filter(|link| link.end > origin.start).peekable();
-    let (mut now, mut plan_change_time) = (origin.start, origin.plan_change_time);
+    let mut now = origin.start;
+    let mut plan_change_time = origin.plan_change_time;
     loop {
         while let Some(node) = flood.changed_nodes.pop() {
             if flood.knowledge[node].flags & HAS_PLAN_CHANGE != 0 {

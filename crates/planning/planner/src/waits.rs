@@ -130,7 +130,8 @@ impl WaitModel<'_> {
     /// Returns the seconds from each sampled submission to `milestone`. The satellites are the targets in turn.
     fn list_waits(&self, links: &[Link], milestone: Milestone) -> Vec<f64> {
         let votes = CastVotes::default();
-        let (mut flood, mut remaining) = (Flood::new(self.fleet), links);
+        let mut flood = Flood::new(self.fleet);
+        let mut remaining = links;
         let compute_wait = |(start, &target): (MissionTime, &NodeId)| {
             remaining = &remaining[remaining.iter().take_while(|link| link.end <= start).count()..];
             let target = (milestone == Milestone::OnBoard).then_some(target);

@@ -41,7 +41,9 @@ pub(crate) async fn prove_positions(
     order: Order,
     filter: Filter,
 ) -> Result<(Vec<BatchProof>, usize), ClientError> {
-    let (mut page, mut byte_count, mut position_count) = (Vec::new(), 0, 0);
+    let mut page = Vec::new();
+    let mut byte_count = 0;
+    let mut position_count = 0;
     let mut max_span_length = MAX_SPAN_LENGTH;
     let needs_more = |count: usize, byte_count| {
         count < positions.len()
@@ -100,7 +102,8 @@ async fn prove_span(
     let tree = span[0].tree;
     let mut span = Vec::from_iter(span.into_iter().map(|selected| selected.position));
     span.sort_unstable();
-    let (first, end_index) = (span[0].to_location(center), span[span.len() - 1].index + 1);
+    let first = span[0].to_location(center);
+    let end_index = span[span.len() - 1].index + 1;
     if span.len() == 1 && tree.is_none() {
         let proven = client.get_entry(first, None).await?;
         let proof = BatchProof { last_entry: proven.proof, runs: Vec::new() };
@@ -109,7 +112,9 @@ async fn prove_span(
     let is_selected = |index, leaf: &Leaf| {
         filter.matches_leaf(leaf) && span.binary_search_by_key(&index, |position| position.index).is_ok()
     };
-    let (mut proofs, mut byte_count, mut index) = (Vec::new(), 0, first.index);
+    let mut proofs = Vec::new();
+    let mut byte_count = 0;
+    let mut index = first.index;
     while index < end_index {
         if byte_count >= MAX_SPAN_BYTES {
             return Ok(SpanResult::TooLong { max_length: index - first.index });

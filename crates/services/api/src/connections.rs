@@ -74,7 +74,8 @@ pub(crate) async fn serve_connections(
     router: Router,
     limits: ConnectionLimits,
 ) -> Infallible {
-    let (unauthenticated, mut number) = (Arc::default(), 0);
+    let unauthenticated = Arc::default();
+    let mut number = 0;
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -88,7 +89,8 @@ pub(crate) async fn serve_connections(
             sleep_until(retry_time).await;
         }
         number += 1;
-        let (accept_time, eviction) = (Instant::now(), Arc::new(Notify::new()));
+        let accept_time = Instant::now();
+        let eviction = Arc::new(Notify::new());
         unauthenticated.lock().insert(number, (accept_time, Arc::clone(&eviction)));
         let handle = ConnectionHandle { number, unauthenticated: Arc::clone(&unauthenticated) };
         let connection = Connection { handle: handle.clone(), router: router.clone(), accept_time, limits };

@@ -104,7 +104,8 @@ impl HeadTracker {
             }
         };
         let poll_and_save = async {
-            let (session, mut saved_hash) = (self.client.get_session(), None);
+            let session = self.client.get_session();
+            let mut saved_hash = None;
             loop {
                 if let Err(error) = self.poll_centers().await {
                     tracing::debug!(?error, "cannot refresh the root head");

@@ -212,8 +212,8 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
     let validators: Vec<_> = statuses.ok()?.into_iter().filter_map(|(_, status)| status.ok()).collect();
     let head = client.get_session().get_head();
     let log = head.state.registry.get_current_log(center)?;
-    let (validator_set, log_state) =
-        (head.state.registry.get_validators(log)?, client.get_session().get_root_log(log)?);
+    let validator_set = head.state.registry.get_validators(log)?;
+    let log_state = client.get_session().get_root_log(log)?;
     let indexers: Vec<_> =
         (0..=log.epoch).filter_map(|epoch| state.get_indexer(LogId { center, epoch }).ok()).collect();
 
@@ -280,7 +280,8 @@ async fn count_unavailable(client: &Client, indexer: &Indexer) -> Option<u64> {
 }
 
 async fn collect_fork(client: &Client, head: &RootSnapshot, log: LogId) -> Option<ForkOverview> {
-    let (log_state, validators) = (client.get_session().get_root_log(log)?, head.state.registry.get_validators(log)?);
+    let log_state = client.get_session().get_root_log(log)?;
+    let validators = head.state.registry.get_validators(log)?;
     let context = client.get_session().get_context();
     let evidence = client.get_session().get_evidence(log);
     let (is_ruled, culprits) = match &log_state.status {

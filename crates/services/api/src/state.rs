@@ -73,7 +73,8 @@ impl ServerState {
 
     /// After a start or a pause, waits for a new report.
     pub async fn get_overview(&self) -> Overview {
-        let (mut receiver, resume_time) = (self.fleet_report.subscribe(), self.heads.detect_resume_time());
+        let mut receiver = self.fleet_report.subscribe();
+        let resume_time = self.heads.detect_resume_time();
         let report = receiver.wait_for(|report| report.as_ref().is_some_and(|report| report.start_time >= resume_time));
         let report = report.await.ok().and_then(|report| report.clone());
         Overview::new(self, report.expect("the state owns the sender"))

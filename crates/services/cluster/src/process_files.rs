@@ -22,7 +22,9 @@ impl ProcessWriter<'_> {
     pub fn write_process(&self, id: ProcessId) -> Result<(), ClusterError> {
         let data_directory = self.cluster.get_data_directory(id);
         fs::create_dir_all(&data_directory).map_err(ClusterError::from_io("create", &data_directory))?;
-        let (version, path, root) = (FormatVersion, self.cluster.get_config_path(id), Path::new(".."));
+        let version = FormatVersion;
+        let path = self.cluster.get_config_path(id);
+        let root = Path::new("..");
         let listen = self.cluster.get_address(id)?;
         let radio = RadioConfig { listen, modem: self.cluster.get_address(ProcessId::Emulator)? };
         let plan = root.join(PLAN_FILE);

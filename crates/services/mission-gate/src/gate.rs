@@ -61,7 +61,8 @@ impl MissionGate {
             Ok(Ok(_)) => check_registry(&config, client)?,
             _ => tracing::warn!(%center, "the center does not answer yet; the gate passes on and queues its input"),
         }
-        let (mut command_ports, mut telemetry_ports) = (Vec::new(), Vec::new());
+        let mut command_ports = Vec::new();
+        let mut telemetry_ports = Vec::new();
         for mut port in config.command_ports {
             let input = Input::bind_input(port.input, &port.allowed_hosts).await?;
             port.input = input.get_endpoint()?;
@@ -165,7 +166,8 @@ impl MissionGate {
             self.queue.wait_until(|state| !state.has_drops()).await;
             self.queue.outbox.wait_until_acknowledged().await
         };
-        let (mut telemetry_inputs, mut telemetry_outputs) = (Vec::new(), Vec::new());
+        let mut telemetry_inputs = Vec::new();
+        let mut telemetry_outputs = Vec::new();
         for (port, input, forwarder) in &self.telemetry_ports {
             let (sender, receiver) = mpsc::channel(FORWARD_QUEUE_LENGTH);
             telemetry_inputs.push(self.receive_telemetry(port, input, forwarder.as_ref(), sender, log_event));
@@ -282,12 +284,14 @@ fn select_timeout(configured_ms: Option<NonZeroU32>, default_ms: u32) -> Duratio
 }
 
 fn describe_rejection(satellite: NodeId, source: SocketAddr, bytes: &[u8], cause: Rejection) -> GateEvent {
-    let (byte_count, digest) = (bytes.len(), Hash::compute(bytes));
+    let byte_count = bytes.len();
+    let digest = Hash::compute(bytes);
     GateEvent::InputRejected { satellite, source, byte_count, digest, reason: cause.to_string() }
 }
 
 fn check_registry(config: &GateConfig, client: &Client) -> anyhow::Result<()> {
-    let (head, principal) = (client.get_session().get_head(), client.get_principal()?);
+    let head = client.get_session().get_head();
+    let principal = client.get_principal()?;
     let registry = &head.state.registry;
     let roles = registry.get_client(principal).map_or(&[][..], |(_, roles)| roles);
     let is_operator = roles.contains(&Role::Operator);

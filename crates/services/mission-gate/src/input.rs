@@ -68,7 +68,8 @@ impl Connector {
                 }
             }
         };
-        let (mut connections, mut failures) = (FuturesUnordered::new(), FailureCounter::default());
+        let mut connections = FuturesUnordered::new();
+        let mut failures = FailureCounter::default();
         loop {
             tokio::select! {
                 Some(()) = connections.next() => {}
@@ -137,7 +138,8 @@ impl Input {
                 return connector.serve_connections(serve_connection, log_event).await;
             }
         };
-        let (mut buffer, mut failures) = (vec![0; MAX_DATAGRAM_SIZE], FailureCounter::default());
+        let mut buffer = vec![0; MAX_DATAGRAM_SIZE];
+        let mut failures = FailureCounter::default();
         loop {
             match socket.recv_from(&mut buffer).await {
                 Ok((size, source)) if is_host_allowed(allowed_hosts, source) => {
@@ -167,7 +169,9 @@ async fn read_stream<F: Future<Output = ()>>(
     packet_timeout: Duration,
     handle_arrival: impl Fn(Arrival) -> F,
 ) -> io::Result<()> {
-    let (mut splitter, mut buffer, mut result) = (StreamSplitter::new(kind), vec![0; MAX_DATAGRAM_SIZE], Ok(()));
+    let mut splitter = StreamSplitter::new(kind);
+    let mut buffer = vec![0; MAX_DATAGRAM_SIZE];
+    let mut result = Ok(());
     while !splitter.is_broken {
         let arrivals = tokio::select! {
             biased;
@@ -221,7 +225,8 @@ mod tests {
     async fn probe_silent_peers_at_both_ends() {
         let server = Connector::bind_server("127.0.0.1:0".parse().unwrap(), &[]).await.unwrap();
         let Ok(Endpoint::TcpServer(address)) = server.get_endpoint() else { panic!("expected a server") };
-        let (client, (sender, mut receiver)) = (Connector::Client(address), tokio::sync::mpsc::unbounded_channel());
+        let client = Connector::Client(address);
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
         let report_options = async |stream: TcpStream, _| {
             sender.send((sockopt::socket_keepalive(&stream)?, sockopt::tcp_keepidle(&stream)?)).unwrap();
             std::future::pending().await

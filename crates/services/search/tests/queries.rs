@@ -10,7 +10,8 @@ use std::time::Instant;
 /// Returns skewed traffic of 20,000 entries/s in which `packet_count` packets repeat.
 fn generate_leaves(client_count: u32, packet_count: u64) -> impl Iterator<Item = Leaf> {
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let (clients, satellites) = (Zipf::new(client_count.into(), 1.1).unwrap(), Zipf::new(31.0, 1.0).unwrap());
+    let clients = Zipf::new(client_count.into(), 1.1).unwrap();
+    let satellites = Zipf::new(31.0, 1.0).unwrap();
     (0u64..).map(move |index| {
         let satellite = NodeId(random.sample::<f64, _>(satellites) as u16);
         let bytes = (index % packet_count).to_le_bytes();
@@ -49,8 +50,8 @@ fn match_scan_for_random_filters() {
                 .then(|| Hash::compute(&random.random_range(0..500u64).to_le_bytes())),
         };
         let indexes = random.random_range(0..10_000)..random.random_range(8000..30_000);
-        let (order, limit) =
-            ([Order::Ascending, Order::Descending][random.random_range(0..2)], random.random_range(1..5000));
+        let order = [Order::Ascending, Order::Descending][random.random_range(0..2)];
+        let limit = random.random_range(1..5000);
         let matches =
             leaves.iter().zip(0..).filter(|(leaf, index)| indexes.contains(index) && filter.matches_leaf(leaf));
         let mut expected: Vec<u64> = matches.map(|(_, index)| index).collect();

@@ -33,7 +33,8 @@ impl Accounting {
     /// Queues what the courier reports. Every gateway logs every report at its own center, whichever center the report
     /// names, so that no center can suppress or divert one.
     pub fn handle_courier_events(&mut self, now: MissionTime, relay: &mut Relay) -> Vec<ValidatorMessage> {
-        let (own_center, mut messages) = (relay.get_setup().node, Vec::new());
+        let own_center = relay.get_setup().node;
+        let mut messages = Vec::new();
         while let Some(event) = relay.get_courier_mut().poll_event() {
             match event {
                 Event::Delivery { center, delivery, share } => {
@@ -89,7 +90,8 @@ impl Accounting {
         record: &Arc<RecordProof>,
         leaves: &[IncludedLeaf],
     ) -> Result<(), ProofError> {
-        let (own_center, center) = (relay.get_setup().node, record.record.checkpoint.log.center);
+        let own_center = relay.get_setup().node;
+        let center = record.record.checkpoint.log.center;
         for included in leaves {
             let entry = &included.leaf.entry;
             let report = Report::from_entry(entry).filter(|report| relay.get_courier().needs_proof(report, center));
@@ -116,7 +118,8 @@ pub fn list_receipt_messages(relay: &Relay, center: NodeId) -> impl Iterator<Ite
         log.center == center && relay.get_root_state().get_active_validators(log).is_some()
     }));
     receipts.sort_by_key(|(_, receipt)| std::cmp::Reverse(receipt.checkpoint.size));
-    let (mut digests, mut messages) = (BTreeSet::new(), Vec::new());
+    let mut digests = BTreeSet::new();
+    let mut messages = Vec::new();
     for receipt in interleave_shares(receipts) {
         if messages.len() == MAX_INITIAL_RECEIPT_COUNT {
             break;
@@ -135,7 +138,8 @@ fn check_receipt(now: MissionTime, relay: &mut Relay, receipt: Receipt) -> Optio
     let state = relay.get_root_state().chain.logs.get(&log)?;
     let rival = (state.certificate.iter().chain(relay.get_replica().list_pending_certificates(log)))
         .find(|anchor| anchor.statement.checkpoint.size == size && anchor.statement.checkpoint.root != root);
-    let (rival, receipt) = (rival.cloned(), CheckpointCertificate::Receipt(receipt));
+    let rival = rival.cloned();
+    let receipt = CheckpointCertificate::Receipt(receipt);
     if let Some(anchor) = rival {
         let evidence =
             ForkEvidence { smaller: receipt.clone(), larger: CheckpointCertificate::Anchor(anchor), prefix: None };

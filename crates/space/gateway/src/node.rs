@@ -115,7 +115,8 @@ impl GatewayMachine for GatewayNode {
         let transmits = self.relay.poll_transmits(now);
         wan_messages.extend(self.poll_wan_messages(now));
         let accounting_messages = self.accounting.handle_courier_events(now, &mut self.relay);
-        let (events, root) = (self.relay.take_events(), self.relay.get_root_state());
+        let events = self.relay.take_events();
+        let root = self.relay.get_root_state();
         if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
             self.accounting.handle_head(now, root);
         }
@@ -193,7 +194,8 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn read_plan(&self) -> Option<Vec<u8>> {
-        let (setup, plan) = (self.relay.get_setup(), self.relay.get_root_state().registry.contact_plan);
+        let setup = self.relay.get_setup();
+        let plan = self.relay.get_root_state().registry.contact_plan;
         match plan == setup.genesis.registry.contact_plan {
             true => Some(setup.plan.encode()),
             false => self.relay.get_courier().read_blob(plan),

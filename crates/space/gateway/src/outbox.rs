@@ -318,7 +318,8 @@ mod tests {
 
     #[test]
     fn keep_entry_that_is_root_final_at_only_one_other_center() {
-        let (mut outbox, entry) = (Outbox::default(), create_entry(0, 4));
+        let mut outbox = Outbox::default();
+        let entry = create_entry(0, 4);
         outbox.queue_entry(CENTERS[0], entry.clone(), Share::Superseded);
         outbox.record_receipt(0);
         for (center, expected_count) in [(CENTERS[1], 1), (CENTERS[1], 1), (CENTERS[2], 0)] {
@@ -342,7 +343,8 @@ mod tests {
 
     #[test]
     fn exhaust_only_the_share_of_the_satellite_that_floods() {
-        let (mut outbox, flooding) = (Outbox::default(), Share::Satellite(NodeId(1)));
+        let mut outbox = Outbox::default();
+        let flooding = Share::Satellite(NodeId(1));
         outbox.queue_entry(CENTERS[0], create_entry(0, 100_000), Share::Satellite(NodeId(2)));
         outbox.queue_entry(CENTERS[0], create_entry(1, 100_000), Share::Operator(PrincipalId(1), Priority::Routine));
         let mut entry_count = 0;

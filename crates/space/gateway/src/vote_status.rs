@@ -55,7 +55,8 @@ pub fn list_last_vote_heights(replica: &Replica) -> Vec<(NodeId, u64)> {
 
 /// Returns how far the entry at `index` of `log` is from root-final, as far as the gateway with `relay` knows.
 pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u64) -> VoteProgress {
-    let (replica, status) = (relay.get_replica(), relay.get_replica().get_status());
+    let replica = relay.get_replica();
+    let status = relay.get_replica().get_status();
     let holds_entry = |state: &RootState| state.chain.logs.get(&log).is_some_and(|log| index < log.get_size());
     let is_final = holds_entry(replica.get_final_state())
         || replica.get_witnessed_block().is_some_and(|block| index < block.get_anchored_size(log));

@@ -105,7 +105,8 @@ impl<'a> EncryptedFrame<'a> {
         let mut sender_key = None;
         if first_byte & SENDER_KEY_FLAG != 0 {
             let (key, following) = rest.split_first_chunk().ok_or(size_error)?;
-            (sender_key, rest) = (Some(X25519PublicKey(*key)), following);
+            sender_key = Some(X25519PublicKey(*key));
+            rest = following;
         }
         let (&nonce, ciphertext) = rest.split_first_chunk().ok_or(size_error)?;
         if ciphertext.len() < TAG_SIZE || datagram.len() > MAX_FRAME_SIZE {
@@ -161,7 +162,8 @@ mod tests {
 
     #[test]
     fn reject_every_bit_flip_truncation_and_reflection() {
-        let (key, frame) = (create_key(1, 1001), create_frame());
+        let key = create_key(1, 1001);
+        let frame = create_frame();
         assert_eq!(decrypt_datagram(&create_key(1001, 1), &frame), None);
         for bit in 0..frame.len() * 8 {
             let mut corrupted = frame.clone();

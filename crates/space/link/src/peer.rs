@@ -273,7 +273,8 @@ impl PeerLink {
         if selection.is_some() || transmitter.is_probe_due {
             transmitter.probe_timer_start = Some(send_time);
         }
-        (transmitter.is_probe_due, transmitter.is_acknowledgement_due) = (false, false);
+        transmitter.is_probe_due = false;
+        transmitter.is_acknowledgement_due = false;
         Some(datagram)
     }
 

@@ -55,7 +55,8 @@ impl Receiver {
     pub fn flush_messages(&mut self) -> Vec<Vec<u8>> {
         let last_sequence = self.waiting_segments.last_key_value().map_or(0, |(&sequence, _)| sequence);
         let messages = self.deliver_segments(last_sequence);
-        (self.partial_message, self.decoder) = (None, GroupDecoder::default());
+        self.partial_message = None;
+        self.decoder = GroupDecoder::default();
         messages
     }
 

@@ -55,9 +55,11 @@ impl GroupDecoder {
         index: u8,
         symbol: &[u8],
     ) -> Option<Vec<SegmentData>> {
-        let (segment_count, symbol_size) = (sequences.len(), symbol.len());
+        let segment_count = sequences.len();
+        let symbol_size = symbol.len();
         if self.group != (sequences.clone(), symbol_size) {
-            (self.group, self.repair_symbols) = ((sequences.clone(), symbol_size), BTreeMap::new());
+            self.group = (sequences.clone(), symbol_size);
+            self.repair_symbols = BTreeMap::new();
         }
         self.repair_symbols.insert(index, symbol.to_vec());
         let received = self.segments.range(sequences.clone());
@@ -117,8 +119,10 @@ mod tests {
         ) {
             let create_segment = |index| SegmentData { payload: vec![index as u8; 1 + index], first_message_offset: 0 };
             let segments = Vec::from_iter((0..segment_count).map(create_segment));
-            let (symbols, mut decoder) = (encode_group(segments.iter()), GroupDecoder::default());
-            let (lost_id, mut decoded) = (symbol_ids[0] % segment_count, None);
+            let symbols = encode_group(segments.iter());
+            let mut decoder = GroupDecoder::default();
+            let lost_id = symbol_ids[0] % segment_count;
+            let mut decoded = None;
             for symbol_id in symbol_ids.into_iter().filter(|id| *id != lost_id).chain([segment_count]) {
                 let Some(index) = symbol_id.checked_sub(segment_count) else {
                     decoder.insert_segment(symbol_id as u32, segments[symbol_id].clone());

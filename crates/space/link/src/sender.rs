@@ -207,7 +207,8 @@ impl Sender {
             return;
         }
         self.group_start_sequence = self.base_sequence + indexes.end as u32;
-        let (sequence_offset, segment_count) = (indexes.start as u8, indexes.len() as u8);
+        let sequence_offset = indexes.start as u8;
+        let segment_count = indexes.len() as u8;
         for (symbol_index, symbol) in (0..).zip(encode_group(self.window.range(indexes).map(|segment| &segment.data))) {
             let header = RepairHeader { sequence_offset, segment_count, symbol_index };
             let copies = std::iter::repeat_n(symbol, copy_count);

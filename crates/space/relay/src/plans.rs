@@ -112,7 +112,9 @@ impl Plans {
     }
 
     pub(crate) fn set_base_plan(&mut self, base: Arc<ContactPlan>) {
-        (self.base, self.applied_revision, self.updated_at) = (base, None, None);
+        self.base = base;
+        self.applied_revision = None;
+        self.updated_at = None;
     }
 
     /// Takes the planners from the final registry, without those whose revocation is pending.
@@ -129,7 +131,8 @@ impl Plans {
             registry.remove_revoked_principals(&signed.operation);
         }
         self.changes.set_registry(&registry);
-        (self.registry_inputs, self.ends_at) = (inputs, OnceLock::new());
+        self.registry_inputs = inputs;
+        self.ends_at = OnceLock::new();
         // A new inventory makes peers repeat the changes that the previous registry did not authorize.
         for session in self.sessions.values_mut() {
             session.inventory_sent_at = None;
@@ -145,7 +148,8 @@ impl Plans {
         let change_count = self.changes.list_changes().len();
         self.current =
             if change_count == 0 { self.base.clone() } else { Arc::new(self.base.apply_changes(&self.changes)) };
-        (self.applied_revision, self.updated_at) = (Some(self.changes.get_revision()), Some(now));
+        self.applied_revision = Some(self.changes.get_revision());
+        self.updated_at = Some(now);
         self.ends_at = OnceLock::new();
         tracing::info!(change_count, contact_count = self.current.get_contacts().len(), "updated the contact plan");
         Some((self.base.clone(), self.current.clone()))
@@ -224,7 +228,8 @@ impl Plans {
             SessionKind::TwoWayPass | SessionKind::OneWayPass => (PASS_BUDGET_BYTES, PASS_INTERVAL_MS),
         };
         if !is_within(Some(session.budget_start), interval_ms, now) {
-            (session.budget_start, session.sent_bytes) = (now, 0);
+            session.budget_start = now;
+            session.sent_bytes = 0;
         }
         let tags = session.known_tags.as_mut().filter(|_| session.sent_bytes < budget_bytes)?;
         let (hash, signed) = self.changes.list_changes().rfind(|(hash, _)| !tags.contains(&get_tag(*hash)))?;

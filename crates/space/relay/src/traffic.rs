@@ -43,7 +43,8 @@ impl Traffic {
 
     pub fn renew_budget_if_due(&mut self, now: MissionTime) {
         if now.0.abs_diff(self.budget_start_time.0) >= BUDGET_INTERVAL_MS {
-            (self.budget_start_time, self.frame_bytes) = (now, 0);
+            self.budget_start_time = now;
+            self.frame_bytes = 0;
         }
     }
 

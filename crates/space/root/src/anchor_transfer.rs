@@ -61,7 +61,8 @@ impl LogKnowledge {
     }
 
     pub fn record_ranges(&mut self, listed: &AnchorRanges) {
-        (self.pending_size, self.unlisted_start) = (listed.size, listed.unlisted_start);
+        self.pending_size = listed.size;
+        self.unlisted_start = listed.unlisted_start;
         (self.starts, self.ends) = listed.ranges.iter().copied().unzip();
     }
 
@@ -75,7 +76,8 @@ impl LogKnowledge {
     pub fn prune_boundaries(&mut self, final_size: u64) {
         self.starts = self.starts.split_off(&final_size);
         self.ends = self.ends.split_off(&final_size);
-        (self.sent_byte_count, self.merged_count) = (0, 0);
+        self.sent_byte_count = 0;
+        self.merged_count = 0;
     }
 
     /// Returns the part of `path` from the first anchor that the peer lacks. It is empty once the limit is reached.

@@ -110,7 +110,8 @@ impl<'a> Parent<'a> {
     /// Returns a final head as a parent. A head that changes the committee becomes the base of the next epoch, which
     /// precedes all of that epoch's views.
     pub fn from_snapshot(snapshot: &'a RootSnapshot) -> Self {
-        let (header, state) = (&snapshot.head.header, &snapshot.state);
+        let header = &snapshot.head.header;
+        let state = &snapshot.state;
         let head = Self { id: header.compute_id(), header, state };
         if !head.changes_committee() {
             return head;

@@ -137,7 +137,8 @@ impl Deadlines {
         proposer: Proposer,
         start: MissionTime,
     ) -> MissionTime {
-        let (node, location) = (self.node, proposer.get_location(registry));
+        let node = self.node;
+        let location = proposer.get_location(registry);
         let measure_leg_ms = |topology: &Topology, start: MissionTime| {
             let end = match leg {
                 Leg::ToProposer => topology.compute_arrival(node, location, start),
@@ -212,7 +213,8 @@ mod tests {
         if let Some(plan) = changed_plan {
             deadlines.set_changed_plan(plan, &registry);
         }
-        let (start, mut minutes) = (MissionTime(start_hour * HOUR_MS), 0);
+        let start = MissionTime(start_hour * HOUR_MS);
+        let mut minutes = 0;
         while !deadlines.is_expired(
             start.add_ms(minutes * MINUTE_MS),
             &registry,

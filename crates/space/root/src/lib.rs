@@ -48,7 +48,7 @@ pub use lock::{CheckpointLock, LockReport, ReportVersion, SignedLockReport};
 pub use message::Message;
 pub use proposer::{Authorization, Proposer, compute_sequencer_quorum, get_first_view, order_proposers};
 pub use readmission::{NoRejoinError, ReadmissionPlan, RecoveryReport, plan_readmission};
-pub use replica::{Proposal, ProposalError, Replica, Standing, Status};
+pub use replica::{Proposal, ProposalError, Replica, Status, VotingStatus};
 pub use session::{BudgetState, SessionKind};
 pub use summary::Summary;
 pub use view_change::{Complaint, Complaints, Justification, Report, SignedReport, ViewCertificate};

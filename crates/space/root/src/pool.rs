@@ -247,7 +247,9 @@ impl Pool {
         is_from_block: bool,
     ) -> Verdict {
         let checkpoint = anchor.get_checkpoint();
-        let (log, start_size, end) = (checkpoint.log, anchor.range.get_start(), get_boundary(checkpoint));
+        let log = checkpoint.log;
+        let start_size = anchor.range.get_start();
+        let end = get_boundary(checkpoint);
         let head = tree.get_root().state;
         let (Some(anchored), Some(validators)) = (head.chain.logs.get(&log), head.registry.get_validators(log)) else {
             return Verdict::Deferred;
@@ -389,7 +391,8 @@ fn is_item_valid(context: &CryptoContext, state: &RootState, item: &Item) -> boo
 
 /// Finds two roots for one size. Conflicts between different sizes need the log, so only validators find them.
 fn find_conflict(known: &AnchorCertificate, anchor: &Anchor) -> Option<ForkEvidence> {
-    let (left, right) = (&known.statement.checkpoint, anchor.get_checkpoint());
+    let left = &known.statement.checkpoint;
+    let right = anchor.get_checkpoint();
     (left.size == right.size && left.root != right.root).then(|| ForkEvidence {
         smaller: CheckpointCertificate::Anchor(known.clone()),
         larger: CheckpointCertificate::Anchor(anchor.certificate.clone()),

@@ -73,7 +73,8 @@ pub(crate) struct Session {
 impl Session {
     pub fn open(&mut self, now: MissionTime, kind: SessionKind) {
         if !self.has_recent_summary(now) {
-            (self.knowledge, self.summary_received) = (None, None);
+            self.knowledge = None;
+            self.summary_received = None;
             self.one_way_deadline = Some(now.add_ms(SUMMARY_TIMEOUT_MS));
         }
         self.kind = Some(kind);
@@ -181,7 +182,8 @@ impl Session {
 
     pub fn record_invalid_message(&mut self, now: MissionTime) {
         if now.get_ms_since(self.penalty_start) > PENALTY_WINDOW_MS {
-            (self.penalty_start, self.invalid_count) = (now, 0);
+            self.penalty_start = now;
+            self.invalid_count = 0;
         }
         self.invalid_count += 1;
     }

@@ -9,7 +9,7 @@ use orbital_protocol::*;
 use orbital_relay::{
     NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, UnreadableRecord, Write,
 };
-use orbital_root::Standing;
+use orbital_root::VotingStatus;
 use std::sync::Arc;
 
 /// The format version of [`VoteRecord`].
@@ -151,12 +151,13 @@ impl SatelliteNode {
     }
 
     fn run_gate(&mut self) -> Option<ExecutionRequest> {
-        let (courier, replica) = (self.relay.get_courier(), self.relay.get_replica());
+        let courier = self.relay.get_courier();
+        let replica = self.relay.get_replica();
         let revision = InputRevision {
             courier_revision: courier.get_revision(),
             head_position: replica.get_snapshot().head.header.get_position(),
             witnessed_state_hash: replica.get_witnessed_block().map(|block| block.head.header.state.state_hash),
-            is_suspended: !matches!(replica.get_standing(), Standing::Starting | Standing::Voting),
+            is_suspended: !matches!(replica.get_voting_status(), VotingStatus::Starting | VotingStatus::Voting),
             has_returned_outcomes: courier.has_returned_outcomes(),
         };
         if self.gate_revision == Some(revision) && !self.gate.is_poll_due() {
@@ -164,7 +165,8 @@ impl SatelliteNode {
         }
         self.gate_revision = Some(revision);
         self.admit_bundles();
-        let (courier, root) = (self.relay.get_courier(), self.relay.get_root_state());
+        let courier = self.relay.get_courier();
+        let root = self.relay.get_root_state();
         let InputRevision { head_position, is_suspended, has_returned_outcomes, .. } = revision;
         let read_image = &|image| courier.read_blob(image);
         let witnessed_state = self.relay.get_replica().get_witnessed_block().map(|block| &block.state);

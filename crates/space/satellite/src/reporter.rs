@@ -4,7 +4,7 @@ use orbital_command::Gate;
 use orbital_command::courier::{ChainConfig, OutcomeChainState};
 use orbital_protocol::*;
 use orbital_relay::Relay;
-use orbital_root::Standing;
+use orbital_root::VotingStatus;
 use std::sync::Arc;
 
 #[derive(Default)]
@@ -17,7 +17,8 @@ pub(crate) struct Reporter {
 impl Reporter {
     /// Starts the chain. One that is new takes over what the gate remembers from a record of format version 1.
     pub fn new(now: MissionTime, relay: &mut Relay, gate: &Gate, state: Arc<OutcomeChainState>) -> Self {
-        let (boot, is_new) = (BootId::derive(&relay.get_setup().entropy), state.is_new());
+        let boot = BootId::derive(&relay.get_setup().entropy);
+        let is_new = state.is_new();
         let courier = relay.get_courier_mut();
         let config =
             ChainConfig { boot, is_disk_current: gate.is_disk_current(), disk_time: gate.get_reported_disk_time() };
@@ -40,11 +41,14 @@ impl Reporter {
         for outcome in outcomes {
             relay.get_courier_mut().record_outcome(gate_time, outcome.clone());
         }
-        let (root, satellite) = (relay.get_root_state(), relay.get_setup().node);
+        let root = relay.get_root_state();
+        let satellite = relay.get_setup().node;
         if self.committee_epoch != Some(root.registry.committee.epoch) {
-            (self.committee_epoch, self.signer) = (Some(root.registry.committee.epoch), find_last_signer(relay));
+            self.committee_epoch = Some(root.registry.committee.epoch);
+            self.signer = find_last_signer(relay);
         }
-        let is_rejoining = matches!(relay.get_replica().get_standing(), Standing::Rejoining | Standing::Readmitted);
+        let is_rejoining =
+            matches!(relay.get_replica().get_voting_status(), VotingStatus::Rejoining | VotingStatus::Readmitted);
         let incarnation = (!is_rejoining).then(|| root.get_incarnation(satellite));
         if let Some(signer) = &self.signer {
             relay.get_courier_mut().sign_links(now, signer, incarnation);

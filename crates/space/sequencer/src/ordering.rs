@@ -24,7 +24,8 @@ impl orbital_bft::Payload for SequencedProposal {
 ///
 /// A commit certificate then holds all the state of the sequencer, so a gateway catches up without any transfer.
 fn pack_position(committee_epoch: u32, view: View, height: u64) -> Option<u64> {
-    let (epoch, term) = (u16::try_from(committee_epoch).ok()?, u16::try_from(view.term).ok()?);
+    let epoch = u16::try_from(committee_epoch).ok()?;
+    let term = u16::try_from(view.term).ok()?;
     Some(u64::from(epoch) << 48 | u64::from(term) << 32 | u64::from(u32::try_from(height).ok()?))
 }
 

@@ -78,7 +78,8 @@ impl PrivateBranch {
         frontier.append_range(&range).expect("the range starts at the end of the frontier");
         let root = frontier.compute_root().expect("a frontier starts at 0");
         let statement = AnchorStatement { checkpoint: Checkpoint { log, size, root }, is_closing: false };
-        let (context, validators) = (replica.get_context(), replica.get_tip().state.registry.get_validators(log)?);
+        let context = replica.get_context();
+        let validators = replica.get_tip().state.registry.get_validators(log)?;
         let sign_share =
             |id| (id, context.sign_bls(&*self.fleet.create_signer(KeyOwner::Validator(log, id)), &statement));
         let shares: Vec<_> = (0..validators.get_quorum_size()).map(ValidatorId::from_index).map(sign_share).collect();

@@ -96,7 +96,8 @@ impl<Policy: ProposalPolicy> ProposingCenter<Policy> {
     /// Returns the only gateway that gets anchors while another one leads. It complains about each leader that lacks
     /// them, as this gateway does, so it should be the last to lead before this one.
     fn select_complaining_peer(&self) -> Option<NodeId> {
-        let (leader, node) = (self.find_other_leader()?, self.root.node);
+        let leader = self.find_other_leader()?;
+        let node = self.root.node;
         self.wan_peers.range(node..).chain(self.wan_peers.range(..node)).copied().rfind(|&peer| peer != leader)
     }
 

@@ -47,7 +47,8 @@ impl Delay {
 
     /// The satellites' complaints show when their deadlines pass. Without a WAN they arrive hours late.
     fn select_as_proposer(&mut self, turn: &Turn<'_>) -> Option<Proposal> {
-        let (period, view) = (Complaint::compute_period(turn.now), turn.replica.get_view());
+        let period = Complaint::compute_period(turn.now);
+        let view = turn.replica.get_view();
         self.complaints.retain(|complaint, _| complaint.period >= period && complaint.target > view);
         let registry = &turn.replica.get_final_state().registry;
         let tolerated_count = match registry.parameters.has_wan {

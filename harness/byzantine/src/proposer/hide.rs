@@ -141,7 +141,8 @@ impl ProposalPolicy for Hide {
             PeerInput::SessionOpened => *session = Session::default(),
             PeerInput::Message(orbital_relay::Message::Courier(Message::Reports(reports))) => {
                 for forwarded in reports {
-                    let (satellite, key) = (forwarded.report.get_satellite(), forwarded.report.compute_key());
+                    let satellite = forwarded.report.get_satellite();
+                    let key = forwarded.report.compute_key();
                     let leaf_header = (key.time, PrincipalId::from_gateway(self.center), 0, 0);
                     let inclusion = ReportInclusion { satellite, key, leaf_header, index: 0, path: Vec::new() };
                     session.false_inclusions.extend([(0, inclusion.clone()), (1, inclusion)]);

@@ -102,7 +102,8 @@ impl RootNode {
 
     /// The replica builds the first block of a view, which may need a justification, and no other.
     fn follow_view(&mut self) {
-        let (tip, view) = (self.replica.get_tip(), self.replica.get_view());
+        let tip = self.replica.get_tip();
+        let view = self.replica.get_view();
         let has_started = tip.id.view == view || view == orbital_root::get_first_view(&tip.state.registry);
         let is_proposer = has_started && Proposer::select(&tip.state.registry, view) == Proposer::Node(self.node);
         if is_proposer != self.is_proposer {

@@ -28,7 +28,8 @@ fn submit_routine(fleet: &mut VirtualFleet) -> CommandId {
 
 /// Returns a bundle whose receipt, from five validators of the first center, is for a branch that no node stores.
 pub fn create_private_bundle(fleet: &mut VirtualFleet, filler_count: u64) -> CommandBundle {
-    let (mut branch, order) = (fleet.ground.logs[&CENTERS[0]].clone(), fleet.create_order(TARGET, HOUSEKEEPING_APID));
+    let mut branch = fleet.ground.logs[&CENTERS[0]].clone();
+    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
     let command = fleet.keys.sign_command(order, &BOTH_OPERATORS[..1]);
     branch.fill_to_size(branch.get_size() + filler_count);
     let index = branch.append_leaf(TestFleet::create_leaf(fleet.now, Entry::Command(Box::new(command))));
@@ -82,7 +83,8 @@ fn release_outcome_once_it_is_root_final_at_two_centers() {
         fleet.run_for(12 * HOUR_MS);
         assert_eq!(check_logged_chain(&fleet), ChainReport::default());
         for center in CENTERS {
-            let (status, now) = (get_chain_status(&mut fleet, center), fleet.now);
+            let status = get_chain_status(&mut fleet, center);
+            let now = fleet.now;
             assert_eq!((status.missing_link_count, status.branch_count, status.unproven_link_count), (0, 0, 0));
             assert_eq!(fleet.get_gateway(center).get_status(now).unproven_entry_count, 0);
         }
@@ -151,15 +153,15 @@ fn keep_entries_despite_false_proofs_of_their_finality() {
     fleet.ground.unanchored_centers.extend(CENTERS);
     let burn = fleet.submit_burn(TARGET);
     fleet.wait_for_outcome(TARGET, burn, Executed);
-    let (now, honest_record) =
-        (fleet.now, fleet.ground.head.prove_record(LogId { center: CENTERS[1], epoch: 0 }).unwrap());
+    let now = fleet.now;
+    let honest_record = fleet.ground.head.prove_record(LogId { center: CENTERS[1], epoch: 0 }).unwrap();
     let expected_count = fleet.get_gateway(CENTERS[1]).get_status(now).unproven_entry_count;
     assert!(expected_count > 0);
     for (_, entry) in fleet.ground.gateway_entries.clone() {
         let included = IncludedLeaf { leaf: TestFleet::create_leaf(now, entry), index: 0, inclusion: Vec::new() };
         let mut forged_record = honest_record.clone();
-        (forged_record.record.checkpoint.size, forged_record.record.checkpoint.root) =
-            (1, included.leaf.compute_hash());
+        forged_record.record.checkpoint.size = 1;
+        forged_record.record.checkpoint.root = included.leaf.compute_hash();
         for record in [honest_record.clone(), forged_record].map(Arc::new) {
             send_to_gateway(&mut fleet, CENTERS[1], ToGateway::FinalEntries { record, leaves: vec![included.clone()] });
         }
@@ -286,7 +288,8 @@ fn report_a_branch_after_a_start_from_an_old_disk() {
     // The root stays idle, so no vote reveals the old disk and the incarnation does not change.
     fleet.ground.unanchored_centers.extend(CENTERS);
     fleet.run_for(2 * HOUR_MS);
-    let (old_disk, bundle) = (fleet.disks[&TARGET].clone(), create_private_bundle(&mut fleet, 0));
+    let old_disk = fleet.disks[&TARGET].clone();
+    let bundle = create_private_bundle(&mut fleet, 0);
     send_to_gateway(&mut fleet, CENTERS[0], ToGateway::Command(Box::new(bundle)));
     fleet.run_for(2 * HOUR_MS);
     fleet.disks.insert(TARGET, old_disk);
@@ -364,7 +367,8 @@ fn log_the_offset_of_a_clock_in_a_signed_head() {
 #[test]
 fn release_outcomes_and_log_heads_during_a_permanent_contact() {
     let pairs = (1..=SATELLITE_COUNT).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
-    let (start, end) = (MissionTime::ZERO, MissionTime(24 * HOUR_MS));
+    let start = MissionTime::ZERO;
+    let end = MissionTime(24 * HOUR_MS);
     let contacts = (pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]))
         .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 2000 });
     let mut fleet = VirtualFleet::start_with(orbital_contact_plan::ContactPlan::new(contacts), |_| {});

@@ -103,7 +103,8 @@ fn send_only_a_head_request_to_the_holder_of_a_replaced_key() {
     fleet.submit_order(&order);
     fleet.run_for(60_000);
     let create_setup = |node, signer| {
-        let (genesis, scheme) = (Arc::new(fleet.keys.genesis.clone()), fleet.keys.context.scheme.clone());
+        let genesis = Arc::new(fleet.keys.genesis.clone());
+        let scheme = fleet.keys.context.scheme.clone();
         NodeSetup::new(node, genesis, scheme, signer, Arc::new(create_plan(120, |_| true)), [node.0 as u8; 32])
     };
     let gateway_setup = create_setup(CENTERS[0], fleet.keys.create_signer(KeyOwner::Gateway(CENTERS[0])));

@@ -46,7 +46,8 @@ fn refuse_waiting_command_after_approver_is_revoked() {
 
 #[test]
 fn command_added_satellite_and_cut_off_retired_one() {
-    let (added, retired) = (NodeId(SATELLITE_COUNT + 1), NodeId(4));
+    let added = NodeId(SATELLITE_COUNT + 1);
+    let retired = NodeId(4);
     let mut fleet = VirtualFleet::start();
     fleet.launch_satellite(added);
     let keys = fleet.keys.create_signer(KeyOwner::Satellite(added)).get_node_keys();

@@ -41,7 +41,8 @@ impl Ground {
 
     /// Commits and anchors `entry`. Returns its bundle with a receipt.
     pub fn log_entry(&mut self, now: MissionTime, center: NodeId, entry: Entry) -> CommandBundle {
-        let (log, view) = (LogId { center, epoch: 0 }, self.logs.get_mut(&center).unwrap());
+        let log = LogId { center, epoch: 0 };
+        let view = self.logs.get_mut(&center).unwrap();
         let previous_size = view.get_size();
         view.fill_to_size(previous_size + 1_000_003);
         let index = view.append_leaf(TestFleet::create_leaf(now, entry));
@@ -86,7 +87,8 @@ impl Ground {
     }
 
     fn release_final_entries(&mut self, log: LogId, first_index: u64) {
-        let (view, record) = (&self.logs[&log.center], Arc::new(self.head.prove_record(log).unwrap()));
+        let view = &self.logs[&log.center];
+        let record = Arc::new(self.head.prove_record(log).unwrap());
         let indexes = view.list_leaves(first_index).map(|(index, _)| index);
         let bundles = (indexes.take_while(|index| *index < record.record.checkpoint.size))
             .map(|index| TestFleet::create_bundle(view, index, CommandFinality::RootFinal(record.clone())));
@@ -94,7 +96,8 @@ impl Ground {
         commands.into_iter().for_each(|bundle| self.release_bundle(bundle));
         for CommandBundle { leaf, index, inclusion, .. } in others {
             self.final_entries.push((log.center, leaf.clone()));
-            let (record, leaves) = (record.clone(), vec![IncludedLeaf { leaf, index, inclusion }]);
+            let record = record.clone();
+            let leaves = vec![IncludedLeaf { leaf, index, inclusion }];
             self.messages.push((log, ToGateway::FinalEntries { record, leaves }));
         }
     }

@@ -58,8 +58,10 @@ fn close_epoch_on_receipt_that_is_shorter_or_longer_than_the_public_log() {
     for size_difference in [-700, -1, 1, 700] {
         let mut fleet = VirtualFleet::start();
         fleet.run_for(HOUR_MS);
-        let (bundle, mut validator) = (create_private_bundle(&mut fleet, 1000), Validator::new(&fleet));
-        let (receipt_size, now) = (bundle.get_checkpoint().size, fleet.now);
+        let bundle = create_private_bundle(&mut fleet, 1000);
+        let mut validator = Validator::new(&fleet);
+        let receipt_size = bundle.get_checkpoint().size;
+        let now = fleet.now;
         validator.commit_to_size(&fleet, receipt_size.saturating_add_signed(size_difference));
         send_to_gateway(&mut fleet, CENTERS[1], ToGateway::Command(Box::new(bundle)));
         let sent = fleet.get_gateway(CENTERS[1]).poll_effects(now).validator_messages;
@@ -82,13 +84,15 @@ fn send_receipt_to_connecting_validator_although_a_satellite_forges_receipts() {
         let mut fleet = VirtualFleet::start();
         fleet.run_for(HOUR_MS);
         let bundle = create_private_bundle(&mut fleet, 1000);
-        let (command, receipt_size) = (bundle.get_command().unwrap().order.compute_id(), bundle.get_checkpoint().size);
+        let command = bundle.get_command().unwrap().order.compute_id();
+        let receipt_size = bundle.get_checkpoint().size;
         send_to_gateway(&mut fleet, CENTERS[1], ToGateway::Command(Box::new(bundle)));
         fleet.wait_for_outcome(TARGET, command, OutcomeKind::Executed);
         fleet.run_for(HOUR_MS);
         let mut links = fleet.ground.gateway_entries.iter().filter_map(|(_, entry)| entry.get_link());
         let genuine = links.find(|signed| signed.link.get_copy().is_some()).unwrap().link.clone();
-        let (satellite, now) = (NodeId(4), fleet.now);
+        let satellite = NodeId(4);
+        let now = fleet.now;
         let signer = fleet.keys.create_signer(KeyOwner::Satellite(satellite));
         let create_forgery = |index| {
             let mut link = ChainLink { satellite, sequence: 1000 + index, ..genuine.clone() };
@@ -104,7 +108,8 @@ fn send_receipt_to_connecting_validator_although_a_satellite_forges_receipts() {
         let message = Message::Reports((0..forgery_count).map(create_forgery).collect());
         let gateway = fleet.get_gateway(CENTERS[1]);
         gateway.handle_wan_message(now, CENTERS[0], WanMessage::Relay(orbital_relay::Message::Courier(message)));
-        let (messages, mut validator) = (gateway.list_validator_messages(LOG.center), Validator::new(&fleet));
+        let messages = gateway.list_validator_messages(LOG.center);
+        let mut validator = Validator::new(&fleet);
         validator.commit_to_size(&fleet, receipt_size + 1);
         assert_ne!(validator.receive_receipts(messages), 0);
         assert!(validator.take_evidence().is_some(), "forgery_count {forgery_count}");

@@ -170,7 +170,8 @@ fn keep_uploaded_image_across_gateway_restart_before_its_command() {
 
 #[test]
 fn report_lost_image_and_load_it_after_second_upload() {
-    let (mut fleet, image) = (VirtualFleet::start(), [4; 5000]);
+    let mut fleet = VirtualFleet::start();
+    let image = [4; 5000];
     let load = submit_load(&mut fleet, &image);
     wipe_gateways(&mut fleet);
     fleet.wait_for_outcome(TARGET, load, Accepted);

@@ -13,7 +13,8 @@ const BETWEEN_PASSES_MS: u64 = 8 * HOUR_MS + 55 * MINUTE_MS;
 
 fn create_timed_burn(fleet: &mut VirtualFleet, execute_at_ms: u64, tolerance_ms: Option<u64>) -> CommandOrder {
     let mut order = fleet.create_order(TARGET, BURN_APID);
-    (order.execute_at, order.extensions.tolerance_ms) = (Some(MissionTime(execute_at_ms)), tolerance_ms);
+    order.execute_at = Some(MissionTime(execute_at_ms));
+    order.extensions.tolerance_ms = tolerance_ms;
     order
 }
 
@@ -51,7 +52,8 @@ fn report_burn_that_arrives_after_its_time_as_missed() {
 
 #[test]
 fn execute_burn_on_time_after_restart_before_next_pass() {
-    let (mut fleet, execute_at_ms) = (VirtualFleet::start(), 9 * HOUR_MS + 7 * MINUTE_MS);
+    let mut fleet = VirtualFleet::start();
+    let execute_at_ms = 9 * HOUR_MS + 7 * MINUTE_MS;
     let order = create_timed_burn(&mut fleet, execute_at_ms, None);
     let burn = submit_until_accepted(&mut fleet, &order);
     run_to_time(&mut fleet, execute_at_ms - 15 * MINUTE_MS);
@@ -151,7 +153,8 @@ fn never_repeat_burn_that_no_peer_has_heard_of() {
 #[test]
 fn leave_only_the_time_since_the_last_write_of_a_restored_disk_unproven() {
     // The target's last statement before the burn is the head of its pass from minute 8.
-    let (mut fleet, execute_at_ms) = (VirtualFleet::start(), 9 * HOUR_MS + 44 * MINUTE_MS);
+    let mut fleet = VirtualFleet::start();
+    let execute_at_ms = 9 * HOUR_MS + 44 * MINUTE_MS;
     let order = create_timed_burn(&mut fleet, execute_at_ms, None);
     let burn = fleet.submit_order(&order);
     run_to_time(&mut fleet, execute_at_ms - MINUTE_MS);

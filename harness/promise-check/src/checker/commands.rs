@@ -101,7 +101,8 @@ impl Checker<'_> {
     }
 
     fn is_link_signed(&self, satellite: NodeId, signed: &SignedLink) -> bool {
-        let (domain, statement) = ("orbital/1/chain-link", codec::encode(&signed.link));
+        let domain = "orbital/1/chain-link";
+        let statement = codec::encode(&signed.link);
         let later_keys = self.list_governance_actions().filter_map(|(_, action)| match action {
             GovernanceAction::SetSatellite { id, keys } if *id == satellite => Some(keys),
             _ => None,
@@ -123,7 +124,8 @@ impl Checker<'_> {
     /// Returns whether a declared loss of the disk erased the record of `execution`, and a root-final link admits that:
     /// it starts a later boot from a disk that no counter vouches for, and that was last written before the execution.
     fn is_record_provably_lost(&self, node: NodeId, execution: &Execution) -> bool {
-        let (unix_ms, skew_ms) = (self.convert_to_unix_ms(execution.time.0), self.run.faults.max_clock_skew_ms);
+        let unix_ms = self.convert_to_unix_ms(execution.time.0);
+        let skew_ms = self.run.faults.max_clock_skew_ms;
         let is_declared = self.run.faults.disk_losses.iter().any(|loss| {
             loss.satellite == node
                 && loss.start_ms <= unix_ms + skew_ms
@@ -138,7 +140,8 @@ impl Checker<'_> {
     }
 
     fn collect_recorded_facts(&self, record: &Record, commands: &mut Commands) {
-        let (mut sent, mut center) = (BTreeMap::new(), NodeId(0));
+        let mut sent = BTreeMap::new();
+        let mut center = NodeId(0);
         for timed in &record.events {
             let (content, location) = match &timed.event {
                 Event::Start { center: id } => {
@@ -200,7 +203,8 @@ impl Checker<'_> {
     }
 
     fn check_execution(&self, node: NodeId, execution: &Execution, order: &CommandOrder, commands: &Commands) {
-        let (facts, time) = (&commands[&execution.command], execution.time);
+        let facts = &commands[&execution.command];
+        let time = execution.time;
         let describe_execution = || format!("satellite {node}: {execution:?} of {order:?}");
         let expected_digest: Option<Hash> = match &order.action {
             CommandAction::Packet { bytes } => Some(hash_parts([bytes])),
@@ -253,7 +257,8 @@ impl Checker<'_> {
 
     /// Returns false if `kind` is a refusal that neither the logs nor a declared fault explain.
     fn has_cause(&self, kind: OutcomeKind, id: CommandId, order: &CommandOrder, commands: &Commands) -> bool {
-        let (facts, faults) = (&commands[&id], &self.run.faults);
+        let facts = &commands[&id];
+        let faults = &self.run.faults;
         match kind {
             OutcomeKind::Cancelled => {
                 commands.values().flat_map(|other| &other.order).any(|other| other.compute_cancelled_id() == Some(id))

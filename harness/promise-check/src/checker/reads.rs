@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 impl Checker<'_> {
     pub(super) fn check_reads(&self, record: &Record) {
-        let (name, heads) = (&record.name, record.list_heads().collect::<Vec<_>>());
+        let name = &record.name;
+        let heads = record.list_heads().collect::<Vec<_>>();
         let verifier = RootVerifier::new(&self.run.genesis, Arc::new(StandardScheme::default()));
         let mut histories = HashMap::<_, Vec<(u64, EntryStatus)>>::new();
         for timed in &record.events {
@@ -22,7 +23,8 @@ impl Checker<'_> {
                 });
             }
             let Event::Read(read) = &timed.event else { continue };
-            let (location, has_forked) = (read.location, self.run.faults.has_forked(read.location.log));
+            let location = read.location;
+            let has_forked = self.run.faults.has_forked(read.location.log);
             let may_have_orphans = self.run.faults.may_have_orphans(location.log);
             self.add_count("reads over HTTP", read.is_http.into());
             if matches!(read.answer, Answer::Orphaned) {

@@ -78,7 +78,8 @@ impl Checker<'_> {
 
     fn check_forks(&self) {
         for (anchor, status) in &self.final_head.anchors {
-            let (log, fork) = (anchor.log, self.run.faults.get_fork(anchor.log));
+            let log = anchor.log;
+            let fork = self.run.faults.get_fork(anchor.log);
             let is_attributed = match (status, fork) {
                 (EpochStatus::Forked { culprits }, Some(fork)) => {
                     culprits.iter().collect::<BTreeSet<_>>().len() >= MIN_CULPRIT_COUNT

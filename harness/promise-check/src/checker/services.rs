@@ -38,7 +38,9 @@ impl Checker<'_> {
 
     /// After its rewinds, the stream holds the center's command entries in order, up to the recorder's last one.
     fn check_event_stream(&self, record: &Record, center: NodeId) {
-        let (mut streamed, mut is_http_used, mut last_acknowledged) = (Vec::new(), false, None);
+        let mut streamed = Vec::new();
+        let mut is_http_used = false;
+        let mut last_acknowledged = None;
         for timed in &record.events {
             match &timed.event {
                 Event::Read(read) => is_http_used |= read.is_http,
@@ -87,7 +89,9 @@ impl Checker<'_> {
         for (rank, digest) in logs.flat_map(|log| &log.packet_digests).enumerate() {
             logged_ranks.entry(digest).or_default().push(rank);
         }
-        let (name, mut sent_digests, mut previous_rank) = (&record.name, HashSet::new(), None);
+        let name = &record.name;
+        let mut sent_digests = HashSet::new();
+        let mut previous_rank = None;
         for timed in &record.events {
             match &timed.event {
                 Event::PacketSent(digest) => drop(sent_digests.insert(digest)),

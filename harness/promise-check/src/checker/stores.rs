@@ -10,7 +10,8 @@ const VALIDATOR_COUNT: u8 = 7;
 impl Checker<'_> {
     /// Fills `stored`, and checks the order of each log and the origin of the recorders' submissions in it.
     pub(super) fn index_logs(&mut self) {
-        let (mut senders, mut recorded_clients) = (HashMap::new(), HashSet::new());
+        let mut senders = HashMap::new();
+        let mut recorded_clients = HashSet::new();
         for record in &self.run.records {
             let mut record_center = None;
             for timed in &record.events {
@@ -25,7 +26,8 @@ impl Checker<'_> {
             }
         }
         for (&id, log) in &self.run.logs {
-            let (mut next_sequences, mut last_time) = (HashMap::new(), MissionTime(0));
+            let mut next_sequences = HashMap::new();
+            let mut last_time = MissionTime(0);
             for submission in &log.submissions {
                 let describe_submission = || format!("{id}: {submission:?}");
                 let expected_sequence = next_sequences.insert(submission.client, submission.sequence + 1).unwrap_or(0);
@@ -73,7 +75,8 @@ impl Checker<'_> {
     }
 
     fn check_copy(&self, rule: Rule, anchor: &Checkpoint, mirroring_center: Option<NodeId>, validator: ValidatorId) {
-        let (log, mut copies) = (anchor.log, self.run.fingerprints.iter());
+        let log = anchor.log;
+        let mut copies = self.run.fingerprints.iter();
         let copy =
             copies.find(|copy| (copy.log, copy.mirroring_center, copy.validator) == (log, mirroring_center, validator));
         let is_equal = copy.is_some_and(|copy| {

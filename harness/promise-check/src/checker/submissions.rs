@@ -14,8 +14,11 @@ const MIN_REPORTED_STALL_MS: u64 = 200;
 
 impl Checker<'_> {
     pub(super) fn check_submissions(&self, record: &Record) {
-        let (name, heads) = (&record.name, record.list_heads().collect::<Vec<_>>());
-        let (mut pending, mut acknowledged, mut last_locations) = (HashMap::new(), HashMap::new(), HashMap::new());
+        let name = &record.name;
+        let heads = record.list_heads().collect::<Vec<_>>();
+        let mut pending = HashMap::new();
+        let mut acknowledged = HashMap::new();
+        let mut last_locations = HashMap::new();
         for timed in &record.events {
             match &timed.event {
                 Event::Send(request) => {
@@ -109,8 +112,8 @@ impl Checker<'_> {
     }
 
     fn check_receipt(&self, name: &str, receipt: &Receipt) {
-        let (validators, statement) =
-            (self.find_validators(receipt.checkpoint.log), codec::encode(&receipt.checkpoint));
+        let validators = self.find_validators(receipt.checkpoint.log);
+        let statement = codec::encode(&receipt.checkpoint);
         let valid_signatures = receipt.signatures.iter().filter(|(number, signature)| {
             let keys = validators.and_then(|validators| validators.members.get(usize::from(number.0).wrapping_sub(1)));
             keys.is_some_and(|keys| {
@@ -132,8 +135,13 @@ impl Checker<'_> {
 
     /// Summarizes throughput and latency, and checks each period without an acknowledgement.
     fn check_load(&self, record: &Record) {
-        let (mut center, mut start_ms, mut progress_ms, mut entry_count) = (NodeId(0), 0, 0, 0);
-        let (mut requests, mut latencies_us, mut stalls_ms) = (HashMap::new(), Vec::new(), Vec::new());
+        let mut center = NodeId(0);
+        let mut start_ms = 0;
+        let mut progress_ms = 0;
+        let mut entry_count = 0;
+        let mut requests = HashMap::new();
+        let mut latencies_us = Vec::new();
+        let mut stalls_ms = Vec::new();
         for timed in &record.events {
             let now_ms = timed.time_us / 1000;
             match &timed.event {

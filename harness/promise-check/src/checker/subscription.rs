@@ -8,7 +8,9 @@ use orbital_protocol::LogId;
 impl Checker<'_> {
     pub(super) fn check_subscription(&self, record: &Record) {
         let name = &record.name;
-        let (mut position, mut root_final_end, mut last_acknowledged) = (None, None, None);
+        let mut position = None;
+        let mut root_final_end = None;
+        let mut last_acknowledged = None;
         // The batches that no rewind has discarded.
         let mut batches = Vec::new();
         for timed in &record.events {

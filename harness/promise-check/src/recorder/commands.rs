@@ -70,13 +70,15 @@ impl Operator {
     }
 
     async fn issue_command(&self, kind: CommandKind) {
-        let (client, now) = (self.operator.get_client(), self.recorder.clock.get_time());
+        let client = self.operator.get_client();
+        let now = self.recorder.clock.get_time();
         let members = self.recorder.session.get_head().state.registry.committee.members.clone();
         let satellite = members[rand::random_range(0..members.len())].id;
         let options =
             OrderOptions { not_before: now, not_after: now.add_ms(VALIDITY_MS), execute_at: None, predecessor: None };
         let mut order = client.create_order(satellite, create_packet(HAZARDOUS_APID), options);
-        let (one_signer, two_signers) = ([&self.operator], [&self.operator, &self.approver]);
+        let one_signer = [&self.operator];
+        let two_signers = [&self.operator, &self.approver];
         match kind {
             CommandKind::Routine => {
                 self.send_authorized(CommandOrder { action: create_packet(ROUTINE_APID), ..order }, &one_signer);
@@ -114,7 +116,8 @@ impl Operator {
     }
 
     fn sign_order(&self, order: CommandOrder, signers: &[&Sender]) -> SignedCommand {
-        let (mut command, context) = (SignedCommand::create_unsigned(order), self.recorder.session.get_context());
+        let mut command = SignedCommand::create_unsigned(order);
+        let context = self.recorder.session.get_context();
         signers.iter().for_each(|signer| command.add_signature(context, signer.principal, &signer.keys));
         command
     }

@@ -40,7 +40,8 @@ struct ListedEntry {
 
 impl HttpReader {
     pub fn new(recorder: &Recorder, address: SocketAddr) -> anyhow::Result<Self> {
-        let (keys, principal) = (recorder.read_keys("auditor")?, recorder.create_client("auditor")?.get_principal()?);
+        let keys = recorder.read_keys("auditor")?;
+        let principal = recorder.create_client("auditor")?.get_principal()?;
         let expiry_unix_s = (orbital_config::get_unix_time() + TOKEN_VALIDITY).as_secs();
         let center = recorder.options.center;
         Ok(Self {
@@ -100,7 +101,8 @@ impl HttpReader {
         if let Some(id) = last_event_id {
             request = request.header("Last-Event-ID", id.as_str());
         }
-        let (mut response, mut buffer) = (request.send().await?, Vec::new());
+        let mut response = request.send().await?;
+        let mut buffer = Vec::new();
         while let Some(chunk) = response.chunk().await? {
             buffer.extend(chunk);
             while let Some(length) = buffer.windows(2).position(|pair| pair == b"\n\n") {

@@ -73,14 +73,17 @@ impl Sender {
     }
 
     pub fn send_entries(&self, entries: Vec<Entry>, scheduled_us: u64) {
-        let (content, client, entry_count) = (hash_content(&entries), self.principal, entries.len() as u32);
+        let content = hash_content(&entries);
+        let client = self.principal;
+        let entry_count = entries.len() as u32;
         let command = match &entries[0] {
             Entry::Command(command) => codec::encode(command),
             _ => Vec::new(),
         };
         self.recorder.write_event(Event::Send(Request { content, client, entry_count, scheduled_us, command }));
         self.recorder.load.lock().pending_count += 1;
-        let (recorder, submitter) = (self.recorder.clone(), self.submitter.clone());
+        let recorder = self.recorder.clone();
+        let submitter = self.submitter.clone();
         let result = self.submitter.submit_with_callback(entries.clone(), move |result| match result {
             Ok(acknowledgement) => record_acknowledgement(&recorder, content, &acknowledgement, entries, submitter),
             Err(error) => record_failure(&recorder, content, &error),
@@ -108,7 +111,8 @@ fn record_acknowledgement(
     let acknowledgement =
         Acknowledged { sequence, first_index, time, checkpoint: *result.certificate.get_checkpoint() };
     recorder.write_event(Event::Acknowledged { content, acknowledgement });
-    let (mut load, now_us) = (recorder.load.lock(), recorder.get_time_us());
+    let mut load = recorder.load.lock();
+    let now_us = recorder.get_time_us();
     load.pending_count -= 1;
     load.last_location = load.last_location.max(Some(Location { log, index: first_index + entries.len() as u64 - 1 }));
     if now_us < load.next_sample_us && !entries[0].is_control() {
@@ -138,7 +142,8 @@ pub(super) fn create_telemetry() -> Entry {
 
 /// Keeps to the schedule whatever the center answers. The first of 16 senders has 40% of the load.
 pub(super) async fn send_telemetry(recorder: &Recorder, senders: &[Sender]) {
-    let (start_us, mut entry_count) = (recorder.get_time_us(), 0);
+    let start_us = recorder.get_time_us();
+    let mut entry_count = 0;
     loop {
         sleep(Duration::from_millis(1)).await;
         let now_us = recorder.get_time_us();

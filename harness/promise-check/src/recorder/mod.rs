@@ -88,7 +88,8 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     let recorder = Arc::new(Recorder::open_session(options)?);
     let options = &recorder.options;
     let reader = recorder.create_client("auditor")?;
-    let (senders, operator) = (load::Sender::open_submitters(&recorder)?, commands::Operator::open(&recorder)?);
+    let senders = load::Sender::open_submitters(&recorder)?;
+    let operator = commands::Operator::open(&recorder)?;
     let http_reader =
         options.http_address.map(|address| http::HttpReader::new(&recorder, address).map(Arc::new)).transpose()?;
     let mut interfaces = vec![reads::Interface::Library(reader.clone())];
@@ -192,7 +193,8 @@ impl Recorder {
 
     fn get_head(&self) -> Head {
         let snapshot = self.session.get_head();
-        let (header, logs) = (&snapshot.head.header, &snapshot.state.chain.logs);
+        let header = &snapshot.head.header;
+        let logs = &snapshot.state.chain.logs;
         let find_hash = |&log| Some((log, snapshot.state.registry.get_validators(log)?.get_hash()));
         Head {
             position: header.get_position(),
@@ -222,7 +224,8 @@ impl Recorder {
     /// Waits until every submission has a result and a ruling, and the subscription has passed all of them.
     async fn wait_until_settled(&self) {
         let is_settled = || {
-            let (load, position) = (self.load.lock(), *self.subscription_position.lock());
+            let load = self.load.lock();
+            let position = *self.subscription_position.lock();
             let is_passed = |last| self.get_head().has_ruled(last) && position > Some(last);
             load.pending_count == 0 && load.last_location.is_none_or(is_passed)
         };

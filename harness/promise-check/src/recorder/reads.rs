@@ -41,7 +41,8 @@ pub(super) async fn read_all_samples(recorder: &Recorder, interface: &Interface)
 }
 
 async fn read_sample(recorder: &Recorder, interface: &Interface, sample: &Sample, is_last: bool) {
-    let (location, leaf_hash) = (sample.location, sample.leaf_hash);
+    let location = sample.location;
+    let leaf_hash = sample.leaf_hash;
     if let (Interface::Http(reader), Some(digest)) = (interface, sample.packet_digest) {
         let result = reader.search_digest(digest).await.map_err(|error| format!("{error:#}"));
         recorder.write_event(Event::Search(Box::new(Search { location, leaf_hash, is_last, result })));

@@ -21,7 +21,8 @@ pub(super) struct DiskLoss {
 impl Observer {
     /// Returns what the root-final logs lack about `execution`.
     pub(super) fn check_logging(&self, execution: Execution) -> Result<(), String> {
-        let (Execution { time, satellite, command }, logs) = (execution, &self.final_logs);
+        let Execution { time, satellite, command } = execution;
+        let logs = &self.final_logs;
         let list_kinds = || logs.list_outcomes(satellite, command).map(|(kind, _)| kind);
         let has_outcome = list_kinds().any(|kind| matches!(kind, OutcomeKind::Executed | OutcomeKind::Failed));
         let has_bundle = logs.command_entries.contains_key(&command) || logs.command_copies.contains(&command);
@@ -72,7 +73,8 @@ impl Observer {
 
     /// Returns the terminal outcome that the root-final logs show, and when it became root-final.
     pub(super) fn find_terminal_outcome(&self, index: usize) -> Option<(OutcomeKind, MissionTime)> {
-        let (satellite, command) = (self.scenario.commands[index].satellite, self.commands[index].id?);
+        let satellite = self.scenario.commands[index].satellite;
+        let command = self.commands[index].id?;
         let outcomes = self.final_logs.list_outcomes(satellite, command).filter(|(kind, _)| kind.is_terminal());
         outcomes.min_by_key(|&(kind, time)| {
             (kind != OutcomeKind::Executed, kind != OutcomeKind::Failed, kind.is_effect_unknown(), time)
@@ -127,7 +129,8 @@ impl Observer {
     }
 
     fn is_hold_logged(&self, index: usize) -> bool {
-        let (satellite, command) = (self.scenario.commands[index].satellite, self.commands[index].id);
+        let satellite = self.scenario.commands[index].satellite;
+        let command = self.commands[index].id;
         let mut outcomes = command.into_iter().flat_map(|command| self.final_logs.list_outcomes(satellite, command));
         outcomes.any(|(kind, _)| kind == OutcomeKind::Held)
     }

@@ -200,7 +200,8 @@ impl Observer {
                 let description = format!("command {index} was accepted from an orphaned branch");
                 self.record_violation(accepted_time, Promise::Command, description);
             }
-            let (scenario, command) = (&self.scenario, self.scenario.commands[index]);
+            let scenario = &self.scenario;
+            let command = self.scenario.commands[index];
             let topology = topologies.entry(self.list_powered_satellites(command.submit_time, accepted_time));
             let topology = topology.or_insert_with_key(|satellites: &Vec<NodeId>| {
                 let satellites = satellites.iter().copied();
@@ -247,7 +248,8 @@ impl Observer {
         let record = self.get_order_record(index);
         let executed_time = record.and_then(|record| record.executions.first()).map(|execution| execution.time);
         let decision = record.and_then(|record| record.decisions.last()).map(|(_, kind)| *kind);
-        let (accepted_time, outcome) = (self.get_accepted_time(index), self.find_terminal_outcome(index));
+        let accepted_time = self.get_accepted_time(index);
+        let outcome = self.find_terminal_outcome(index);
         let is_refused = decision.or(outcome.map(|(kind, _)| kind)).is_some_and(OutcomeKind::is_terminal);
         let status = match self.get_entry_status(index) {
             _ if executed_time.is_some() || matches!(outcome, Some((OutcomeKind::Executed, _))) => {

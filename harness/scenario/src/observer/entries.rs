@@ -54,7 +54,8 @@ impl Observer {
         if self.entries.contains_key(&key) {
             return key;
         }
-        let (client, client_order) = (leaf.client, (leaf.sequence, leaf.position));
+        let client = leaf.client;
+        let client_order = (leaf.sequence, leaf.position);
         let contradicts_entry = |(other, entry): &(&EntryKey, &TrackedEntry)| {
             other.index == index
                 || (entry.client == client && entry.client_order.cmp(&client_order) != other.index.cmp(&index))

@@ -51,7 +51,8 @@ impl KnownSubtrees {
                 self.0.insert((level, index), hash);
                 let Some(sibling) = self.0.get(&(level, index ^ 1)) else { return true };
                 hash = if index % 2 == 0 { hash_children(&hash, sibling) } else { hash_children(sibling, &hash) };
-                (level, index) = (level + 1, index / 2);
+                level += 1;
+                index /= 2;
             }
         })
     }
@@ -197,7 +198,8 @@ impl Observer {
     }
 
     fn check_ancestry(&mut self, now: MissionTime, snapshot: &RootSnapshot) {
-        let (header, history) = (&snapshot.head.header, &snapshot.state.chain.history);
+        let header = &snapshot.head.header;
+        let history = &snapshot.state.chain.history;
         // The empty blocks that finalize a committee change never join the chain.
         if header.committee_epoch != snapshot.state.registry.committee.epoch {
             return;
@@ -212,7 +214,8 @@ impl Observer {
 
     fn check_anchor(&mut self, now: MissionTime, log: LogId, snapshot: &RootSnapshot) {
         let frontier = &snapshot.state.chain.logs[&log].frontier;
-        let (position, size) = (snapshot.head.header.get_position(), frontier.get_end());
+        let position = snapshot.head.header.get_position();
+        let size = frontier.get_end();
         let sizes = self.root.anchored_sizes.entry(log).or_default();
         let is_monotonic = sizes.range(..position).next_back().is_none_or(|(_, &earlier)| earlier <= size)
             && sizes.range(position..).next().is_none_or(|(_, &later)| later >= size);

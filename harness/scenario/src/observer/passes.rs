@@ -127,8 +127,11 @@ impl Observer {
     }
 
     fn create_pass(&self, uplink: &Contact, downlink: &Contact) -> Option<UsablePass> {
-        let (center, satellite, link) = (uplink.sender, uplink.receiver, self.scenario.link);
-        let (start, end) = (uplink.start.max(downlink.start), uplink.end.min(downlink.end));
+        let center = uplink.sender;
+        let satellite = uplink.receiver;
+        let link = self.scenario.link;
+        let start = uplink.start.max(downlink.start);
+        let end = uplink.end.min(downlink.end);
         let transfer_ms = end.get_ms_since(start).checked_sub(HANDSHAKE_MS + HANDSHAKE_DELAY_COUNT * link.delay_ms)?;
         let delivery_ratio = (1.0 - link.loss) * (1.0 - link.bit_error_rate).powi(FRAME_BITS);
         let bytes_per_s = uplink.bytes_per_s.min(downlink.bytes_per_s) as f64;

@@ -94,7 +94,8 @@ impl ClientProcess {
             timeouts,
             mission_clock: Some(Arc::new(move || MissionTime(time_source.now_ms.load(Relaxed)))),
         };
-        let (key, clock) = (signer.get_ed25519_key(), signals.clone());
+        let key = signer.get_ed25519_key();
+        let clock = signals.clone();
         let clock = Arc::new(move || Duration::from_millis(clock.now_ms.load(Relaxed)));
         let seed =
             codec::hash_value("orbital/1/simulated-client", &(context.scenario.seed, id.center, id.branch as u8, key));

@@ -55,7 +55,8 @@ impl LogFiles {
 
     /// Returns the durable size.
     pub fn sync_log(&mut self) -> u64 {
-        (self.synced_size, self.synced_view) = (self.get_active_branch().get_size(), self.published_view.clone());
+        self.synced_size = self.get_active_branch().get_size();
+        self.synced_view = self.published_view.clone();
         self.synced_size
     }
 
@@ -77,7 +78,8 @@ impl LogFiles {
                 branch.lock_log().copy_prefix(context.random.random_range(self.synced_size..=branch.get_size()));
             *branch.0.write() = prefix;
         }
-        (self.synced_size, self.published_view) = (branch.get_size(), self.synced_view.clone());
+        self.synced_size = branch.get_size();
+        self.published_view = self.synced_view.clone();
     }
 
     pub fn get_active_branch(&self) -> &SharedLog {
@@ -97,8 +99,8 @@ impl LogWriter {
         files: &Arc<Mutex<LogFiles>>,
     ) -> anyhow::Result<OpenedLog<Self>> {
         let stored = files.lock();
-        let (writer, view) =
-            (Self { files: files.clone(), branch: stored.get_active_branch().clone() }, stored.synced_view.clone());
+        let writer = Self { files: files.clone(), branch: stored.get_active_branch().clone() };
+        let view = stored.synced_view.clone();
         drop(stored);
         let older_head = view.as_ref().and_then(|view| view.get_older_head().cloned());
         Ok(OpenedLog::verify_log(verifier, log, writer, view.map(|view| view.get_state()), older_head)?)
@@ -124,7 +126,8 @@ impl EpochLog for LogWriter {
     fn detach_branch(&mut self, fork_index: u64) -> Result<(), SourceError> {
         let prefix = self.branch.lock_log().copy_prefix(fork_index.saturating_sub(1));
         let mut files = self.files.lock();
-        (files.synced_size, self.branch) = (prefix.get_size(), SharedLog::new(prefix));
+        files.synced_size = prefix.get_size();
+        self.branch = SharedLog::new(prefix);
         files.branches.push(self.branch.clone());
         Ok(())
     }

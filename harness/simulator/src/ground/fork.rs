@@ -77,7 +77,9 @@ impl Ground {
                 continue;
             }
             let mut twin = Validator::new(context, InstanceId { is_twin: true, ..id }, create_backup(&validator.disk));
-            (validator.is_faulty, twin.is_faulty, twin.branch) = (true, true, Branch::Second);
+            validator.is_faulty = true;
+            twin.is_faulty = true;
+            twin.branch = Branch::Second;
             self.validators.insert(twin.id, twin);
         }
         if let Some(partition_ms) = self.options.fork.partition_ms {

@@ -311,8 +311,9 @@ impl Ground {
         let validator = self.validators.get_mut(&id).expect("a validator is never removed");
         let outputs = validator.handle_input(context, &self.options, input);
         let outputs = outputs.with_context(|| format!("{id:?} failed at {}", context.now))?;
-        let (deadline, start_count, branch) =
-            (validator.get_deadline(context), validator.start_count, validator.branch);
+        let deadline = validator.get_deadline(context);
+        let start_count = validator.start_count;
+        let branch = validator.branch;
         validator.timer.set_deadline(context, deadline, GroundEvent::ValidatorTimeout(id));
         for output in outputs {
             match output {

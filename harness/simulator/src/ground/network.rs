@@ -14,7 +14,8 @@ impl Ground {
     pub(super) fn update_peer_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
         let runs_consensus =
             |validator: &&Validator| validator.get_epoch().is_some_and(|epoch| epoch.is_running_consensus());
-        let (mut connections, mut inputs) = (BTreeSet::new(), Vec::new());
+        let mut connections = BTreeSet::new();
+        let mut inputs = Vec::new();
         for first in self.validators.values().filter(runs_consensus) {
             for number in
                 (1..=orbital_scenario::VALIDATOR_COUNT).map(ValidatorId).filter(|number| *number != first.id.number)
@@ -152,9 +153,10 @@ mod tests {
     #[test]
     fn send_anchors_again_when_wiped_gateway_has_caught_up() {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/short/scenario.toml");
-        let (scenario, options) =
-            (orbital_scenario::Scenario::read_file(path.as_ref()).unwrap(), SimulationOptions::default());
-        let (mut simulation, center) = (Simulation::new(&scenario, &options), NodeId::FIRST_CENTER);
+        let scenario = orbital_scenario::Scenario::read_file(path.as_ref()).unwrap();
+        let options = SimulationOptions::default();
+        let mut simulation = Simulation::new(&scenario, &options);
+        let center = NodeId::FIRST_CENTER;
         let genesis = simulation.get_client_head(center).clone();
         loop {
             simulation.run_until(simulation.get_time().add_ms(300_000)).unwrap();

@@ -20,7 +20,8 @@ impl Ground {
     /// Takes a change of `log` at the validator `id`.
     pub(super) fn schedule_probes(&mut self, context: &mut Context, id: InstanceId, log: LogId) -> anyhow::Result<()> {
         let Some(epoch) = self.validators[&id].get_view().and_then(|view| view.get_epoch(log)) else { return Ok(()) };
-        let (branch, status) = (&epoch.active_branch, epoch.get_root_log().status.clone());
+        let branch = &epoch.active_branch;
+        let status = epoch.get_root_log().status.clone();
         let is_ruled = !status.is_active();
         if is_ruled {
             self.probes

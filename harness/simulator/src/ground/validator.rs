@@ -129,7 +129,8 @@ pub(crate) struct Validator {
 impl Validator {
     pub fn new(context: &Context, id: InstanceId, disk: Disk) -> Self {
         let key = context.keys.create_signer(KeyOwner::Validator(id.log, id.number)).get_ed25519_key();
-        let (branch, timer) = (Branch::First, Timer::default());
+        let branch = Branch::First;
+        let timer = Timer::default();
         Self { id, key, branch, is_faulty: false, is_isolated: false, timer, start_count: 0, disk, process: None }
     }
 
@@ -162,7 +163,8 @@ impl Validator {
 
     /// The process starts from genesis, and learns of a later epoch from its disk or a gateway.
     pub fn start_process(&mut self, context: &Context, options: &SimulationOptions) {
-        let (InstanceId { log, number, .. }, genesis) = (self.id, Arc::new(context.keys.genesis.create_snapshot()));
+        let InstanceId { log, number, .. } = self.id;
+        let genesis = Arc::new(context.keys.genesis.create_snapshot());
         let signer = context.keys.create_signer(KeyOwner::Validator(log, number));
         let config = Arc::new(NodeConfig {
             center: log.center,
@@ -263,7 +265,8 @@ struct Step<'a> {
 
 impl Step<'_> {
     fn apply_input(&mut self, input: Input) {
-        let (Process { node, idle_timeout_count, announced_deadline, .. }, log) = (&mut *self.process, self.own_log);
+        let Process { node, idle_timeout_count, announced_deadline, .. } = &mut *self.process;
+        let log = self.own_log;
         if matches!(
             input,
             Input::Client(_, _, ClientMessage::Submit(_)) | Input::PeerConnection(..) | Input::SourceReply(..)
@@ -336,8 +339,8 @@ impl Step<'_> {
     }
 
     fn send_reply(&mut self, connection: ConnectionId, reply: SubmissionReply) {
-        let (view, mut encoder) =
-            (self.process.view.as_ref().expect("the submission met a view"), AnswerEncoder::default());
+        let view = self.process.view.as_ref().expect("the submission met a view");
+        let mut encoder = AnswerEncoder::default();
         encoder.add_answer(match reply {
             SubmissionReply::Answer(answer) => answer,
             SubmissionReply::Lookup(submission) => view.find_commit(&submission),
@@ -455,7 +458,8 @@ impl Step<'_> {
             LogEffect::ReplaceWal { records, .. } => {
                 let mut files = files.lock();
                 files.sync_log();
-                (files.wal, files.synced_record_count) = (records, files.appended_record_count);
+                files.wal = records;
+                files.synced_record_count = files.appended_record_count;
             }
             LogEffect::SyncLog => self.outputs.push(Output::Delayed(SYNC_DELAY_MS, Input::LogSyncDue(log))),
             LogEffect::RequestSource(kind, source, request) => {

@@ -119,7 +119,8 @@ impl Operation {
         center: NodeId,
     ) -> Vec<GovernanceAction> {
         use GovernanceAction::*;
-        let (head, fleet) = (Arc::clone(simulation.get_client_head(center)), simulation.get_keys().fleet);
+        let head = Arc::clone(simulation.get_client_head(center));
+        let fleet = simulation.get_keys().fleet;
         let registry = &head.state.registry;
         let seed = codec::hash_value("orbital/1/rotated-key", &(format!("{self:?}"), simulation.get_time()));
         let signer = orbital_fixtures::create_stand_in_signer(seed.0);

@@ -209,7 +209,8 @@ impl RandomRun {
             (0..6).for_each(|_| self.add_disruption(random, Disruption::RivalEntry(center)));
         }
         for _ in 0..random.random_range(0..5) {
-            let (nodes, validators) = (vec![center], choose_subset(random, validators.clone()));
+            let nodes = vec![center];
+            let validators = choose_subset(random, validators.clone());
             let disk_state = choose(random, &[DiskState::Intact, DiskState::Empty, DiskState::Stale]);
             match random.random_range(0..8) {
                 0 => self.add_fault(random, FaultKind::CenterDown { nodes }),
@@ -230,8 +231,8 @@ impl RandomRun {
 
     pub(super) fn add_validator_isolation(&mut self, random: &mut ChaCha8Rng, center: NodeId) {
         for _ in 0..random.random_range(0..3) {
-            let (number, duration_ms) =
-                (ValidatorId(random.random_range(1..=VALIDATOR_COUNT)), random.random_range(1..3 * HOUR_MS));
+            let number = ValidatorId(random.random_range(1..=VALIDATOR_COUNT));
+            let duration_ms = random.random_range(1..3 * HOUR_MS);
             self.add_disruption(random, Disruption::ValidatorIsolation { center, number, duration_ms });
         }
     }

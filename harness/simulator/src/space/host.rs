@@ -48,7 +48,8 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn start_process(&mut self, context: &Context, software: Software, setup: NodeSetup) {
-        let (now, records) = (context.get_local_time(setup.node), self.disk.read_records());
+        let now = context.get_local_time(setup.node);
+        let records = self.disk.read_records();
         let setup = NodeSetup { counter: self.counter, ..setup };
         let machine = match software {
             Software::Colluding(strategy) => {

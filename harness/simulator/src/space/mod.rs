@@ -177,7 +177,8 @@ impl Space {
             }
             SpaceEvent::DiskRestored(node, backup_time, disk) => {
                 let host = self.hosts.entry(node.into()).or_default();
-                (host.backup_time, host.backup) = (backup_time, disk);
+                host.backup_time = backup_time;
+                host.backup = disk;
                 self.restart_node(context, node, DiskState::Stale);
             }
             SpaceEvent::BitFlipped(node) => {
@@ -308,7 +309,9 @@ impl Space {
     }
 
     fn create_setup(&self, context: &mut Context, node: NodeId) -> NodeSetup {
-        let (genesis, plan, signers) = (Arc::clone(&self.genesis), Arc::clone(&self.plan), context.list_signers(node));
+        let genesis = Arc::clone(&self.genesis);
+        let plan = Arc::clone(&self.plan);
+        let signers = context.list_signers(node);
         let scheme = Arc::clone(&context.keys.context.scheme);
         let setup = NodeSetup::new(node, genesis, scheme, Arc::clone(&signers[0]), plan, context.random.random());
         NodeSetup { signers, tuning: self.options.tuning.clone(), ..setup }
@@ -357,7 +360,8 @@ impl Space {
         self.close_wan_sessions(|(first, second)| !context.are_centers_linked(first.node, second.node));
         for center in context.scenario.fleet.get_centers() {
             for peer in context.list_linked_centers(center).into_iter().filter(|&peer| peer > center) {
-                let (first, second) = (self.select_host(center, peer), self.select_host(peer, center));
+                let first = self.select_host(center, peer);
+                let second = self.select_host(peer, center);
                 if self.wan_sessions.contains_key(&(first, second)) {
                     continue;
                 }
@@ -376,7 +380,8 @@ impl Space {
 
 fn schedule_disk_faults(context: &mut Context) {
     for fault in context.scenario.faults.clone() {
-        let (start, end) = (fault.get_start(), fault.get_end().unwrap_or(context.scenario.duration));
+        let start = fault.get_start();
+        let end = fault.get_end().unwrap_or(context.scenario.duration);
         for &node in fault.kind.get_nodes() {
             match fault.kind {
                 FaultKind::SatelliteWipe { .. } => context.schedule_at(start, SpaceEvent::DiskWiped(node)),

@@ -101,7 +101,8 @@ fn execute_and_report_while_satellite_clock_is_before_mission_start() {
 fn uplink_while_gateway_clocks_are_before_mission_start() {
     let fault = create_fault(FaultKind::ClockSkew { nodes: CENTERS.into(), offset_s: -1e7 }, 0.1, None);
     let mut scenario = create_scenario(&[(2.0, CENTERS[0], 1)], vec![fault]);
-    (scenario.commands[0].kind, scenario.duration) = (CommandKind::Routine, convert_hours(3.0));
+    scenario.commands[0].kind = CommandKind::Routine;
+    scenario.duration = convert_hours(3.0);
     // The gate waits, because all its peers contradict its clock.
     assert_eq!(list_statuses(&run_without_violation(&scenario)), [CommandStatus::Accepted]);
 }

@@ -20,7 +20,8 @@ fn list_nodes(health: &FleetHealth, state: NodeState) -> Vec<u16> {
 
 fn forecast_at_hour(simulation: &mut Simulation, scenario: &Scenario, hours: f64) -> (VoteProgress, Forecast) {
     let health = FleetHealth { miss_probability: 0.0, ..assess_at_hour(simulation, scenario, hours) };
-    let (now, entry) = (simulation.get_time(), simulation.get_observer().get_command_entry(0).unwrap());
+    let now = simulation.get_time();
+    let entry = simulation.get_observer().get_command_entry(0).unwrap();
     let progress =
         orbital_gateway::read_vote_progress(simulation.get_relay(CENTER).unwrap(), now, entry.log, entry.index);
     let forecast = compute_forecast(&ForecastInput {

@@ -54,8 +54,9 @@ fn vote_and_execute_with_rotated_satellite_key() {
 #[test]
 fn count_added_satellite_toward_quorum() {
     let mut scenario = create_scenario(&[(18.0, CENTERS[1], 5)], vec![take_down(&[1], 17.0)]);
-    (scenario.fleet.satellite_count, scenario.plan, scenario.actual) =
-        (5, create_plan(5, DURATION_HOURS), create_plan(5, DURATION_HOURS));
+    scenario.fleet.satellite_count = 5;
+    scenario.plan = create_plan(5, DURATION_HOURS);
+    scenario.actual = create_plan(5, DURATION_HOURS);
     let configure_fleet = Arc::new(|spec: &mut FleetSpec| {
         spec.satellite_count = 4;
         spec.proposers.retain(|&proposer| proposer != NodeId(5) && proposer != NodeId(1));
@@ -86,7 +87,8 @@ fn readmit_satellites_while_uncertified_block_changes_proposers() {
     let mut simulation = Simulation::new(&create_scenario(&[LATE_COMMAND], vec![fault]), &options);
     simulation.run_to_hour(3.0);
     let registry = &simulation.get_client_head(CENTERS[0]).state.registry;
-    let (plan, mut proposers) = (registry.contact_plan, registry.proposers.clone());
+    let plan = registry.contact_plan;
+    let mut proposers = registry.proposers.clone();
     proposers.rotate_left(1);
     simulation.submit_governance(CENTERS[0], vec![GovernanceAction::SetContactPlan { plan, proposers }]).unwrap();
     simulation.run_to_hour(6.0);
@@ -219,7 +221,8 @@ fn log_anchor_and_uplink_at_added_center() {
 fn close_log_of_retired_center_and_keep_the_sequencer() {
     let shutdown = create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 16.5, None);
     let mut simulation = start_simulation(&create_scenario(&[(3.0, CENTERS[0], 1)], vec![shutdown]));
-    let (registry, scheme) = (&simulation.get_keys().genesis.registry, &*simulation.get_keys().context.scheme);
+    let registry = &simulation.get_keys().genesis.registry;
+    let scheme = &*simulation.get_keys().context.scheme;
     let mut actions = registry.create_closing_actions(CENTERS[1]).unwrap();
     actions.extend(registry.create_retirement_actions(scheme, CENTERS[1]).unwrap());
     apply_operation(&mut simulation, actions);

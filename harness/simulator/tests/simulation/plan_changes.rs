@@ -21,7 +21,8 @@ fn start_with_planner(scenario: &Scenario, action: Option<PlannerAction>) -> Sim
 }
 
 fn uses_plan(simulation: &Simulation, node: NodeId, expected: &ContactPlan) -> bool {
-    let (plan, now) = (simulation.get_relay(node).unwrap().get_plans().get_current_plan(), simulation.get_time());
+    let plan = simulation.get_relay(node).unwrap().get_plans().get_current_plan();
+    let now = simulation.get_time();
     plan.select_unfinished_contacts(now) == expected.select_unfinished_contacts(now)
 }
 

@@ -112,7 +112,8 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
         HumanCount(workload.rate as u64),
         options.speed
     ));
-    let (executable, speed) = (options.executable.clone(), options.speed);
+    let executable = options.executable.clone();
+    let speed = options.speed;
     let run_options = RunOptions { executable, speed, workload: Some(workload), directory: None };
     let mut testbed = Testbed::start_cluster(&scenario, &run_options)?;
     terminal.print_stage(
@@ -138,7 +139,8 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     forecasts.abort();
     ensure!(answer.entry.status == EntryStatus::RootFinal, "the burn is {}, expected root-final", answer.entry.status);
     let format_wait = |time: MissionTime| format_duration(time.get_ms_since(BURN.submit_time));
-    let (height, final_time) = (answer.proof.root_record.head.header.height, testbed.get_time());
+    let height = answer.proof.root_record.head.header.height;
+    let final_time = testbed.get_time();
     terminal.print_stage(
         &testbed,
         final_time,
@@ -263,13 +265,15 @@ fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(Co
             .show_status(testbed, &format!("a conjunction warning comes at {}", testbed.format_time(BURN.submit_time)));
         testbed.get_time() >= BURN.submit_time
     })?;
-    let (context, center) = (testbed.context.clone(), testbed.centers[&BURN.center].clone());
+    let context = testbed.context.clone();
+    let center = testbed.centers[&BURN.center].clone();
     let mut command = SignedCommand::create_unsigned(context.scenario.create_order(0, 0).0);
     command.order.extensions.tolerance_ms = Some(BURN_TOLERANCE_MS);
     let mut log_command = |testbed: &mut Testbed, operator, subject| {
         let signer = context.fleet.create_signer(KeyOwner::Principal(operator));
         command.add_signature(center.get_client().get_session().get_context(), operator, &*signer);
-        let (center, entry) = (center.clone(), Entry::Command(Box::new(command.clone())));
+        let center = center.clone();
+        let entry = Entry::Command(Box::new(command.clone()));
         let submit_entry = async move {
             let start = Instant::now();
             (center.submit_entry(subject, entry).await, start.elapsed())
@@ -298,7 +302,8 @@ fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(Co
 
 /// Verifies what it reads back from the two files, and nothing else.
 fn write_and_verify_proof(directory: &Path, genesis_json: &str, proof: &EntryProof) -> anyhow::Result<()> {
-    let (genesis_path, proof_path) = (directory.join("genesis.json"), directory.join("proof.json"));
+    let genesis_path = directory.join("genesis.json");
+    let proof_path = directory.join("proof.json");
     write_text(&genesis_path, genesis_json)?;
     write_text(&proof_path, &proof.to_json())?;
     let verifier = RootVerifier::new(&read_genesis(&genesis_path)?, Arc::new(StandardScheme::default()));

@@ -29,7 +29,8 @@ pub(super) fn plan_passes(
     output_directory: Option<&Path>,
     terminal: &Terminal,
 ) -> anyhow::Result<DemoPasses> {
-    let (start, names) = (EPOCH.parse()?, NodeNames::default());
+    let start = EPOCH.parse()?;
+    let names = NodeNames::default();
     let tles = WalkerFleet::DEFAULT.format_tles(start).map_err(anyhow::Error::msg)?;
     let station_table = WalkerFleet::DEFAULT.format_stations();
     let satellites = parse_elements(&tles).and_then(|sets| number_satellites(sets, &names, start));

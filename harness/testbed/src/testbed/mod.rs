@@ -92,7 +92,9 @@ impl Testbed {
         let mut processes = ProcessGroup::new(&context.cluster, &options.executable, context.cluster.get_process_ids());
         processes.start_processes(&scenario.compute_conditions(MissionTime::ZERO))?;
         processes.supervisor.wait_until_listening(START_TIMEOUT)?;
-        let (mut centers, mut tasks, mut validator_sets) = (BTreeMap::new(), JoinSet::new(), BTreeMap::new());
+        let mut centers = BTreeMap::new();
+        let mut tasks = JoinSet::new();
+        let mut validator_sets = BTreeMap::new();
         for (&center, keys) in &context.genesis.registry.centers {
             let client =
                 CenterClient::new(&context, center, FleetSpec::FIRST_OPERATOR, context.list_validators(center));
@@ -160,7 +162,8 @@ impl Testbed {
     /// Fails if a process exits by itself.
     pub fn run_until(&mut self, mut is_done: impl FnMut(&Self) -> bool) -> anyhow::Result<bool> {
         loop {
-            let (now, end) = (self.get_time(), self.context.scenario.duration);
+            let now = self.get_time();
+            let end = self.context.scenario.duration;
             self.apply_steps(now)?;
             self.processes.supervisor.check_processes()?;
             self.forks.values().try_for_each(|fork| fork.twins.supervisor.check_processes())?;
@@ -239,7 +242,8 @@ impl Testbed {
                     )?;
                 }
                 Step::StartFork(center, validators) if !self.forks.contains_key(&center) => {
-                    let (_guard, log) = (self.runtime.enter(), self.validator_sets[&center].0);
+                    let _guard = self.runtime.enter();
+                    let log = self.validator_sets[&center].0;
                     let fork =
                         Fork::split_center(&self.context, &mut self.processes, &self.executable, log, &validators)?;
                     self.forks.insert(center, fork);
@@ -283,7 +287,8 @@ impl Testbed {
     }
 
     fn generate_key_file(&self, id: ProcessId) -> anyhow::Result<(PathBuf, NodeKeys)> {
-        let (seed, name) = (rand::random(), format!("secret-{}.key", self.governance_sequence + 1));
+        let seed = rand::random();
+        let name = format!("secret-{}.key", self.governance_sequence + 1);
         write_key_file(&self.context.cluster.get_process_directory(id).join(&name), &seed)?;
         Ok((name.into(), SecretKeys::from_seed(seed).get_node_keys()))
     }
@@ -298,7 +303,8 @@ fn create_context(
     options: &RunOptions,
     directory: &TemporaryDirectory,
 ) -> anyhow::Result<Context> {
-    let (satellite_count, center_count) = (scenario.fleet.satellite_count, scenario.fleet.center_count);
+    let satellite_count = scenario.fleet.satellite_count;
+    let center_count = scenario.fleet.center_count;
     let mut cluster_options = ClusterOptions {
         spec: scenario.create_fleet_spec(),
         actual: Some(scenario.actual.clone()),
@@ -361,7 +367,8 @@ fn list_steps(scenario: &Scenario) -> VecDeque<(MissionTime, Step)> {
     let mut steps: Vec<_> = fault_times.map(|time| (time, Step::ApplyConditions)).collect();
     let mut random = create_rng(scenario.seed, "bit flip times");
     for (fault_index, fault) in scenario.faults.iter().enumerate() {
-        let (start, end) = (fault.get_start(), fault.get_end());
+        let start = fault.get_start();
+        let end = fault.get_end();
         for &node in fault.kind.get_nodes() {
             match &fault.kind {
                 FaultKind::SatelliteWipe { .. } => steps.push((start, Step::WipeSatellite(node))),

@@ -77,7 +77,8 @@ impl CommandFollower {
         let read_log = |log: LogId| async move {
             let read_in_task = async {
                 let read_lock = self.logs.lock().entry(log).or_default().read_lock.clone();
-                let (guard, follower) = (read_lock.lock_owned().await, self.clone());
+                let guard = read_lock.lock_owned().await;
+                let follower = self.clone();
                 let (sender, result) = oneshot::channel();
                 let read = async move {
                     let _guard = guard;
@@ -114,7 +115,8 @@ impl CommandFollower {
 
     /// Brings the reports up to date with the entries that have been read. Reads pause until the result is dropped.
     pub async fn lock_catalog(&self) -> impl Deref<Target = CommandCatalog> + use<> {
-        let (client, mut catalog) = (self.client.clone(), self.catalog.clone().lock_owned().await);
+        let client = self.client.clone();
+        let mut catalog = self.catalog.clone().lock_owned().await;
         let update_reports = move || {
             let registries = client.update_registry_history(catalog.list_operations().cloned());
             catalog.update_reports(FleetKeys { verifier: &client.get_trust().verifier, registries: &registries });
@@ -170,7 +172,8 @@ impl CommandFollower {
         let mut logs = self.logs.lock();
         let progress = logs.entry(log).or_default();
         if progress.ruling != ruling {
-            (progress.ruling, progress.next_index) = (ruling, progress.final_index);
+            progress.ruling = ruling;
+            progress.next_index = progress.final_index;
         }
         EntryLocation { log, index: progress.next_index }
     }

@@ -40,7 +40,8 @@ impl Client {
         let logs: Vec<_> = self.get_session().get_head().state.chain.logs.keys().copied().collect();
         let results = join_all(logs.into_iter().map(|log| self.read_evidence(log, query, start_time))).await;
         let (evidence, unread_logs): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        let (mut evidence, mut unread_logs) = (evidence.concat(), Vec::from_iter(unread_logs.into_iter().flatten()));
+        let mut evidence = evidence.concat();
+        let mut unread_logs = Vec::from_iter(unread_logs.into_iter().flatten());
         for LoggedEntry { location, .. } in self.find_governance_entries(&self.list_centers()).await {
             match self.get_entry(location, None).await {
                 Ok(proven) => evidence.push(proven),
@@ -57,9 +58,11 @@ impl Client {
     }
 
     fn assemble_history(&self, query: HistoryQuery, evidence: Vec<ProvenEntry>) -> Result<HistoryProof, ClientError> {
-        let (trust, head) = (self.get_trust(), self.get_session().get_head());
+        let trust = self.get_trust();
+        let head = self.get_session().get_head();
         let basis = HistoryBasis { genesis: &trust.genesis, verifier: &trust.verifier, head: &head };
-        let (mut entries, mut proofs) = (Vec::new(), BTreeMap::new());
+        let mut entries = Vec::new();
+        let mut proofs = BTreeMap::new();
         for proven in evidence.into_iter().filter(|proven| proven.entry.status == EntryStatus::RootFinal) {
             let entry = LoggedEntry::from(proven.entry);
             proofs.insert(entry.location, proven.proof);

@@ -20,8 +20,8 @@ impl Client {
     pub fn create_order(&self, satellite: NodeId, action: CommandAction, options: OrderOptions) -> CommandOrder {
         let OrderOptions { not_before, not_after, execute_at, predecessor } = options;
         let state = &self.get_session().get_head().state;
-        let (incarnation, dictionary) =
-            (state.get_incarnation(satellite), state.registry.extensions.find_dictionary_digest(&action));
+        let incarnation = state.get_incarnation(satellite);
+        let dictionary = state.registry.extensions.find_dictionary_digest(&action);
         CommandOrder {
             nonce: self.get_session().draw_random(),
             satellite,

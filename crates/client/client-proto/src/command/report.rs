@@ -29,7 +29,9 @@ impl Client {
 
     /// Does what [`Self::get_command_report`] does for every command of campaign `id`, and returns them in order.
     pub async fn get_campaign_reports(&self, center: NodeId, id: CommandId) -> Result<Vec<CommandReport>, ClientError> {
-        let (mut lookup, mut ids, mut next) = (Lookup::new(self, center)?, Vec::new(), Some(id));
+        let mut lookup = Lookup::new(self, center)?;
+        let mut ids = Vec::new();
+        let mut next = Some(id);
         while let Some(command) = next.filter(|_| ids.len() < MAX_CAMPAIGN_COMMAND_COUNT) {
             if lookup.find_order(command).is_err() {
                 lookup.add_commands(&[command]).await?;
@@ -118,7 +120,8 @@ impl Client {
     /// Reads governance entries of `centers` until they lead to the head's registry, or there are no more. A log that
     /// does not answer is skipped, since the replay shows whether an operation is missing.
     pub(super) async fn find_governance_entries(&self, centers: &[NodeId]) -> Vec<LoggedEntry> {
-        let (trust, head) = (self.get_trust(), self.get_session().get_head());
+        let trust = self.get_trust();
+        let head = self.get_session().get_head();
         let mut logs: Vec<_> =
             head.state.chain.logs.keys().copied().filter(|log| centers.contains(&log.center)).collect();
         let is_complete = |entries: &[LoggedEntry]| {
@@ -126,7 +129,8 @@ impl Client {
             RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head.state.registry, operations)
                 .is_complete()
         };
-        let (mut entries, mut skip_count) = (Vec::new(), 0);
+        let mut entries = Vec::new();
+        let mut skip_count = 0;
         while !logs.is_empty() && !is_complete(&entries) {
             let fetch_page = |log: LogId| async move {
                 let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
@@ -213,7 +217,8 @@ impl<'a> Lookup<'a> {
     }
 
     async fn add_commands(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
-        let (client, home) = (self.client, self.home);
+        let client = self.client;
+        let home = self.home;
         let query_center = |center: NodeId| async move {
             let find_entries = |id| async move {
                 let entries = client.find_command_entries(center, id);

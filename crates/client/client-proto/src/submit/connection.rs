@@ -140,7 +140,8 @@ impl<'a> SubmitConnection<'a> {
             if shared.is_relay && !has_work() {
                 break ConnectionEnd::Idle;
             }
-            let (deadline, resend_time) = (connection.deadline, connection.resend_time);
+            let deadline = connection.deadline;
+            let resend_time = connection.resend_time;
             let wait_for_timer = async {
                 match deadline {
                     Some(deadline) => shared.client.sleep_until(deadline.min(resend_time.unwrap_or(deadline))).await,

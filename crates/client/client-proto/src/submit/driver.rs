@@ -88,7 +88,8 @@ impl<'a> Driver<'a> {
 
     pub async fn use_validator(&mut self, log: LogId) -> Result<(), ClientError> {
         let session = self.shared.client.get_session();
-        let (shared, Route { candidates, timeout, idle_link }) = (self.shared, &mut self.route);
+        let shared = self.shared;
+        let Route { candidates, timeout, idle_link } = &mut self.route;
         let mut link = match idle_link.take().filter(|link| link.channel.is_usable()) {
             Some(link) => link,
             None => Self::connect_validator(shared, candidates, timeout.get_timeout()).await?,
@@ -106,7 +107,8 @@ impl<'a> Driver<'a> {
                 next_link = dial.fuse() => next_link.inspect_err(|_| shared.pipeline.lock().detach_connection())?,
             };
         };
-        let (slot, key) = (&slots[link.index], link.channel.key);
+        let slot = &slots[link.index];
+        let key = link.channel.key;
         let error = match &end {
             ConnectionEnd::Idle => {
                 self.route.idle_link = Some(link);
@@ -132,7 +134,8 @@ impl<'a> Driver<'a> {
 
     /// Returns the log and sequence number to use, after leaving an epoch that has ended.
     async fn synchronize_position(&mut self) -> Result<Position, ClientError> {
-        let (client, center) = (&self.shared.client, self.shared.center);
+        let client = &self.shared.client;
+        let center = self.shared.center;
         let session = client.get_session();
         let known_position = self.shared.pipeline.lock().position;
         if let Some(position) = known_position
@@ -142,7 +145,8 @@ impl<'a> Driver<'a> {
             return Ok(position);
         }
         client.refresh_head_from(center).await?;
-        let (log, principal) = (session.get_current_log(center)?, self.resolve_principal()?);
+        let log = session.get_current_log(center)?;
+        let principal = self.resolve_principal()?;
         let signed_log = self.shared.pipeline.lock().get_first_signed().map(|submission| submission.log);
         if let Some(signed_log) = signed_log.filter(|signed_log| *signed_log != log || self.check_open(log).is_err()) {
             self.leave_epoch(signed_log).await;
@@ -283,7 +287,8 @@ impl<'a> Driver<'a> {
     /// Completes once the oldest submission has waited for the request timeout, and the center's newest epoch answers
     /// a lookup while `log` does not. The wait before the change of epoch counts, so an old outage adds little delay.
     async fn detect_dead_quorum(&self, log: LogId) -> ClientError {
-        let (client, timeouts) = (&self.shared.client, self.shared.client.get_timeouts());
+        let client = &self.shared.client;
+        let timeouts = self.shared.client.get_timeouts();
         let find_closing = async |log| client.find_submission(log, PrincipalId::LEDGER, Some(0)).await;
         let stalled_time = self.stalled_submission.map_or(Duration::ZERO, |(_, since)| client.get_time() - since);
         client.sleep_for(timeouts.request.saturating_sub(stalled_time)).await;

@@ -243,7 +243,8 @@ impl SharedState {
     fn fail_signed(&self, cause: &ClientError) {
         let submissions = self.pipeline.lock().take_signed();
         for (submission, complete) in submissions {
-            let (log, sequence) = (submission.log, submission.sequence);
+            let log = submission.log;
+            let sequence = submission.sequence;
             complete(Err(ClientError::UnknownResult { log, sequence, cause: Box::new(cause.clone()) }));
         }
     }

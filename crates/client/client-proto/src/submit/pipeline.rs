@@ -101,7 +101,8 @@ impl Pipeline {
         submission: Submission,
         completion: Completion,
     ) -> Result<bool, ClientError> {
-        let (submission_count, byte_count) = (self.get_pending_count(), codec::get_encoded_size(&submission));
+        let submission_count = self.get_pending_count();
+        let byte_count = codec::get_encoded_size(&submission);
         let is_full = submission_count >= self.limits.max_submission_count
             || self.byte_count + byte_count > self.limits.max_bytes;
         if (is_full && submission_count > 0) || self.is_overloaded(now) {
@@ -187,7 +188,8 @@ impl Pipeline {
 
     /// Adds a submission that another client has signed.
     pub fn insert_relayed(&mut self, signed: SignedSubmission, completion: Completion) {
-        let (submission, byte_count) = (Arc::new(signed.submission.clone()), codec::get_encoded_size(&signed));
+        let submission = Arc::new(signed.submission.clone());
+        let byte_count = codec::get_encoded_size(&signed);
         self.byte_count += byte_count;
         self.insert_submission(submission, Some(Arc::new(ClientMessage::Submit(signed))), byte_count, completion);
     }
@@ -199,7 +201,9 @@ impl Pipeline {
         byte_count: usize,
         completion: Completion,
     ) {
-        let (sequence, unanswered_count, send_time) = (submission.sequence, 0, Duration::ZERO);
+        let sequence = submission.sequence;
+        let unanswered_count = 0;
+        let send_time = Duration::ZERO;
         let signed = SequencedSubmission { submission, message, byte_count, completion, unanswered_count, send_time };
         let replaced = self.signed.insert(sequence, signed);
         assert!(replaced.is_none(), "two pending submissions have sequence {sequence}");
@@ -228,8 +232,10 @@ impl Pipeline {
         let Some(transmission) = &mut self.transmission else { return };
         let next_sequence = transmission.next_sequence.min(sequence);
         let sent = self.signed.range(..next_sequence).map(|(_, signed)| signed.byte_count);
-        (transmission.sent_count, transmission.sent_bytes) = (sent.clone().count(), sent.sum());
-        (transmission.next_sequence, transmission.is_paused) = (next_sequence, true);
+        transmission.sent_count = sent.clone().count();
+        transmission.sent_bytes = sent.sum();
+        transmission.next_sequence = next_sequence;
+        transmission.is_paused = true;
     }
 
     pub fn resume_transmission(&mut self) {
@@ -302,7 +308,8 @@ impl Pipeline {
     }
 
     fn reset_position(&mut self) {
-        (self.position, self.transmission) = (None, None);
+        self.position = None;
+        self.transmission = None;
     }
 }
 
@@ -314,7 +321,8 @@ mod tests {
     fn refuse_before_queue_holds_more_than_drains_in_max_overload_delay() {
         let mut pipeline = Pipeline::new(SubmitLimits::default());
         pipeline.shrink_window(Duration::ZERO);
-        let (log, mut max_wait) = (LogId { center: orbital_protocol::NodeId::FIRST_CENTER, epoch: 0 }, Duration::ZERO);
+        let log = LogId { center: orbital_protocol::NodeId::FIRST_CENTER, epoch: 0 };
+        let mut max_wait = Duration::ZERO;
         // Ten submissions arrive for each that leaves.
         for time_ms in 1..3_000 {
             let now = Duration::from_millis(time_ms);

@@ -15,7 +15,8 @@ impl Client {
     /// A refusal counts once an honest validator must be among those that gave it. After
     /// [`ClientError::UnknownResult`], repeat the call with the same submission.
     pub async fn relay_submission(&self, signed: &SignedSubmission) -> Result<EntryLocation, ClientError> {
-        let (log, sequence) = (signed.submission.log, signed.submission.sequence);
+        let log = signed.submission.log;
+        let sequence = signed.submission.sequence;
         signed.submission.check_limits()?;
         self.get_voters(log)?;
         let validator_count = self.get_session().get_slots(log.center)?.len();

@@ -27,7 +27,8 @@ fn log_execution(fleet: &MockFleet, log: LogId, command: CommandId) {
 #[tokio::test]
 async fn find_outcome_and_former_approver_at_another_center() {
     let fleet = MockFleet::start_fleet();
-    let (id, mut head) = (PrincipalId(50), FLEET.genesis.create_snapshot());
+    let id = PrincipalId(50);
+    let mut head = FLEET.genesis.create_snapshot();
     let key = create_keys(KeyOwner::Principal(id)).get_ed25519_key();
     let principal = Principal { name: "deputy".into(), key, roles: vec![Role::Approver] };
     for action in [GovernanceAction::SetPrincipal { id, principal }, GovernanceAction::RevokePrincipal { id }] {
@@ -54,7 +55,8 @@ async fn find_outcome_and_former_approver_at_another_center() {
 #[tokio::test]
 async fn refuse_approval_after_cancellation_at_another_center() {
     let fleet = MockFleet::start_fleet();
-    let (operator, approver) = (fleet.create_client(OPERATOR), fleet.create_client(APPROVER));
+    let operator = fleet.create_client(OPERATOR);
+    let approver = fleet.create_client(APPROVER);
     let report = operator.get_command_report(CENTER, log_burn(&fleet, LOG, 0, &[OPERATOR])).await.unwrap();
     let (expected, _) = operator.open_submitter(OTHER_CENTER).cancel_command(&report, MissionTime(1)).await.unwrap();
     let result = approver.open_submitter(CENTER).approve_command(report.command).await;

@@ -20,7 +20,8 @@ fn summarize_copies(copies: &[(u64, Option<u64>)], own_report: (u64, Option<u64>
 
 #[test]
 fn count_only_full_copies_that_three_validators_report() {
-    let (overstated, control_only) = ((900, Some(0)), (900, None));
+    let overstated = (900, Some(0));
+    let control_only = (900, None);
     let unknown =
         MirrorReport { mirrored_size: None, lag_ms: None, unmirrored_anchored_count: None, anchor_wait_ms: Some(0) };
     assert_eq!(summarize_copies(&[overstated, overstated, control_only], (0, Some(0))), unknown);

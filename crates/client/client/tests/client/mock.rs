@@ -106,7 +106,9 @@ pub fn change_results(change_result: impl Fn(&mut Result<Response, Refusal>) + S
 
 impl MockFleet {
     pub fn start_fleet() -> Self {
-        let (world, mut addresses, mut servers) = (Arc::<Mutex<World>>::default(), Vec::new(), JoinSet::new());
+        let world = Arc::<Mutex<World>>::default();
+        let mut addresses = Vec::new();
+        let mut servers = JoinSet::new();
         let head = Arc::new(FLEET.genesis.create_snapshot());
         for (center, number) in
             [CENTER, OTHER_CENTER].into_iter().flat_map(|center| (1..=7).map(move |number| (center, number)))

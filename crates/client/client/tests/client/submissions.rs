@@ -150,7 +150,8 @@ async fn ignore_refusals_from_two_validators() {
     ] {
         let fleet = MockFleet::start_fleet();
         // The honest validators are not ready at first, so the client meets both faulty ones, and each several times.
-        let (refusal_count, refuse_for_good) = (Arc::new(AtomicU32::new(0)), refuse_submissions(refusal));
+        let refusal_count = Arc::new(AtomicU32::new(0));
+        let refuse_for_good = refuse_submissions(refusal);
         let counter = refusal_count.clone();
         fleet.set_behavior(
             [HOME, 3],
@@ -388,7 +389,8 @@ async fn count_earlier_outage_toward_timeout_of_replaced_epoch() {
 #[tokio::test]
 async fn relay_submissions_on_one_connection_and_return_agreed_refusals() {
     let fleet = MockFleet::start_fleet();
-    let (relay, keys) = (fleet.create_client(OPERATOR), create_keys(KeyOwner::Principal(OPERATOR)));
+    let relay = fleet.create_client(OPERATOR);
+    let keys = create_keys(KeyOwner::Principal(OPERATOR));
     let relay_entry = async |sequence, tag| {
         let submission = Submission {
             log: LOG,

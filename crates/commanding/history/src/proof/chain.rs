@@ -58,8 +58,9 @@ pub(super) fn collect_points<'a>(
     satellite: NodeId,
     entries: &[&'a LoggedEntry],
 ) -> Vec<LoggedPoint<'a>> {
-    let (mut candidates, mut verified_statements, mut authentic_hashes) =
-        (Vec::new(), BTreeSet::new(), BTreeSet::new());
+    let mut candidates = Vec::new();
+    let mut verified_statements = BTreeSet::new();
+    let mut authentic_hashes = BTreeSet::new();
     // A center whose clock is behind must not set the time of a statement that others have logged too.
     let mut entries = entries.to_vec();
     entries.sort_by_key(|entry| get_signed_time(&entry.leaf).get_ms_since(entry.leaf.time));

@@ -71,7 +71,8 @@ impl<'a> Selection<'a> {
     fn add_chain(&mut self, points: &[chain::LoggedPoint<'a>]) -> Vec<&'a Outcome> {
         let points = select_points(self.keys, self.satellite, points, &self.period);
         let report = check_chain(points.iter().map(|logged| logged.point), self.period.clone());
-        let (mut chained_executions, mut known_outcomes) = (Vec::new(), BTreeSet::new());
+        let mut chained_executions = Vec::new();
+        let mut known_outcomes = BTreeSet::new();
         for logged in &points {
             self.add_evidence(logged.entry);
             if let Some(outcome) = self.get_execution(logged.entry).filter(|_| logged.is_event_in(&self.period)) {

@@ -48,7 +48,8 @@ impl Ledger {
 
     pub fn log_entry(&mut self, log: LogId, entry: Entry) -> EntryLocation {
         self.now = self.now.add_ms(1_000);
-        let (view, leaf) = (self.logs.entry(log).or_default(), TestFleet::create_leaf(self.now, entry));
+        let view = self.logs.entry(log).or_default();
+        let leaf = TestFleet::create_leaf(self.now, entry);
         view.fill_to_size(view.get_size() + 2);
         let location = EntryLocation { log, index: view.append_leaf(leaf.clone()) };
         self.entries.push(LoggedEntry { location, status: EntryStatus::GroundFinal, leaf });
@@ -75,7 +76,8 @@ impl Ledger {
         let ChainHead { satellite, incarnation, boot, link_count: sequence, hash: previous, final_count, .. } =
             self.chain;
         let link = ChainLink { satellite, incarnation, boot, sequence, previous, final_count, time: self.now, event };
-        (self.chain.link_count, self.chain.hash) = (sequence + 1, link.compute_hash());
+        self.chain.link_count = sequence + 1;
+        self.chain.hash = link.compute_hash();
         Entry::from(link.sign(&self.fleet.context, &*self.fleet.create_signer(self.satellite_key)))
     }
 
@@ -176,7 +178,8 @@ impl Ledger {
             summary,
         );
         for &EntryLocation { log, index } in locations {
-            let (view, record) = (&self.logs[&log], self.head.prove_record(log).unwrap());
+            let view = &self.logs[&log];
+            let record = self.head.prove_record(log).unwrap();
             let inclusion = orbital_merkle::prove_inclusion(view, index, record.record.checkpoint.size).unwrap();
             proof.add_entry(&record, index, codec::encode(&view.read_leaf(index).unwrap()), inclusion);
         }

@@ -96,7 +96,8 @@ fn show_gap_when_author_omits_any_entries_and_derives_summary_again() {
         let entries: Vec<_> = kept.map(|(_, entry)| (*entry).clone()).collect();
         let mut forged = ledger.prove_history(proof.summary.get_query(), &entries);
         assert!(!ledger.verify_json(&forged.to_json()).unwrap().is_complete, "subset {subset:b}");
-        (forged.summary.is_complete, forged.summary.gaps) = (true, Vec::new());
+        forged.summary.is_complete = true;
+        forged.summary.gaps = Vec::new();
         assert_eq!(ledger.verify_json(&forged.to_json()), Err(HistoryError::WrongSummary("gaps")));
     }
 }

@@ -38,7 +38,8 @@ fn list_causes(summary: &HistorySummary) -> Vec<UnprovenCause> {
 fn list_executions_of_period_from_all_centers() {
     let (mut ledger, _) = start_ledger();
     execute_burn(&mut ledger, HOME);
-    let (from, missed) = (ledger.now, ledger.log_burn(HOME));
+    let from = ledger.now;
+    let missed = ledger.log_burn(HOME);
     ledger.log_outcome(&missed, Missed);
     let expected = [HOME, OTHER].map(|log| execute_burn(&mut ledger, log));
     let to = ledger.now;
@@ -68,7 +69,8 @@ fn prove_that_nothing_ran_only_until_newest_statement() {
 fn select_by_time_of_execution_and_not_of_its_link() {
     let (mut ledger, from) = start_ledger();
     let burns = [(); 2].map(|()| ledger.log_burn(HOME));
-    let (outcomes, executed_at) = (burns.each_ref().map(|burn| ledger.create_outcome(burn, Executed)), ledger.now);
+    let outcomes = burns.each_ref().map(|burn| ledger.create_outcome(burn, Executed));
+    let executed_at = ledger.now;
     ledger.now = executed_at.add_ms(5);
     for outcome in outcomes {
         ledger.log_link(ChainEvent::Outcome { outcome, copy: None });
@@ -98,7 +100,8 @@ fn name_period_between_last_head_and_restart() {
 #[test]
 fn name_unlogged_and_unapproved_executions() {
     let (mut ledger, from) = start_ledger();
-    let (hidden, unapproved) = (ledger.log_hidden_execution(), ledger.create_order(BURN_APID));
+    let hidden = ledger.log_hidden_execution();
+    let unapproved = ledger.create_order(BURN_APID);
     ledger.log_order(HOME, &unapproved, &[OPERATOR]);
     ledger.log_outcome(&unapproved, Executed);
     ledger.log_chain_head();
@@ -133,19 +136,22 @@ fn list_unchained_outcome_in_unproven_period() {
 #[test]
 fn accept_replaced_key_only_under_chain_of_current_key() {
     let (mut ledger, from) = start_ledger();
-    let (early_chain, new_key) = (ledger.chain, KeyOwner::Satellite(NodeId(99)));
+    let early_chain = ledger.chain;
+    let new_key = KeyOwner::Satellite(NodeId(99));
     let keys = ledger.fleet.create_signer(new_key).get_node_keys();
     ledger.apply_governance(GovernanceAction::SetSatellite { id: SATELLITE, keys });
     let burn = execute_burn(&mut ledger, HOME);
     let to = ledger.now;
-    (ledger.satellite_key, ledger.now) = (new_key, to.add_ms(1));
+    ledger.satellite_key = new_key;
+    ledger.now = to.add_ms(1);
     ledger.log_chain_head();
     let summary = ledger.summarize_history(from, Some(to));
     assert_eq!((summary.is_complete, list_ids(&summary)), (true, vec![burn]));
 
     // The holder of the old key continues the chain as if the burn had not run, and omits the genuine links.
     ledger.entries.retain(|entry| entry.leaf.time <= from.add_ms(1_000));
-    (ledger.satellite_key, ledger.chain) = (KeyOwner::Satellite(SATELLITE), early_chain);
+    ledger.satellite_key = KeyOwner::Satellite(SATELLITE);
+    ledger.chain = early_chain;
     ledger.log_chain_head();
     ledger.log_link(ChainEvent::Heartbeat { oldest_incarnation: 0, oldest_sequence: 0 });
     assert_eq!(list_causes(&ledger.summarize_history(from, Some(to))), [UnprovenCause::AfterLastPoint]);
@@ -155,9 +161,11 @@ fn accept_replaced_key_only_under_chain_of_current_key() {
 fn list_execution_that_one_center_logs_with_earlier_time() {
     let mut ledger = Ledger::new();
     ledger.log_start();
-    let (stale_time, from) = (ledger.now, ledger.now.add_ms(50_000));
+    let stale_time = ledger.now;
+    let from = ledger.now.add_ms(50_000);
     ledger.now = from;
-    let (first_burn, burn) = (execute_burn(&mut ledger, HOME), ledger.log_burn(HOME));
+    let first_burn = execute_burn(&mut ledger, HOME);
+    let burn = ledger.log_burn(HOME);
     let link = ledger.sign_link(ChainEvent::Outcome { outcome: ledger.create_outcome(&burn, Executed), copy: None });
     let honest_location = ledger.log_entry(HOME, link.clone());
     let to = std::mem::replace(&mut ledger.now, stale_time);

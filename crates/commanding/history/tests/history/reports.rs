@@ -24,12 +24,14 @@ fn keep_signers_and_class_after_each_registry_change() {
         GovernanceAction::SetHazardTable { table: HazardTable::default() },
     ] {
         let mut ledger = Ledger::new();
-        let (burn, routine) = (ledger.log_burn(HOME), ledger.create_order(HOUSEKEEPING_APID));
+        let burn = ledger.log_burn(HOME);
+        let routine = ledger.create_order(HOUSEKEEPING_APID);
         ledger.log_order(HOME, &routine, &[APPROVER]);
         ledger.log_outcome(&burn, Executed);
         ledger.log_outcome(&routine, Executed);
         ledger.apply_governance(action.clone());
-        let (burn, routine) = (ledger.create_report(&burn), ledger.create_report(&routine));
+        let burn = ledger.create_report(&burn);
+        let routine = ledger.create_report(&routine);
         assert_eq!(list_names(&burn.signers), ["operator-1", "operator-2"], "{action:?}");
         assert_eq!((burn.stage, burn.is_authorized, burn.registry_sequence), (Reported(Executed), true, 0));
         assert_eq!((routine.class, routine.is_authorized), (CommandClass::Routine, true), "{action:?}");
@@ -41,7 +43,8 @@ fn judge_open_command_under_newest_registry_until_window_ends() {
     let mut ledger = Ledger::new();
     let early_burn = ledger.log_burn(HOME);
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
-    let (revoked_at, late_burn) = (ledger.now, ledger.log_burn(HOME));
+    let revoked_at = ledger.now;
+    let late_burn = ledger.log_burn(HOME);
     for (burn, was_authorized) in [(early_burn, true), (late_burn, false)] {
         let mut report = ledger.create_report(&burn);
         assert_eq!((report.stage, report.is_authorized), (AwaitingApproval, false));
@@ -157,7 +160,8 @@ fn report_command_that_only_its_target_shows() {
 
 #[test]
 fn take_no_stage_from_outcome_that_is_logged_after_its_key_was_replaced() {
-    let (mut ledger, new_key) = (Ledger::new(), KeyOwner::Satellite(NodeId(99)));
+    let mut ledger = Ledger::new();
+    let new_key = KeyOwner::Satellite(NodeId(99));
     let [early_burn, burn] = [(); 2].map(|()| ledger.log_burn(HOME));
     ledger.log_outcome(&early_burn, Executed);
     ledger.log_outcome(&burn, Accepted);

@@ -7,7 +7,9 @@ use orbital_protocol::*;
 
 #[test]
 fn evict_only_oldest_orders_of_flooder() {
-    let (flooder, other_operator, log) = (FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR, TestFleet::LOG);
+    let flooder = FleetSpec::FIRST_OPERATOR;
+    let other_operator = FleetSpec::SECOND_OPERATOR;
+    let log = TestFleet::LOG;
     let add_order = |catalog: &mut CommandCatalog, index, client, order| {
         let entry = Entry::Command(Box::new(SignedCommand::create_unsigned(order)));
         let leaf = Leaf { client, ..TestFleet::create_leaf(MissionTime(index), entry) };
@@ -17,8 +19,8 @@ fn evict_only_oldest_orders_of_flooder() {
             leaf,
         });
     };
-    let (mut catalog, burn) =
-        (CommandCatalog::with_share_limit(20_000), TestFleet::create_order(NodeId(1), BURN_APID, 0));
+    let mut catalog = CommandCatalog::with_share_limit(20_000);
+    let burn = TestFleet::create_order(NodeId(1), BURN_APID, 0);
     // Reading an entry again takes no further part of the share.
     (0..100).for_each(|_| add_order(&mut catalog, 0, other_operator, burn.clone()));
     assert!(catalog.get_evicted_principals().is_empty());
@@ -36,7 +38,8 @@ const GATEWAY: PrincipalId = PrincipalId(900);
 
 /// Logs an order as `author` and its outcome, at both centers, as `GATEWAY`.
 fn log_executed_command(ledger: &mut Ledger, author: PrincipalId) -> CommandId {
-    let (order, first_index) = (ledger.create_order(HOUSEKEEPING_APID), ledger.entries.len());
+    let order = ledger.create_order(HOUSEKEEPING_APID);
+    let first_index = ledger.entries.len();
     ledger.log_order(HOME, &order, &[author]);
     ledger.log_outcome(&order, OutcomeKind::Executed);
     for (entry, client) in ledger.entries[first_index..].iter_mut().zip([author, GATEWAY, GATEWAY]) {

@@ -103,9 +103,10 @@ fn parse_calibrator(node: Node) -> Result<Calibrator, String> {
 
 /// Returns the type and its unit. Other epochs than UNIX count leap seconds, so their times stay numbers of seconds.
 pub fn parse_time(node: Node) -> Result<(TypeKind, Option<String>), String> {
-    let (encoding, epoch) = (get_element(node, "Encoding")?, get_text(get_element(node, "ReferenceTime/Epoch")?));
-    let (scale_s, offset_s) =
-        (get_number(encoding, "scale", 1)?.to_float(), get_number(encoding, "offset", 0)?.to_float());
+    let encoding = get_element(node, "Encoding")?;
+    let epoch = get_text(get_element(node, "ReferenceTime/Epoch")?);
+    let scale_s = get_number(encoding, "scale", 1)?.to_float();
+    let offset_s = get_number(encoding, "offset", 0)?.to_float();
     if scale_s <= 0.0 || encoding.attribute("units").is_some_and(|units| units != "seconds") {
         return Err("a time is supported only in seconds, with a positive scale".into());
     }

@@ -149,7 +149,8 @@ fn reject_invalid_and_circular_definitions() {
 
 #[test]
 fn show_every_bit_flip_outside_the_sequence_count() {
-    let (dictionary, mut random) = (Dictionary::parse(ENCODINGS).unwrap(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    let dictionary = Dictionary::parse(ENCODINGS).unwrap();
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let mut decoded_count = 0;
     for (apid, data_size) in [(256, 18), (257, 13), (258, 6), (259, 2)].repeat(25) {
         let data: Vec<u8> = (0..data_size).map(|_| random.random()).collect();

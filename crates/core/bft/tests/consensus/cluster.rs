@@ -223,7 +223,8 @@ impl Cluster {
     }
 
     fn handle_input(&mut self, index: usize, nonce: u64, input: Input) {
-        let (now, node) = (self.now, &mut self.nodes[index]);
+        let now = self.now;
+        let node = &mut self.nodes[index];
         // A delayed message may reach a later process; local inputs end with their process.
         let is_message = matches!(input, Input::Message(..));
         let Some(process) = node.process.as_mut().filter(|process| process.nonce == nonce || is_message) else {

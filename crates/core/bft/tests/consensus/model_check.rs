@@ -215,7 +215,8 @@ impl Model {
             }
         }
         assert_eq!(self.list_votes(reached_certificates).len(), self.votes.len(), "some certificate is unreachable");
-        let (state_count, transition_count) = (self.states.len(), self.transitions.len());
+        let state_count = self.states.len();
+        let transition_count = self.transitions.len();
         println!("{state_count} replica states, {transition_count} transitions, {} global states", visited.len());
     }
 }

@@ -109,7 +109,8 @@ fn vote_neither_for_invalid_block_nor_for_its_child() {
 
 #[test]
 fn keep_votes_of_one_view_on_one_chain() {
-    let (chain, rival_chain) = (create_chain(1, 1), create_chain(2, 2));
+    let chain = create_chain(1, 1);
+    let rival_chain = create_chain(2, 2);
     let mut scripted = ScriptedReplica::start_voting(create_config());
     scripted.deliver_proposal(&rival_chain[0]);
     scripted.enter_view(5);
@@ -194,7 +195,8 @@ fn refuse_ancestor_of_lock() {
 
 #[test]
 fn propose_highest_reported_lock_whose_blocks_are_available() {
-    let (block, withheld_block) = (&create_chain(1, 1)[0], &create_chain(2, 1)[0]);
+    let block = &create_chain(1, 1)[0];
+    let withheld_block = &create_chain(2, 1)[0];
     let mut scripted = ScriptedReplica::start_voting(create_config());
     for (sender, view, locked_block) in [(0, 5, withheld_block), (2, 1, block), (3, 1, block)] {
         let lock = create_certificate(describe_vote(Phase::Prepare, view, locked_block));

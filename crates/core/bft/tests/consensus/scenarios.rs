@@ -17,9 +17,11 @@ fn start_cluster(member_count: u8) -> Cluster {
 
 /// Submits an entry every 2 ms to the leader only, and returns the longest time without a commit.
 fn apply_load(cluster: &mut Cluster, duration_ms: u64) -> Duration {
-    let (mut last_commit_at, mut longest_stall) = (cluster.now, Duration::ZERO);
+    let mut last_commit_at = cluster.now;
+    let mut longest_stall = Duration::ZERO;
     for _ in 0..duration_ms / 2 {
-        let (log_size, leader_index) = (cluster.committed_log.len(), cluster.get_leader_index());
+        let log_size = cluster.committed_log.len();
+        let leader_index = cluster.get_leader_index();
         cluster.submitted_entry_count += 1;
         cluster.resubmit_entry(cluster.submitted_entry_count, leader_index..leader_index + 1);
         cluster.run_for(convert_ms(2));

@@ -28,7 +28,8 @@ pub struct ApidSummary {
 
 impl CaptureSummary {
     pub(crate) fn add_packet(&mut self, packet: Packet<'_>) {
-        let (apid, count) = (packet.get_apid(), packet.get_sequence_count());
+        let apid = packet.get_apid();
+        let count = packet.get_sequence_count();
         let summary = self.apids.entry(apid).or_insert(ApidSummary {
             apid,
             packet_count: 0,

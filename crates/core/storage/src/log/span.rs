@@ -32,7 +32,8 @@ impl Span {
     }
 
     pub fn check_size(&self) -> Result<(), StorageError> {
-        let (range, Range { start, end }) = (self.get_range(StreamKind::Records), self.get_indexes());
+        let range = self.get_range(StreamKind::Records);
+        let Range { start, end } = self.get_indexes();
         match range.end.checked_sub(range.start) {
             Some(..=MAX_SPAN_BYTES) => Ok(()),
             _ => Err(StorageError::Unrepairable { start, end }),

@@ -25,7 +25,8 @@ fn match_independent_tree_across_restarts_on_real_files() {
         let mut log = EntryLog::open(&directory, LOG, OPTIONS).unwrap();
         model.assert_matches(&log.get_reader());
         for _ in 0..25 {
-            let (previous_size, previous_count) = (model.get_size(), model.records.len());
+            let previous_size = model.get_size();
+            let previous_count = model.records.len();
             let (time, batch) = model.generate_batch();
             let appended = log.append_batch(time, &batch, b"").unwrap();
             assert_eq!(appended.checkpoint, model.compute_checkpoint(model.get_size()));
@@ -41,8 +42,10 @@ fn match_independent_tree_across_restarts_on_real_files() {
 
 #[test]
 fn store_same_bytes_whatever_the_batching() {
-    let (batched_disk, bulk_disk) = (FaultyDisk::new(0), FaultyDisk::new(0));
-    let (mut model, mut log) = (Model::new(2), open_log(&batched_disk));
+    let batched_disk = FaultyDisk::new(0);
+    let bulk_disk = FaultyDisk::new(0);
+    let mut model = Model::new(2);
+    let mut log = open_log(&batched_disk);
     for _ in 0..40 {
         let (time, batch) = model.generate_batch();
         log.append_batch(time, &batch, b"").unwrap();
@@ -70,7 +73,8 @@ fn reject_invalid_batch_without_change() {
     let before = log.append_batch(MissionTime(10), &[create_submission(1, 0, 3)], b"kept").unwrap().checkpoint;
     let mut foreign = create_submission(2, 0, 1);
     foreign.submission.log.epoch = 1;
-    let (client, previous_time) = (PrincipalId(1), MissionTime(10));
+    let client = PrincipalId(1);
+    let previous_time = MissionTime(10);
     let cases = [
         (10, create_submission(1, 1, 1), RecordError::WrongSequence { client, sequence: 1, expected_sequence: 2 }),
         (10, create_submission(1, 3, 1), RecordError::WrongSequence { client, sequence: 3, expected_sequence: 2 }),
@@ -114,14 +118,16 @@ fn bound_disk_usage_and_io_of_restart_and_recent_proofs() {
 
 #[test]
 fn bound_io_of_reads_among_large_entries() {
-    let (disk, mut model) = (FaultyDisk::new(0), Model::new(0));
+    let disk = FaultyDisk::new(0);
+    let mut model = Model::new(0);
     for sequence in 0..300 {
         let mut signed = create_submission(1, sequence, 0);
         signed.submission.entries = vec![Entry::OperatorAction { bytes: vec![sequence as u8; 20_000] }];
         model.records.push(LogRecord { first_index: sequence, time: MissionTime::ZERO, signed });
     }
     create_log(&disk, &model);
-    let (reader, transferred_bytes) = (open_log(&disk).get_reader(), disk.get_transferred_bytes());
+    let reader = open_log(&disk).get_reader();
+    let transferred_bytes = disk.get_transferred_bytes();
     assert_eq!(reader.read_records(100, 50_000).unwrap(), model.records[100..102]);
     reader.read_leaf(200).unwrap();
     prove_inclusion(&reader, 200, 299).unwrap();
@@ -134,7 +140,9 @@ fn serve_valid_proofs_during_appends_and_syncs() {
     let temporary = tempfile::tempdir().unwrap();
     let mut log = EntryLog::open(&Directory::open(temporary.path()).unwrap(), LOG, OPTIONS).unwrap();
     log.append_batch(MissionTime(0), &[create_submission(0, 0, 1)], b"").unwrap();
-    let (reader, syncer, is_done) = (log.get_reader(), log.get_syncer(), AtomicBool::new(false));
+    let reader = log.get_reader();
+    let syncer = log.get_syncer();
+    let is_done = AtomicBool::new(false);
     let mut model = Model::new(3);
     std::thread::scope(|scope| {
         scope.spawn(|| {

@@ -52,7 +52,8 @@ fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
     model.list_leaves().into_iter().take(size as usize).for_each(|leaf| _ = anchored.append_leaf(leaf));
     let mut snapshot = fleet.finalize_log(&fleet.genesis.create_snapshot(), &anchored, LOG);
     snapshot.head.header.height = size;
-    let (header, committee) = (&snapshot.head.header, &snapshot.state.registry.committee);
+    let header = &snapshot.head.header;
+    let committee = &snapshot.state.registry.committee;
     let votes = [1, 2, 3].map(|voter| fleet.sign_vote(NodeId(voter), Phase::Commit, header));
     snapshot.head.certificate = QuorumCertificate::aggregate(&fleet.context, committee, [header], &votes);
     snapshot
@@ -90,7 +91,9 @@ fn count_segments(disk: &FaultyDisk) -> usize {
 
 #[test]
 fn free_only_root_final_segments_and_keep_serving_them() {
-    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(1, 10_000), Arc::default());
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(1, 10_000);
+    let store = Arc::default();
     let log = create_log(&disk, &model);
     let segment_count = count_segments(&disk);
     archive_log(&log, &store, &create_snapshot(&model, 5000)).unwrap();
@@ -112,7 +115,8 @@ fn free_only_root_final_segments_and_keep_serving_them() {
 
 #[test]
 fn resume_upload_across_parts_and_anchors() {
-    let (mut model, store) = (Model::new(2), Arc::default());
+    let mut model = Model::new(2);
+    let store = Arc::default();
     for sequence in 0..45 {
         let entries = vec![Entry::OperatorAction { bytes: vec![sequence as u8; 60_000] }; 4];
         let submission = Submission { log: LOG, client: PrincipalId(1), sequence, stream: Default::default(), entries };
@@ -132,9 +136,13 @@ fn resume_upload_across_parts_and_anchors() {
 
 #[test]
 fn keep_local_segment_until_its_copy_verifies() {
-    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(3, 5000), Arc::<MemoryStore>::default());
-    let (log, snapshot) = (create_log(&disk, &model), create_snapshot(&model, 5000));
-    let (mut archiver, segment_count) = (open_archiver(&log, &store), count_segments(&disk));
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(3, 5000);
+    let store = Arc::<MemoryStore>::default();
+    let log = create_log(&disk, &model);
+    let snapshot = create_snapshot(&model, 5000);
+    let mut archiver = open_archiver(&log, &store);
+    let segment_count = count_segments(&disk);
     run_steps(|| archiver.upload_records(&snapshot)).unwrap();
     assert_eq!(archiver.release_segment(&log.get_syncer(), 1 << 20).unwrap(), ArchiveProgress::Finished);
     store.flip_bit(30_000);
@@ -148,7 +156,9 @@ fn keep_local_segment_until_its_copy_verifies() {
 
 #[test]
 fn never_upload_corrupt_records() {
-    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(4, 5000), Arc::<MemoryStore>::default());
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(4, 5000);
+    let store = Arc::<MemoryStore>::default();
     create_log(&disk, &model);
     disk.flip_bit("/log/records-0-000001".as_ref(), 5);
     let result = archive_log(&open_log(&disk), &store, &create_snapshot(&model, 5000));
@@ -158,7 +168,9 @@ fn never_upload_corrupt_records() {
 
 #[test]
 fn repair_archived_records_from_peer_after_failed_read() {
-    let (disk, model, store) = (FaultyDisk::new(0), Model::create_with_size(5, 5000), Arc::<MemoryStore>::default());
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(5, 5000);
+    let store = Arc::<MemoryStore>::default();
     archive_log(&create_log(&disk, &model), &store, &create_snapshot(&model, model.get_size())).unwrap();
     store.flip_bit(20);
     let log = open_log(&disk);
@@ -173,7 +185,8 @@ fn lose_nothing_in_power_loss_during_release() {
     let model = Model::create_with_size(6, 3000);
     let snapshot = create_snapshot(&model, 3000);
     for operation_count in 0..35 {
-        let (disk, store) = (FaultyDisk::new(operation_count), Arc::default());
+        let disk = FaultyDisk::new(operation_count);
+        let store = Arc::default();
         let log = create_log(&disk, &model);
         disk.schedule_power_loss(operation_count);
         archive_log(&log, &store, &snapshot).unwrap_err();
@@ -187,8 +200,11 @@ fn lose_nothing_in_power_loss_during_release() {
 
 #[test]
 fn archive_winner_and_keep_losing_branch_local() {
-    let (disk, loser, store) = (FaultyDisk::new(0), Model::create_with_size(7, 8000), Arc::default());
-    let (mut log, winner) = (create_log(&disk, &loser), create_fork(&loser, 4000, 8000));
+    let disk = FaultyDisk::new(0);
+    let loser = Model::create_with_size(7, 8000);
+    let store = Arc::default();
+    let mut log = create_log(&disk, &loser);
+    let winner = create_fork(&loser, 4000, 8000);
     archive_log(&log, &store, &create_snapshot(&loser, 4000)).unwrap();
     let snapshot = create_snapshot(&winner, winner.get_size());
     assert_eq!(open_archiver(&log, &store).upload_records(&snapshot).unwrap(), ArchiveProgress::MissingAnchor);
@@ -205,7 +221,8 @@ fn archive_winner_and_keep_losing_branch_local() {
 
 #[test]
 fn refuse_archive_of_another_genesis_without_writing() {
-    let (model, store) = (Model::create_with_size(1, 100), Arc::<MemoryStore>::default());
+    let model = Model::create_with_size(1, 100);
+    let store = Arc::<MemoryStore>::default();
     let log = create_log(&FaultyDisk::new(0), &model);
     let snapshot = create_snapshot(&model, 100);
     let mut archiver = open_archiver(&log, &store);
@@ -223,7 +240,8 @@ fn refuse_archive_of_another_genesis_without_writing() {
 
 #[test]
 fn replace_ground_final_tail_only_after_root_rules_against_it() {
-    let (fleet, store) = (TestFleet::create_stand_in(&FleetSpec::new(4, 1)), Arc::<MemoryStore>::default());
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let store = Arc::<MemoryStore>::default();
     let [loser, winner] = [(1, 100), (2, 3000)].map(|(seed, size)| Model::create_with_size(seed, size));
     let upload_branch = |model: &Model, snapshot: &RootSnapshot| {
         let log = create_log(&FaultyDisk::new(0), model);
@@ -245,9 +263,11 @@ fn replace_ground_final_tail_only_after_root_rules_against_it() {
 
 #[test]
 fn keep_tail_when_lagging_log_repairs_archive() {
-    let (fleet, store) = (TestFleet::create_stand_in(&FleetSpec::new(4, 1)), Arc::<MemoryStore>::default());
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let store = Arc::<MemoryStore>::default();
     let model = Model::create_with_size(1, 3000);
-    let (log, snapshot) = (create_log(&FaultyDisk::new(0), &model), create_snapshot(&model, 1));
+    let log = create_log(&FaultyDisk::new(0), &model);
+    let snapshot = create_snapshot(&model, 1);
     let receipt = fleet.sign_receipt(log.get_reader().compute_checkpoint(), 1..=5);
     let mut archiver = open_archiver(&log, &store);
     run_steps(|| archiver.upload_records(&snapshot)).unwrap();

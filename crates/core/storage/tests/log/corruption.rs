@@ -44,11 +44,14 @@ fn flip_random_bits(disk: &FaultyDisk, model: &mut Model, count: usize) {
 
 /// Each read returns either the right answer or an error. Returns the number of errors.
 fn count_refused_reads(log: &EntryLog, model: &Model) -> usize {
-    let (reader, leaves, size) = (log.get_reader(), model.list_leaves(), model.get_size());
+    let reader = log.get_reader();
+    let leaves = model.list_leaves();
+    let size = model.get_size();
     let root = model.compute_checkpoint(size).root;
     let mut outcomes = Vec::new();
     for record in &model.records {
-        let (index, submission) = (record.first_index, &record.signed.submission);
+        let index = record.first_index;
+        let submission = &record.signed.submission;
         let leaf = &leaves[index as usize];
         let is_valid = |proof: Vec<Hash>| verify_inclusion(leaf.compute_hash(), index, size, &proof, root).is_ok();
         let control_leaf =
@@ -75,9 +78,11 @@ fn count_refused_reads(log: &EntryLog, model: &Model) -> usize {
 fn never_serve_flipped_bits_and_repair_them() {
     let mut refused_count = 0;
     for seed in 0..60 {
-        let (disk, mut model) = (FaultyDisk::new(seed), Model::create_with_size(seed, 3000));
+        let disk = FaultyDisk::new(seed);
+        let mut model = Model::create_with_size(seed, 3000);
         create_log(&disk, &model);
-        let (original_files, mut peer) = (disk.read_files(), create_peer(&model));
+        let original_files = disk.read_files();
+        let mut peer = create_peer(&model);
         flip_random_bits(&disk, &mut model, [1, 3, 40][seed as usize % 3]);
         refused_count += count_refused_reads(&open_log(&disk), &model);
 
@@ -99,7 +104,8 @@ fn detect_altered_entry_with_valid_checksums() {
     let mut entries = altered.records[3..].iter_mut().flat_map(|record| &mut record.signed.submission.entries);
     let entry = entries.find(|entry| matches!(entry, Entry::Telemetry { .. })).unwrap();
     *entry = Entry::Telemetry { satellite: NodeId(1), digest: Hash([0; 32]) };
-    let (disk, altered_disk) = (FaultyDisk::new(0), FaultyDisk::new(0));
+    let disk = FaultyDisk::new(0);
+    let altered_disk = FaultyDisk::new(0);
     create_log(&disk, &model);
     create_log(&altered_disk, &altered);
     for (path, content) in
@@ -115,7 +121,8 @@ fn detect_altered_entry_with_valid_checksums() {
 
 #[test]
 fn rebuild_lost_derived_streams_without_peers() {
-    let (disk, model) = (FaultyDisk::new(0), Model::create_with_size(2, 3000));
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(2, 3000);
     create_log(&disk, &model);
     for name in ["tree", "marks", "control", "snapshots", "spans"] {
         disk.replace_file(Path::new(&format!("/log/{name}-0-000000")), b"");
@@ -127,7 +134,8 @@ fn rebuild_lost_derived_streams_without_peers() {
 
 #[test]
 fn visit_location_of_failed_read_first_and_reject_false_repair() {
-    let (disk, model) = (FaultyDisk::new(0), Model::create_with_size(3, 5000));
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(3, 5000);
     create_log(&disk, &model);
     disk.flip_bit(Path::new("/log/records-0-000003"), 999);
     let log = open_log(&disk);

@@ -13,7 +13,8 @@ fn append_random_batch(log: &mut EntryLog, model: &mut Model) -> Result<(), Stor
 #[test]
 fn keep_synced_batches_through_power_loss() {
     for seed in 0..40 {
-        let (disk, mut model) = (FaultyDisk::new(seed), Model::new(seed));
+        let disk = FaultyDisk::new(seed);
+        let mut model = Model::new(seed);
         let mut synced_size = 0;
         for _restart in 0..5 {
             let mut log = open_log(&disk);
@@ -40,7 +41,8 @@ fn keep_synced_batches_through_power_loss() {
 #[test]
 fn refuse_appends_and_syncs_after_failed_sync() {
     for sync_count in 0.. {
-        let (disk, mut model) = (FaultyDisk::new(sync_count), Model::create_with_size(sync_count, 500));
+        let disk = FaultyDisk::new(sync_count);
+        let mut model = Model::create_with_size(sync_count, 500);
         let mut log = create_log(&disk, &model);
         (0..10).for_each(|_| append_random_batch(&mut log, &mut model).unwrap());
         disk.schedule_sync_failure(sync_count);
@@ -62,7 +64,8 @@ fn refuse_appends_and_syncs_after_failed_sync() {
 #[test]
 fn refuse_cleanly_on_full_disk_and_resume() {
     for seed in 0..10 {
-        let (disk, mut model) = (FaultyDisk::new(seed), Model::create_with_size(seed, 500));
+        let disk = FaultyDisk::new(seed);
+        let mut model = Model::create_with_size(seed, 500);
         let mut log = create_log(&disk, &model);
         disk.set_free_bytes(Some(seed * 3001));
         let error = (0..1000).find_map(|_| append_random_batch(&mut log, &mut model).err()).unwrap();

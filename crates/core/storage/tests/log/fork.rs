@@ -30,7 +30,8 @@ pub fn fetch_branch(log: &mut EntryLog, peer: &mut impl LogPeer, winner: &Checkp
 #[test]
 fn resolve_repeated_forks_and_keep_losing_branches_readable() {
     for seed in 0..12 {
-        let (disk, mut active) = (FaultyDisk::new(seed), Model::create_with_size(seed, 3000));
+        let disk = FaultyDisk::new(seed);
+        let mut active = Model::create_with_size(seed, 3000);
         let mut log = create_log(&disk, &active);
         let mut losers = Vec::new();
         for round in 0..3 {
@@ -39,7 +40,8 @@ fn resolve_repeated_forks_and_keep_losing_branches_readable() {
                 [active.random.random_range(0..size), 0, size - 1, 256.min(size - 1)][(seed as usize * round) % 4];
             let min_size = active.random.random_range(300..5000);
             let winner = create_fork(&active, fork_index, min_size);
-            let (mut peer, checkpoint) = (create_peer(&winner), winner.compute_checkpoint(winner.get_size()));
+            let mut peer = create_peer(&winner);
+            let checkpoint = winner.compute_checkpoint(winner.get_size());
             assert_eq!(find_first_difference(&log.get_reader(), &mut peer, &checkpoint).unwrap(), Some(fork_index));
 
             let old_reader = log.get_reader();
@@ -80,7 +82,8 @@ fn fetch_winner_that_extends_last_common_submission() {
     let fork_index = winner.get_size();
     winner.records[3].signed.submission.entries.extend([Entry::Closing, Entry::Closing]);
     // The anchor ends inside that submission.
-    let (mut peer, checkpoint) = (create_peer(&winner), winner.compute_checkpoint(fork_index + 1));
+    let mut peer = create_peer(&winner);
+    let checkpoint = winner.compute_checkpoint(fork_index + 1);
     let mut log = create_log(&FaultyDisk::new(0), &loser);
     assert_eq!(find_first_difference(&log.get_reader(), &mut peer, &checkpoint).unwrap(), Some(fork_index));
     log.detach_branch(fork_index).unwrap();
@@ -107,7 +110,8 @@ impl LogPeer for LyingPeer {
 fn reject_lying_peer_at_every_step() {
     let loser = Model::create_with_size(6, 5000);
     let winner = create_fork(&loser, 1234, 5000);
-    let (other, checkpoint) = (create_fork(&winner, 1233, 6000), winner.compute_checkpoint(winner.get_size()));
+    let other = create_fork(&winner, 1233, 6000);
+    let checkpoint = winner.compute_checkpoint(winner.get_size());
     let create_lying_peer =
         |honest_count| LyingPeer { winner: create_peer(&winner), other: create_peer(&other), honest_count };
     let mut log = create_log(&FaultyDisk::new(0), &loser);
@@ -132,7 +136,8 @@ fn reject_lying_peer_at_every_step() {
 fn reject_chunk_with_truncated_last_submission() {
     // Its leaves are a true prefix of the winner, but the rest of the submission could never be appended.
     let winner = Model::create_with_size(11, 1000);
-    let (reader, checkpoint) = (create_peer(&winner).0, winner.compute_checkpoint(winner.get_size()));
+    let reader = create_peer(&winner).0;
+    let checkpoint = winner.compute_checkpoint(winner.get_size());
     let last = winner.records.iter().position(|record| record.signed.submission.entries.len() > 1).unwrap();
     let mut records = winner.records[..=last].to_vec();
     records[last].signed.submission.entries.pop();
@@ -149,7 +154,8 @@ fn reject_chunk_with_truncated_last_submission() {
 #[test]
 fn fetch_branch_in_several_chunks() {
     let winner = Model::create_with_size(12, 70_000);
-    let (mut log, checkpoint) = (open_log(&FaultyDisk::new(0)), winner.compute_checkpoint(winner.get_size()));
+    let mut log = open_log(&FaultyDisk::new(0));
+    let checkpoint = winner.compute_checkpoint(winner.get_size());
     fetch_branch(&mut log, &mut create_peer(&winner), &checkpoint).unwrap();
     assert_eq!(log.get_reader().compute_checkpoint(), checkpoint);
 }
@@ -202,7 +208,8 @@ fn detach_branch_atomically_under_power_loss() {
 
 #[test]
 fn detach_branch_without_reading_or_rewriting_it() {
-    let (disk, loser) = (FaultyDisk::new(0), Model::create_with_size(10, 60_000));
+    let disk = FaultyDisk::new(0);
+    let loser = Model::create_with_size(10, 60_000);
     let mut log = create_log(&disk, &loser);
     let transferred_bytes = disk.get_transferred_bytes();
     log.detach_branch(1000).unwrap();

@@ -112,7 +112,9 @@ impl Model {
     pub fn list_leaves(&self) -> Vec<Leaf> {
         let mut leaves = Vec::new();
         for LogRecord { time, signed: SignedSubmission { submission, .. }, .. } in &self.records {
-            let (time, client, sequence) = (*time, submission.client, submission.sequence);
+            let time = *time;
+            let client = submission.client;
+            let sequence = submission.sequence;
             let entries = submission.entries.iter().cloned().zip(0..);
             leaves.extend(entries.map(|(entry, position)| Leaf {
                 time,
@@ -132,7 +134,8 @@ impl Model {
 
     /// Checks every kind of read against the model.
     pub fn assert_matches(&self, reader: &LogReader) {
-        let (leaves, size) = (self.list_leaves(), self.get_size());
+        let leaves = self.list_leaves();
+        let size = self.get_size();
         assert_eq!(reader.compute_checkpoint(), self.compute_checkpoint(size));
         let mut random = self.random.clone();
         for _ in 0..size.min(4) {

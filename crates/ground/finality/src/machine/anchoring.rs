@@ -95,7 +95,9 @@ impl Finality {
         let has_reached_cut = horizon >= round.cut;
         if has_reached_cut && round.local_size.is_some() {
             // Only this validator's clock was behind, and the others sign now.
-            (round.local_size, round.retry_time, round.retry_delay_ms) = (None, None, parameters.anchor_delay_ms);
+            round.local_size = None;
+            round.retry_time = None;
+            round.retry_delay_ms = parameters.anchor_delay_ms;
         }
         if !round.retry_time.map_or(has_reached_cut || now >= round.local_cut, |retry_time| now >= retry_time) {
             return Ok(());
@@ -206,7 +208,8 @@ impl Finality {
             if round.cut <= cut && round.local_cut <= local_cut {
                 return Ok(());
             }
-            (cut, local_cut) = (cut.min(round.cut), local_cut.min(round.local_cut));
+            cut = cut.min(round.cut);
+            local_cut = local_cut.min(round.local_cut);
         }
         let retry_delay_ms = parameters.anchor_delay_ms;
         self.round = Some(Round {

@@ -85,7 +85,8 @@ impl Finality {
             self.release_commands(view, now)?;
             return self.prove_gateway_entries(view);
         }
-        (self.branch_status, self.round) = (BranchStatus::Diverged, None);
+        self.branch_status = BranchStatus::Diverged;
+        self.round = None;
         if let Some(certificate) = self.prover.log_state.certificate.clone() {
             self.detector.hold_certificate(CheckpointCertificate::Anchor(certificate));
         }

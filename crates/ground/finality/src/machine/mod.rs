@@ -192,7 +192,9 @@ impl Finality {
         last_entry_time: MissionTime,
         control_leaves: &[(u64, Leaf)],
     ) -> Result<(), FinalityError> {
-        (self.size, self.last_entry_time, self.last_commit_time) = (size, last_entry_time, now);
+        self.size = size;
+        self.last_entry_time = last_entry_time;
+        self.last_commit_time = now;
         let prover = Arc::clone(&self.prover);
         for (index, leaf) in control_leaves {
             self.command_index.add_leaf(&self.verifier, &prover.knowledge.snapshot.state.registry, *index, leaf);
@@ -405,7 +407,8 @@ impl Finality {
 
     /// A read error delays only the deferred commands, until the next commit or root head.
     fn resume_deferred_commands(&mut self, view: &dyn LogView, now: MissionTime) {
-        let (context, registry) = (self.verifier.get_context(), &self.prover.knowledge.snapshot.state.registry);
+        let context = self.verifier.get_context();
+        let registry = &self.prover.knowledge.snapshot.state.registry;
         if let Err(error) = self.commands.resume_deferred_commands(view, &self.command_index, context, registry, now) {
             tracing::warn!(log = %self.log, %error, "cannot read a deferred command");
         }

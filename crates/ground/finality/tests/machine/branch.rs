@@ -137,7 +137,8 @@ impl Branch {
 
 pub fn create_fleet() -> TestFleet {
     let mut spec = FleetSpec { finality: FinalityMode::Witness, ..FleetSpec::new(4, 2) };
-    (spec.parameters.anchor_interval_ms, spec.parameters.anchor_delay_ms) = (600_000, 10_000);
+    spec.parameters.anchor_interval_ms = 600_000;
+    spec.parameters.anchor_delay_ms = 10_000;
     TestFleet::create_stand_in(&spec)
 }
 

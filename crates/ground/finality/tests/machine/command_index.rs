@@ -20,7 +20,8 @@ struct IndexedLog {
 
 impl IndexedLog {
     fn new() -> Self {
-        let (fleet, burn) = (create_fleet(), TestFleet::create_order(TARGET, BURN_APID, 0));
+        let fleet = create_fleet();
+        let burn = TestFleet::create_order(TARGET, BURN_APID, 0);
         let mut log = Self {
             verifier: fleet.create_verifier(),
             fleet,
@@ -128,7 +129,8 @@ fn list_governance_of_other_authors_before_flood() {
 
 #[test]
 fn index_outcome_that_is_signed_again_with_new_key() {
-    let (mut log, new_key_owner) = (IndexedLog::new(), NodeId(99));
+    let mut log = IndexedLog::new();
+    let new_key_owner = NodeId(99);
     let outcome = log.create_outcome(TARGET, OutcomeKind::Executed, 5);
     let old_index = log.append_outcome(outcome.clone(), TARGET);
     let keys = log.fleet.create_signer(KeyOwner::Satellite(new_key_owner)).get_node_keys();

@@ -15,7 +15,8 @@ fn create_order_leaf(fleet: &TestFleet, client: PrincipalId, signer: PrincipalId
 }
 
 fn create_outcome_leaf(fleet: &TestFleet, nonce: u64) -> Leaf {
-    let (satellite, time) = (NodeId(1), MissionTime::ZERO);
+    let satellite = NodeId(1);
+    let time = MissionTime::ZERO;
     let command = TestFleet::create_order(satellite, HOUSEKEEPING_APID, nonce.into()).compute_id();
     let outcome = Outcome { command, center: LOG.center, satellite, kind: OutcomeKind::Executed, time };
     let signed = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
@@ -25,7 +26,8 @@ fn create_outcome_leaf(fleet: &TestFleet, nonce: u64) -> Leaf {
 /// Commits `leaves` with a receipt, and returns the indexes of the commands that this releases.
 fn commit_leaves(branch: &mut Branch, leaves: impl IntoIterator<Item = Leaf>) -> Vec<u64> {
     let leaves = Vec::from_iter(leaves.into_iter().map(|leaf| (branch.log.append_leaf(leaf.clone()), leaf)));
-    let (log, machine) = (&branch.log, &mut branch.nodes[0].machine);
+    let log = &branch.log;
+    let machine = &mut branch.nodes[0].machine;
     let receipt = branch.fleet.sign_receipt(Checkpoint::read(log, LOG, log.get_size()).unwrap(), ALL);
     machine.handle_commit(log, branch.now, log.get_size(), branch.now, &leaves).unwrap();
     machine.handle_receipt(log, branch.now, receipt).unwrap();

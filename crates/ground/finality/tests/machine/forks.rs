@@ -60,7 +60,8 @@ fn detect_longer_branch_that_only_a_client_has_seen() {
 fn keep_private_receipt_behind_public_receipts_while_catching_up() {
     let (mut lagging, mut private, _) = create_fork();
     private.commit_action(700, "load");
-    let (mut public, local_size) = (lagging.log.clone(), lagging.log.get_size());
+    let mut public = lagging.log.clone();
+    let local_size = lagging.log.get_size();
     public.fill_to_size(local_size + 4096);
     let checkpoints = (1..4096).map(|offset| Checkpoint::read(&public, LOG, local_size + offset).unwrap());
     let receipts: Vec<_> = checkpoints.map(|checkpoint| lagging.fleet.sign_receipt(checkpoint, 1..=5)).collect();
@@ -91,7 +92,8 @@ fn never_show_losing_branch_as_final() {
 #[test]
 fn serve_older_head_while_longer_winner_is_withheld() {
     let fleet = create_fleet();
-    let (mut hidden, mut honest) = (Branch::new(&fleet, &[1, 2, 3, 4, 5]), Branch::new(&fleet, &[1, 2, 3, 6, 7]));
+    let mut hidden = Branch::new(&fleet, &[1, 2, 3, 4, 5]);
+    let mut honest = Branch::new(&fleet, &[1, 2, 3, 6, 7]);
     hidden.commit_action(10, "shared");
     let shared_index = honest.commit_action(10, "shared");
     let first = fleet.finalize_log(&fleet.genesis.create_snapshot(), &honest.log, LOG);

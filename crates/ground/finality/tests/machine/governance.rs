@@ -48,7 +48,8 @@ fn spread_a_signed_revocation_that_a_gateway_shows_to_one_validator() {
 #[test]
 fn ignore_replayed_revocation_after_the_principal_is_restored() {
     let fleet = create_fleet();
-    let (mut branch, revocation) = (Branch::new(&fleet, &ALL), sign_revocation(&fleet));
+    let mut branch = Branch::new(&fleet, &ALL);
+    let revocation = sign_revocation(&fleet);
     branch.commit_entry(1, Entry::Governance(Box::new(revocation.clone())));
     let principal = fleet.genesis.registry.principals[&OPERATOR].clone();
     let restoration =

@@ -54,7 +54,8 @@ impl Drop for MemoryFile {
 #[test]
 fn answer_like_btree_set_after_merges() {
     let storage = MemoryStorage::default();
-    let (mut set, mut expected) = (SpillSet::new(Arc::new(storage.clone())), BTreeSet::new());
+    let mut set = SpillSet::new(Arc::new(storage.clone()));
+    let mut expected = BTreeSet::new();
     for item in (0..400_000_u64).map(|step| step * step % 600_011) {
         set.insert_item(item);
         expected.insert(item);

@@ -10,8 +10,8 @@ const LEADER: ValidatorId = ValidatorId(1);
 
 /// Makes the leader propose a changed block, with a valid vote of its own, in place of each of its blocks.
 fn change_proposals(network: &mut Network, change_block: impl Fn(&mut Block<Batch>) + 'static) {
-    let (context, signer) =
-        (network.fleet.context.clone(), network.fleet.create_signer(KeyOwner::Validator(LOG, LEADER)));
+    let context = network.fleet.context.clone();
+    let signer = network.fleet.create_signer(KeyOwner::Validator(LOG, LEADER));
     let instance = compute_consensus_instance(&context, LOG);
     let keys = CommitteeKeys { context, signer, member_keys: Vec::new() };
     network.filter = Box::new(move |sender, _, message| match message {

@@ -26,7 +26,8 @@ impl Load {
     }
 
     fn submit_entries(&mut self, id: ValidatorId, client: PrincipalId, entries: Vec<Entry>) {
-        let (network, times) = (&mut self.network, self.submit_times.entry(client).or_default());
+        let network = &mut self.network;
+        let times = self.submit_times.entry(client).or_default();
         network.submit_at(id, network.sign_submission(client, times.len() as u64, entries));
         if network.replies.pop_if(|reply| reply.outcome == Outcome::Rejected(Rejection::Overloaded)).is_none() {
             times.push(network.now);
@@ -72,7 +73,8 @@ fn fill_capped_links_fairly_and_keep_view_and_command_latency_under_sudden_overl
     assert!(load.get_max_latency_ms(OPERATOR) < 50, "latencies are {:?}", load.latencies[&OPERATOR]);
     for client in ALL_CLIENTS.map(PrincipalId) {
         // A link carries 833 submissions in 2 s.
-        let (commit_count, latency_ms) = (load.latencies[&client].len(), load.get_max_latency_ms(client));
+        let commit_count = load.latencies[&client].len();
+        let latency_ms = load.get_max_latency_ms(client);
         assert!(commit_count > 550 && latency_ms < 400, "commit_count is {commit_count}, latency_ms is {latency_ms}");
     }
 }

@@ -23,8 +23,8 @@ fn run_random_schedule(seed: u64, byte_counts: &[usize]) {
             break;
         }
         for client in CLIENTS {
-            let (id, first_sequence) =
-                (VALIDATORS[network.random.random_range(0..7)], get_next_sequence(&network, client));
+            let id = VALIDATORS[network.random.random_range(0..7)];
+            let first_sequence = get_next_sequence(&network, client);
             for sequence in first_sequence..SUBMISSION_COUNT.min(first_sequence + 3) {
                 let byte_count = byte_counts[sequence as usize % byte_counts.len()];
                 network.submit_at(id, network.create_submission(client, sequence, byte_count));

@@ -9,7 +9,8 @@ const HONEST: ValidatorId = ValidatorId(7);
 
 /// Returns two branches of size 2: the first has one block, and the second has two blocks of `client` and lacks `HONEST`.
 fn create_branches(client: PrincipalId) -> (Network, Network) {
-    let (mut first, mut second) = (Network::start(1), Network::start(2));
+    let mut first = Network::start(1);
+    let mut second = Network::start(2);
     let entries = vec![Entry::OperatorAction { bytes: vec![2; 8] }; 2];
     assert!(is_committed(&first.submit_and_run(HONEST, first.sign_submission(CLIENTS[0], 0, entries))));
     second.stop_validator(HONEST);

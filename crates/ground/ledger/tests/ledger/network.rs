@@ -244,7 +244,8 @@ impl Network {
         if !self.random.random_bool(self.loss)
             && let Some(message) = (self.filter)(sender, recipient, message)
         {
-            let (link, byte_count) = (&mut self.links[sender.get_index()], codec::get_encoded_size(&message));
+            let link = &mut self.links[sender.get_index()];
+            let byte_count = codec::get_encoded_size(&message);
             link.sent_bytes += byte_count;
             link.idle_at = link.idle_at.max(self.now) + Duration::from_nanos(link.ns_per_byte * byte_count as u64);
             let sent_at = link.idle_at + link.extra_delay;
@@ -254,7 +255,8 @@ impl Network {
 
     /// Returns the next records of a catch-up, from any running validator whose chunk verifies.
     fn fetch_records(&self, id: ValidatorId) -> Option<Vec<orbital_transfer::LogRecord>> {
-        let (target, log) = (self.ledgers[&id].get_catch_up_target()?, self.ledgers[&id].get_log());
+        let target = self.ledgers[&id].get_catch_up_target()?;
+        let log = self.ledgers[&id].get_log();
         let request = orbital_transfer::ChunkRequest { from_index: log.get_size(), tree_size: target.size };
         let frontier = orbital_merkle::CompactRange::read(log, 0, log.get_size()).unwrap();
         let mut chunks = self.ledgers.values().filter_map(|source| request.read_chunk(source.get_log()).ok());

@@ -131,7 +131,8 @@ impl ControlFollower {
         self.head = head;
         if record != self.record {
             self.discard_unruled_proofs(if record.status.is_active() { record.checkpoint.size } else { u64::MAX });
-            (self.record, self.has_outdated_proofs) = (record, true);
+            self.record = record;
+            self.has_outdated_proofs = true;
         }
     }
 
@@ -209,7 +210,8 @@ impl ControlFollower {
 
     /// Causes new requests for the entries below `end_index` on which the root had not ruled.
     fn discard_unruled_proofs(&mut self, end_index: u64) {
-        let (final_size, anchor_size) = (self.get_final_size(), self.record.checkpoint.size);
+        let final_size = self.get_final_size();
+        let anchor_size = self.record.checkpoint.size;
         self.limit_listed_sizes(anchor_size);
         self.proven_indexes.retain(|index, is_ruled| *index >= if *is_ruled { final_size } else { end_index });
     }

@@ -169,7 +169,8 @@ impl Replicator {
     pub fn handle_head(&mut self, now: Duration, view: &dyn LogView, head: Arc<RootSnapshot>, matching_size: u64) {
         let previous = std::mem::replace(&mut self.head, head);
         self.matching_size = self.matching_size.max(matching_size);
-        let (previous, state) = (&previous.state.chain.logs[&self.config.log], self.get_log_state());
+        let previous = &previous.state.chain.logs[&self.config.log];
+        let state = self.get_log_state();
         let lacks_new_anchor = previous != state && holds_checkpoint(view, &self.get_anchor()) != Ok(true);
         if lacks_new_anchor || previous.status != state.status {
             self.is_settled = false;
@@ -179,7 +180,8 @@ impl Replicator {
 
     /// Requests the records that extend `start` to `end`. The driver reports one span at a time.
     pub fn handle_damage(&mut self, now: Duration, start: CompactRange, end: Checkpoint) {
-        (self.damage, self.fetch) = ((start.get_end() < end.size).then_some((start, end)), None);
+        self.damage = (start.get_end() < end.size).then_some((start, end));
+        self.fetch = None;
         self.sources.start_survey(now);
     }
 

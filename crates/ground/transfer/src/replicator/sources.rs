@@ -78,7 +78,8 @@ impl Source {
 
     /// Forgets the source's claims, and polls it again after a delay that grows until it supplies data.
     pub fn record_fault(&mut self, now: Duration) {
-        (self.summary, self.unmatched_claim) = (None, None);
+        self.summary = None;
+        self.unmatched_claim = None;
         self.fault_backoff.extend_delay(now);
         self.poll_backoff.end = now;
     }

@@ -76,7 +76,8 @@ impl ControlNetwork {
     }
 
     fn run_for(&mut self, duration: Duration) {
-        let (end, verifier) = (self.now + duration, self.fleet.create_verifier());
+        let end = self.now + duration;
+        let verifier = self.fleet.create_verifier();
         while self.now < end {
             let effects = self.follower.poll_effects(self.now);
             self.statuses

@@ -57,7 +57,8 @@ impl Network {
     pub fn new(role: Role) -> Self {
         let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
         let (own_center, source_count) = if matches!(role, Role::Mirror) { (NodeId(1002), 7) } else { (LOG.center, 6) };
-        let (head, is_member) = (fleet.genesis.create_snapshot(), matches!(role, Role::Member));
+        let head = fleet.genesis.create_snapshot();
+        let is_member = matches!(role, Role::Member);
         let verifier = fleet.create_verifier();
         let config = ReplicatorConfig {
             log: LOG,
@@ -98,7 +99,8 @@ impl Network {
     }
 
     pub fn append_submissions(&self, log: &MemoryLog, submission_count: u64, entries: &[Entry]) -> MemoryLog {
-        let (mut log, signer) = (log.clone(), self.fleet.create_signer(KeyOwner::Principal(CLIENT)));
+        let mut log = log.clone();
+        let signer = self.fleet.create_signer(KeyOwner::Principal(CLIENT));
         let sign_submission = |sequence| {
             let entries = entries.to_vec();
             SharedSubmission::new(
@@ -126,7 +128,8 @@ impl Network {
     }
 
     pub fn finalize_action(&mut self, action: GovernanceAction) {
-        let (fleet, sequence) = (&self.fleet, self.head.state.registry.governance_sequence);
+        let fleet = &self.fleet;
+        let sequence = self.head.state.registry.governance_sequence;
         let governance = fleet.sign_governance(sequence, vec![action]);
         self.set_head(
             fleet.finalize_block(&self.head, |state| state.apply_governance(&fleet.context, &governance).unwrap()),

@@ -10,7 +10,9 @@ const SETTLING_TIME: Duration = Duration::from_secs(60);
 
 /// Grows the sources' log every 100 ms for a minute, and returns the largest age of an entry that was not mirrored.
 fn measure_largest_lag(network: &mut Network) -> Duration {
-    let (mut log, mut largest_lag, step) = (MemoryLog::default(), Duration::ZERO, Duration::from_millis(100));
+    let mut log = MemoryLog::default();
+    let mut largest_lag = Duration::ZERO;
+    let step = Duration::from_millis(100);
     for _ in 0..600 {
         log = network.extend_log(&log, 1, 0);
         network.set_logs(1..=7, &log);

@@ -54,7 +54,8 @@ fn catch_up_despite_altered_and_truncated_chunks() {
     for is_truncated in [false, true] {
         let mut network = Network::new(Role::Member);
         let log = network.extend_log(&MemoryLog::default(), LONG_SUBMISSION_COUNT, 0);
-        let (fleet, source_log) = (network.fleet.clone(), log.clone());
+        let fleet = network.fleet.clone();
+        let source_log = log.clone();
         network.filter = alter_chunks(move |chunk| {
             chunk.records.truncate(1);
             let mut submission = chunk.records[0].signed.submission.clone();
@@ -132,12 +133,14 @@ fn refuse_an_invalid_signature_from_every_source_while_no_key_has_changed() {
 #[test]
 fn keep_the_whole_submission_in_which_an_anchor_ends() {
     let mut network = Network::new(Role::Mirror);
-    let (log, mut anchored) = (network.extend_log(&MemoryLog::default(), 2, 0), FillerLog::default());
+    let log = network.extend_log(&MemoryLog::default(), 2, 0);
+    let mut anchored = FillerLog::default();
     (0..2).for_each(|index| _ = anchored.append_leaf(log.read_leaf(index).unwrap()));
     network.set_logs(1..=7, &log);
     network.finalize_log(&anchored);
     // The client signs a version that ends with the anchor, to which the later entries could never be appended.
-    let (context, signer) = (network.fleet.context.clone(), network.fleet.create_signer(KeyOwner::Principal(CLIENT)));
+    let context = network.fleet.context.clone();
+    let signer = network.fleet.create_signer(KeyOwner::Principal(CLIENT));
     network.filter = alter_chunks(move |chunk| {
         let mut submission = chunk.records[0].signed.submission.clone();
         submission.entries.truncate(2);

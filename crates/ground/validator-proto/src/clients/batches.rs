@@ -47,7 +47,8 @@ fn read_final_entries(
     start_index: u64,
     max_count: u32,
 ) -> Result<Response, Refusal> {
-    let (reader, anchor_size) = (&epoch.active_branch.reader, epoch.prover.get_root_final_size());
+    let reader = &epoch.active_branch.reader;
+    let anchor_size = epoch.prover.get_root_final_size();
     if start_index < anchor_size && reader.get_size() < anchor_size {
         let (anchor, root_record) = find_matching_anchor(epoch, start_index).ok_or(Refusal::Unavailable)?;
         let tree = CertifiedTree { certificate: CheckpointCertificate::Anchor(anchor.clone()), extension: None };
@@ -105,7 +106,8 @@ pub(super) fn read_leaves(
         let indexes = record.get_indexes();
         (indexes.start.max(start_index)..indexes.end.min(end_index)).filter_map(|index| record.create_leaf(index))
     });
-    let (mut leaves, mut byte_count) = (Vec::new(), 0);
+    let mut leaves = Vec::new();
+    let mut byte_count = 0;
     for leaf in all_leaves.map(|leaf| codec::encode(&leaf)) {
         if byte_count > MAX_BATCH_BYTES {
             break;

@@ -50,7 +50,8 @@ impl SubmissionReply {
 impl<Reader: BranchReader> NodeView<Reader> {
     /// Checks a submission that arrived on a connection of `client`.
     pub fn check_submission(&self, client: PrincipalId, signed: &SignedSubmission) -> Result<(), Refusal> {
-        let (submission, center) = (&signed.submission, self.config.center);
+        let submission = &signed.submission;
+        let center = self.config.center;
         if submission.log.center != center {
             Err(Refusal::Invalid(format!("the submission is for {}, but this is center {center}", submission.log)))
         } else if submission.client != client {
@@ -62,7 +63,8 @@ impl<Reader: BranchReader> NodeView<Reader> {
 
     /// A relayed submission is verified before admission, so that a forged one cannot take its client's share of the queue.
     fn check_relayed(&self, relay: PrincipalId, signed: &SignedSubmission) -> Result<(), String> {
-        let (registry, context) = (&self.client_registry, self.config.verifier.get_context());
+        let registry = &self.client_registry;
+        let context = self.config.verifier.get_context();
         if !registry.get_client(relay).is_some_and(|(_, roles)| roles.contains(&Role::Relay)) {
             return Err(format!("client {relay} may not submit as client {}", signed.submission.client));
         }
@@ -164,7 +166,8 @@ fn extend_runs(runs: &mut Vec<Run>, next: Run) {
             if (last.log, last.client, last.time, last.sequences.end, last.indexes.end)
                 == (next.log, next.client, next.time, next.sequences.start, next.indexes.start) =>
         {
-            (last.sequences.end, last.indexes.end) = (next.sequences.end, next.indexes.end);
+            last.sequences.end = next.sequences.end;
+            last.indexes.end = next.indexes.end;
         }
         _ => runs.push(next),
     }
@@ -174,7 +177,9 @@ fn extend_runs(runs: &mut Vec<Run>, next: Run) {
 /// never be final in this one: they are absent from a log with its closing entry, or from the root's last anchor.
 fn look_up_submission(epoch: &EpochView<impl BranchReader>, signed: &SignedSubmission) -> Result<Run, Refusal> {
     // The tree and the closing entry are read before the lookup, so that a miss in a complete log is final.
-    let (prover, reader, tree) = (&epoch.prover, &epoch.active_branch.reader, get_tree(epoch)?);
+    let prover = &epoch.prover;
+    let reader = &epoch.active_branch.reader;
+    let tree = get_tree(epoch)?;
     let has_closing_entry = reader.get_next_sequence(PrincipalId::LEDGER) > 0;
     let final_size = tree.map_or(0, |tree| tree.get_checkpoint().size);
     let record = reader.find_submission(signed.submission.client, signed.submission.sequence);
@@ -187,7 +192,8 @@ fn look_up_submission(epoch: &EpochView<impl BranchReader>, signed: &SignedSubmi
             return is_same.then(|| Run::new(signed, placement)).ok_or(Refusal::SequenceConflict);
         }
         Some(record) if root_log.is_tail_orphaned() && record.first_index < final_size => {
-            let (first_index, log) = (record.first_index, epoch.log);
+            let first_index = record.first_index;
+            let log = epoch.log;
             return Err(Refusal::Invalid(format!(
                 "a fork closed {log} inside this submission: only its entries {first_index}..{final_size} are final"
             )));

@@ -11,7 +11,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
         if !self.view.copies.contains_key(&log) {
             self.view.control_stores.get(&log).ok_or(Refusal::NotFound)?;
             self.require_lease(self.view.get_own_epoch())?;
-            let (view, request) = (self.view.clone(), request.clone());
+            let view = self.view.clone();
+            let request = request.clone();
             return answer_in_job(move || read_control_copy(&view, log, request));
         }
         // The log's own center may have what the mirror lacks.

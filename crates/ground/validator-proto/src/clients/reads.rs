@@ -83,7 +83,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             }
             Request::ReportEvidence(ref evidence) => self.relay_evidence(evidence.clone()),
             Request::SignNote { log, size } => {
-                let (config, epoch) = (view.config.clone(), get_epoch(log)?);
+                let config = view.config.clone();
+                let epoch = get_epoch(log)?;
                 answer_in_job(move || note::sign_note(&config, &epoch, size))
             }
         }
@@ -91,7 +92,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
 
     fn find_submission(&mut self, epoch: &EpochView<Reader>, client: PrincipalId, sequence: Option<u64>) -> Plan {
         self.require_complete_log(epoch)?;
-        let (log, reader) = (epoch.log, epoch.active_branch.reader.clone());
+        let log = epoch.log;
+        let reader = epoch.active_branch.reader.clone();
         // Another branch of an undecided tail may hold the submission, and may be root-final.
         let absence = match epoch.get_root_log().is_tail_undecided() {
             true => Err(Refusal::Unavailable),
@@ -136,7 +138,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     /// An epoch that is still being fetched delays the answer, unless a later one holds the command itself.
     fn find_command(&mut self, command: CommandId) -> Plan {
         self.require_complete_log(self.view.get_newest_epoch())?;
-        let (query, mut has_command) = (IndexQuery::Command(command), false);
+        let query = IndexQuery::Command(command);
+        let mut has_command = false;
         for epoch in self.view.list_epochs().rev() {
             let is_fetched = epoch.own_id.is_none() || !epoch.get_root_log().status.is_active();
             if is_fetched && !has_command {
@@ -175,7 +178,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     }
 
     fn relay_evidence(&self, evidence: Box<ForkEvidence>) -> Plan {
-        let (log, config) = (evidence.get_log(), self.view.config.clone());
+        let log = evidence.get_log();
+        let config = self.view.config.clone();
         let validators = self.view.snapshot.state.registry.get_validators(log).ok_or(Refusal::NotFound)?.clone();
         Err(match (self.progress.is_evidence_verified, self.view.get_epoch(log)) {
             (false, _) => Interruption::Job(ReadJob(Box::new(move || {

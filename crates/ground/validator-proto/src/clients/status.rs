@@ -10,7 +10,8 @@ use std::time::Duration;
 /// Describes the newest epoch that this validator is a member of, or else the newest one.
 pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: Clocks) -> ValidatorStatus {
     let epoch = view.get_own_epoch();
-    let (prover, root_log) = (&epoch.prover, epoch.get_root_log());
+    let prover = &epoch.prover;
+    let root_log = epoch.get_root_log();
     let full_copies = view.copies.values().filter(|copy| copy.log.center != view.config.center);
     let control_copies = view.control_stores.iter().map(|(&log, store)| MirrorStatus {
         log,
@@ -44,7 +45,8 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
 }
 
 fn describe_mirror<Reader: BranchReader>(copy: &EpochView<Reader>, clocks: Clocks) -> MirrorStatus {
-    let (matching_size, anchor_size) = (copy.get_matching_size(), copy.get_root_log().get_size());
+    let matching_size = copy.get_matching_size();
+    let anchor_size = copy.get_root_log().get_size();
     let certified_size = copy.active_branch.get_certified_size();
     // A copy that reaches the anchor's size without holding the anchor is on a branch that has lost.
     let has_lost = matching_size < anchor_size && anchor_size <= certified_size;

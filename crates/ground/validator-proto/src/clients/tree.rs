@@ -30,7 +30,8 @@ pub(crate) struct TreeCache(Mutex<Option<Arc<Tree>>>);
 /// entry is safe.
 pub(super) fn get_tree(epoch: &EpochView<impl BranchReader>) -> Result<Option<Arc<Tree>>, Refusal> {
     let mut cached = epoch.tree_cache.0.lock();
-    let (prover, branch) = (&epoch.prover, &epoch.active_branch);
+    let prover = &epoch.prover;
+    let branch = &epoch.active_branch;
     let root_log = epoch.get_root_log();
     let LogState { frontier, certificate: anchor, .. } = match &prover.get_knowledge().matching_witnessed_anchor {
         Some(anchor) if anchor.get_size() > root_log.get_size() => &anchor.state,

@@ -139,7 +139,8 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             let last_leaf = leaves.get(CONTROL_PAGE_LEAF_COUNT - 1);
             let (end, time) = last_leaf.map_or((size, last_time), |(index, leaf)| (index + 1, leaf.time));
             if last_leaf.is_none() {
-                (self.unreported.end, self.unreported.control_leaves) = (None, Some(Vec::new()));
+                self.unreported.end = None;
+                self.unreported.control_leaves = Some(Vec::new());
             }
             assert!(
                 end >= self.reported_size,

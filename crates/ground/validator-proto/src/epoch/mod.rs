@@ -70,10 +70,11 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         if head.is_newer_than(&knowledge.snapshot) {
             knowledge.snapshot = head.clone();
         }
-        let (own_id, size) =
-            (config.find_member(&knowledge.snapshot, log).map(|(id, _)| id), active_branch.reader.get_size());
+        let own_id = config.find_member(&knowledge.snapshot, log).map(|(id, _)| id);
+        let size = active_branch.reader.get_size();
         tracing::info!(%log, size, number = own_id.map(|id| id.0), "opened the log");
-        let (end, receipt) = (Some((size, writer.get_last_time())), active_branch.receipt.clone());
+        let end = Some((size, writer.get_last_time()));
+        let receipt = active_branch.receipt.clone();
         let finality = FinalityStage::new(config.clone(), log, knowledge.clone(), active_branch.reader.clone());
         let prover = Prover::new(config.verifier.get_context().genesis_hash, log, knowledge);
         let view = Arc::new(EpochView {
@@ -158,7 +159,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     ) -> Result<(), LedgerError> {
         self.writer = match std::mem::replace(&mut self.writer, WriterState::Transfer) {
             WriterState::AwaitingWal(writer) => {
-                let (config, log) = (&self.config, self.view.log);
+                let config = &self.config;
+                let log = self.view.log;
                 let (_, identity_index) =
                     config.find_member(&root.snapshot, log).expect("only a member starts consensus");
                 let ledger_config = LedgerConfig {
@@ -240,7 +242,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         result: StageResult<FinalityStage<Log::Reader>>,
         effects: &mut Effects<Log, ReplyAddress>,
     ) -> Vec<SignedGovernance> {
-        let (output, log) = (self.finality.finish_job(result), self.view.log);
+        let output = self.finality.finish_job(result);
+        let log = self.view.log;
         if matches!(self.writer, WriterState::Consensus(_)) {
             let messages = output.peer_messages.into_iter();
             effects
@@ -280,7 +283,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         result: StageResult<TransferStage<Log>>,
         effects: &mut Effects<Log, ReplyAddress>,
     ) {
-        let (output, log) = (self.transfer.finish_job(result), self.view.log);
+        let output = self.transfer.finish_job(result);
+        let log = self.view.log;
         for event in output.events {
             match event {
                 TransferEvent::Effect(effect) => effects.log_effects.push((log, effect)),
@@ -290,7 +294,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                     self.fetched_records = Some(records);
                 }
                 TransferEvent::BranchChanged { active, orphaned, end } => {
-                    let (new_branch, receipt) = (Some(active.reader.clone()), active.receipt.clone());
+                    let new_branch = Some(active.reader.clone());
+                    let receipt = active.receipt.clone();
                     self.progress = Progress { new_branch, end: Some(end), control_leaves: None, receipt };
                     self.finality.request_job();
                     let view = self.edit_view();
@@ -417,7 +422,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     }
 
     fn poll_consensus(&mut self, clocks: Clocks, effects: &mut Effects<Log, ReplyAddress>) -> Result<(), LedgerError> {
-        let (log, report_at) = (self.view.log, clocks.monotonic_time + self.config.progress_delay);
+        let log = self.view.log;
+        let report_at = clocks.monotonic_time + self.config.progress_delay;
         while let WriterState::Consensus(consensus) = &mut self.writer
             && let Some(effect) = consensus.ledger.poll_effect()?
         {
@@ -449,7 +455,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         let WriterState::Consensus(consensus) = &mut self.writer else { return Ok(()) };
         if consensus.needs_wal_snapshot {
             consensus.needs_wal_snapshot = false;
-            let (records, log_size) = (consensus.ledger.create_wal_snapshot(), consensus.ledger.get_status().size);
+            let records = consensus.ledger.create_wal_snapshot();
+            let log_size = consensus.ledger.get_status().size;
             effects.log_effects.push((log, LogEffect::ReplaceWal { records, log_size }));
         }
         consensus.send_due_heartbeats(effects);
@@ -483,7 +490,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     }
 
     fn record_receipt(&mut self, receipt: Arc<Receipt>, report_at: Duration) {
-        let (size, branch) = (receipt.checkpoint.size, &self.view.active_branch);
+        let size = receipt.checkpoint.size;
+        let branch = &self.view.active_branch;
         assert!(size <= branch.reader.get_size(), "receipt size {size} is beyond the end of {}", self.view.log);
         if size > branch.get_certified_size() {
             self.progress.receipt = Some(receipt.clone());
@@ -505,7 +513,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
 
     /// Takes a verified head whose anchor the log holds, if that anchor is larger.
     fn adopt_matching_head(&mut self, head: Arc<RootSnapshot>) {
-        let (log, genesis_hash) = (self.view.log, self.config.verifier.get_context().genesis_hash);
+        let log = self.view.log;
+        let genesis_hash = self.config.verifier.get_context().genesis_hash;
         if head.state.chain.logs.get(&log).is_some_and(|state| state.get_size() > self.view.get_matching_size()) {
             self.edit_view().matching_prover =
                 Prover::new(genesis_hash, log, RootKnowledge::from_snapshot(head)).map(Arc::new);

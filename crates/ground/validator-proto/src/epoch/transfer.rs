@@ -102,7 +102,9 @@ impl<Log: EpochLog> TransferStage<Log> {
 
     /// A mirror asks the log's center and its own peers. A log of this center may have a mirror at any other.
     fn list_sources(&self, epoch: &EpochView<Log::Reader>) -> Vec<SourceId> {
-        let (config, registry, origin) = (&self.config, &epoch.get_head().state.registry, epoch.log.center);
+        let config = &self.config;
+        let registry = &epoch.get_head().state.registry;
+        let origin = epoch.log.center;
         let mut sources: Vec<_> =
             config.peers.iter().map(|&number| SourceId { center: config.center, number }).collect();
         for (&center, keys) in &registry.centers {
@@ -121,7 +123,8 @@ impl<Log: EpochLog> TransferStage<Log> {
     }
 
     fn apply_effects(&mut self, now: Duration, epoch: &EpochView<Log::Reader>) {
-        let (effects, log) = (self.machine.poll_effects(now, &self.reader), epoch.log);
+        let effects = self.machine.poll_effects(now, &self.reader);
+        let log = epoch.log;
         for (source, request) in effects.requests {
             self.events.push(TransferEvent::Effect(LogEffect::RequestSource(CopyKind::Full, source, request)));
         }

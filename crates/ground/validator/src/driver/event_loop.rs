@@ -170,7 +170,8 @@ impl Driver {
 
     /// A mirror that fails to open does not stop the validator.
     fn open_copy(&mut self, log: LogId, kind: CopyKind) -> std::io::Result<()> {
-        let (node, is_mirror) = (self.node.clone(), log.center != self.node.config.center);
+        let node = self.node.clone();
+        let is_mirror = log.center != self.node.config.center;
         let worker = if is_mirror { Worker::Mirrors } else { Worker::Transfer(log) };
         self.workers.spawn_task(&self.node, worker, move || {
             let result = match kind {
@@ -213,8 +214,8 @@ impl Driver {
             self.machine.handle_job_result(job.run_job());
             return Ok(());
         }
-        let (handle, pooled_count) =
-            (self.node.driver.clone(), usize::from(matches!(kind, JobKind::Verification { .. })));
+        let handle = self.node.driver.clone();
+        let pooled_count = usize::from(matches!(kind, JobKind::Verification { .. }));
         self.pooled_job_count += pooled_count;
         let run_job = move || {
             let result = job.run_job();

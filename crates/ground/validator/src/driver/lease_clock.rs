@@ -44,7 +44,8 @@ mod tests {
     fn count_a_suspension_and_ignore_a_backward_step() {
         let Reading { monotonic_time, wall_time, .. } = *LeaseClock::new().0.lock();
         let mut reading = Reading { elapsed: Duration::ZERO, monotonic_time, wall_time };
-        let (hour, second) = (Duration::from_secs(3_600), Duration::from_secs(1));
+        let hour = Duration::from_secs(3_600);
+        let second = Duration::from_secs(1);
         assert_eq!(reading.advance_time(monotonic_time, wall_time + hour), hour);
         assert_eq!(reading.advance_time(monotonic_time + second, wall_time), hour + second);
     }

@@ -76,7 +76,8 @@ impl Driver {
         let driver = self.node.driver.clone();
         let (Ok(()), Some(mesh)) = (result, self.get_mesh(log)) else { return };
         mesh.link_count += 1;
-        let (number, (sender, write_frames)) = (mesh.link_count, FrameSender::create_writer(writer, MAX_QUEUED_BYTES));
+        let number = mesh.link_count;
+        let (sender, write_frames) = FrameSender::create_writer(writer, MAX_QUEUED_BYTES);
         reader.set_max_frame_bytes(MAX_FRAME_BYTES);
         let task = tokio::spawn(async move {
             let read_frames = async {
@@ -113,10 +114,12 @@ impl Driver {
 impl Mesh {
     /// Starts to dial each validator with a higher number that the configuration has an address for.
     pub fn new(node: &Arc<Node>, log: LogId) -> Self {
-        let (head, mut dialers) = (node.get_snapshot(), JoinSet::new());
+        let head = node.get_snapshot();
+        let mut dialers = JoinSet::new();
         let (own_id, identity_index) =
             node.machine_config.find_member(&head, log).expect("only a member runs consensus");
-        let (endpoint, process_id) = (&node.identities[identity_index].endpoint, rand::random());
+        let endpoint = &node.identities[identity_index].endpoint;
+        let process_id = rand::random();
         for address in node.config.validators.iter().filter(|address| address.number > own_id) {
             let peer = address.number;
             if let Some(keys) = head.state.registry.get_validators(log).and_then(|set| set.get_keys(peer)) {

@@ -38,7 +38,8 @@ pub(crate) struct DriverHandle {
 
 impl DriverHandle {
     pub fn new() -> (Self, DriverQueues) {
-        let (inputs, events) = (mpsc::channel(MAX_QUEUED_INPUT_COUNT), mpsc::unbounded_channel());
+        let inputs = mpsc::channel(MAX_QUEUED_INPUT_COUNT);
+        let events = mpsc::unbounded_channel();
         (Self { inputs: inputs.0, events: events.0 }, DriverQueues { inputs: inputs.1, events: events.1 })
     }
 

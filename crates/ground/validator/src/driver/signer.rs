@@ -48,7 +48,8 @@ mod tests {
 
     #[test]
     fn make_same_signature_as_secret_keys() {
-        let (keys, message) = (Arc::new(SecretKeys::from_seed([3; 32])), Hash::compute(b"vote"));
+        let keys = Arc::new(SecretKeys::from_seed([3; 32]));
+        let message = Hash::compute(b"vote");
         assert_eq!(ConsensusSigner::new(keys.clone()).sign_ed25519(&message), keys.sign_ed25519(&message));
     }
 }

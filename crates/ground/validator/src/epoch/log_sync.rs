@@ -82,7 +82,8 @@ impl LogSync {
     /// Syncs the log, and stores the root head and the receipts. If the quorum is lost for good, no peer can
     /// supply a receipt again.
     pub fn sync_epoch(&self, node: &Node) -> Result<(), StorageError> {
-        let (mut stores, log) = (self.stores.lock(), self.log);
+        let mut stores = self.stores.lock();
+        let log = self.log;
         // The view is read first, so that the synced log covers it.
         let Some(epoch) = node.find_copy(log) else { return Ok(()) };
         let size = self.sync_entries()?;
@@ -106,12 +107,14 @@ pub(super) fn spawn_worker(
     epoch: &Arc<Epoch>,
     requests: Receiver<()>,
 ) -> std::io::Result<JoinHandle<()>> {
-    let (thread_node, epoch) = (node.clone(), epoch.clone());
+    let thread_node = node.clone();
+    let epoch = epoch.clone();
     let interval_ms = if epoch.is_mirror { MIRROR_SYNC_INTERVAL_MS } else { SYNC_INTERVAL_MS };
     let draw_interval = move || Duration::from_millis(rand::random_range(interval_ms.clone()));
     node.spawn_thread("log-sync", move || {
         let log_sync = &epoch.log_sync;
-        let (mut sync_at, mut is_disk_full) = (Instant::now() + draw_interval(), false);
+        let mut sync_at = Instant::now() + draw_interval();
+        let mut is_disk_full = false;
         loop {
             let _timeout = requests.recv_deadline(sync_at);
             let is_stopping = log_sync.is_stopping.load(Ordering::Acquire);

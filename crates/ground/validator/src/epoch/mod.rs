@@ -83,8 +83,8 @@ impl Epoch {
             StoredState::Empty | StoredState::Corrupt => None,
         };
         let matching_head = decode_stored(MATCHING_HEAD_FORMAT_VERSION, stored_head)?;
-        let ((log_sync, sync_requests), syncer) =
-            (LogSync::new(log, &writer, state_store, head_store), writer.get_syncer());
+        let (log_sync, sync_requests) = LogSync::new(log, &writer, state_store, head_store);
+        let syncer = writer.get_syncer();
         let epoch = Arc::new(Self {
             log,
             is_mirror,

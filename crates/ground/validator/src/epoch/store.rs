@@ -52,7 +52,8 @@ impl StoredLog {
         if self.writer.get_unwritten_bytes() >= LOG_WRITE_BYTES {
             self.epoch.log_sync.request_write();
         }
-        let (size, root) = (appended.checkpoint.size, appended.checkpoint.root);
+        let size = appended.checkpoint.size;
+        let root = appended.checkpoint.root;
         AppendedBatch { time: self.writer.get_last_time(), size, root, control_leaves: appended.control_leaves }
     }
 }
@@ -146,7 +147,8 @@ impl EpochLog for StoredLog {
         let mut orphaned_branch_count = self.epoch.orphaned_branch_count.lock();
         self.writer.detach_branch(fork_index)?;
         self.epoch.maintenance.wake_signal.notify_one();
-        (self.reader, *orphaned_branch_count) = (self.writer.get_reader(), self.writer.get_orphaned_branches().len());
+        self.reader = self.writer.get_reader();
+        *orphaned_branch_count = self.writer.get_orphaned_branches().len();
         Ok(())
     }
 

@@ -36,9 +36,11 @@ impl MaintenanceSignals {
 
 /// The thread only logs storage errors: `log-sync` ends the process after a fatal one.
 pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSyncer) -> std::io::Result<JoinHandle<()>> {
-    let (thread_node, epoch) = (node.clone(), epoch.clone());
+    let thread_node = node.clone();
+    let epoch = epoch.clone();
     node.spawn_thread("maintenance", move || {
-        let (node, signals) = (thread_node, &epoch.maintenance);
+        let node = thread_node;
+        let signals = &epoch.maintenance;
         if epoch.is_mirror {
             crate::mirror::lower_thread_priority();
         }
@@ -46,7 +48,8 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSync
         let mut scrubbing = ScrubTask::new(node.clone(), syncer);
         let mut orphaned_branch_count = 0;
         loop {
-            let (mut views, stored_count) = (node.view.subscribe(), epoch.orphaned_branch_count.lock());
+            let mut views = node.view.subscribe();
+            let stored_count = epoch.orphaned_branch_count.lock();
             let mut deadline = None;
             // The view follows a change of branches after a moment.
             if let Some(view) = node.find_copy(epoch.log).filter(|view| view.orphaned_branches.len() == *stored_count) {

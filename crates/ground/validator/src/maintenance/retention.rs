@@ -33,7 +33,8 @@ impl RetentionTask {
     pub fn new(node: &Arc<Node>, epoch: &Epoch, syncer: LogSyncer) -> Option<Self> {
         let archive = LogArchive::new(epoch.archive.clone()?, epoch.log.epoch);
         let retained_bytes = node.config.archive.as_ref()?.retained_bytes;
-        let (node, now) = (node.clone(), Instant::now());
+        let node = node.clone();
+        let now = Instant::now();
         Some(Self {
             node,
             syncer,
@@ -49,7 +50,8 @@ impl RetentionTask {
 
     /// Continues on the branch that is active now.
     pub fn reopen_archiver(&mut self) {
-        (self.archiver, self.tail_receipt) = (None, None);
+        self.archiver = None;
+        self.tail_receipt = None;
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -96,8 +98,8 @@ impl RetentionTask {
             self.uploaded_operation_count += operations.len();
         }
         if self.tail_receipt.is_none() && self.next_tail_at <= Instant::now() {
-            (self.tail_receipt, self.next_tail_at) =
-                (epoch.active_branch.receipt.clone(), Instant::now() + TAIL_INTERVAL);
+            self.tail_receipt = epoch.active_branch.receipt.clone();
+            self.next_tail_at = Instant::now() + TAIL_INTERVAL;
         }
         if let Some(receipt) = self.tail_receipt.take()
             && archiver.upload_tail(&receipt)? == ArchiveProgress::Unfinished

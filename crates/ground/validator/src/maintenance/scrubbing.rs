@@ -73,8 +73,8 @@ impl ScrubTask {
         let log = epoch.log;
         // A random start lets a validator that restarts often still cover its whole log.
         let scrubber = self.scrubber.get_or_insert_with(|| {
-            let (scrubber, wake_signal) =
-                (self.syncer.create_scrubber(rand::random()), epoch.maintenance.wake_signal.clone());
+            let scrubber = self.syncer.create_scrubber(rand::random());
+            let wake_signal = epoch.maintenance.wake_signal.clone();
             scrubber.set_suspect_listener(move || wake_signal.notify_one());
             scrubber
         });

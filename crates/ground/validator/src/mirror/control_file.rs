@@ -131,7 +131,9 @@ impl ControlFile {
             let record_offset = |entry_index, offset| new_offsets.insert_item((entry_index, offset));
             // A read error leaves a shorter file without a `FinalSize`, so the remaining proofs are fetched again.
             index.read_offsets(0).process_results(|offsets| file.retain_items(offsets, record_offset))??;
-            (index.offsets, index.item_count, index.final_size) = (new_offsets, index.entry_count, 0);
+            index.offsets = new_offsets;
+            index.item_count = index.entry_count;
+            index.final_size = 0;
         }
         let size_item = (final_size > index.final_size).then_some(ControlItem::FinalSize(final_size));
         for item in proofs.into_iter().map(|proof| ControlItem::Proof(Box::new(proof))).chain(size_item) {
@@ -207,9 +209,10 @@ fn convert_error(error: anyhow::Error) -> io::Error {
 }
 
 fn load_store(node: &Node, log: LogId) -> anyhow::Result<(ItemFile, ControlIndex)> {
-    let (directory, name) =
-        (node.directory.open_subdirectory(DIRECTORY_NAME)?, format!("{}-{}", log.center, log.epoch));
-    let (mut index, mut result) = (ControlIndex::new(node), Ok(()));
+    let directory = node.directory.open_subdirectory(DIRECTORY_NAME)?;
+    let name = format!("{}-{}", log.center, log.epoch);
+    let mut index = ControlIndex::new(node);
+    let mut result = Ok(());
     let file =
         ItemFile::open(&directory, &name, |offset, payload| match codec::decode_versioned(FORMAT_VERSION, payload) {
             Ok(item) => index.add_item(node, &node.get_snapshot().state.registry, offset, &item),
@@ -229,7 +232,8 @@ pub fn read_mirrored_operations(data_directory: &Path) -> anyhow::Result<Vec<Log
     if !path.is_dir() {
         return Ok(Vec::new());
     }
-    let (directory, mut operations) = (Directory::open(&path)?, Vec::new());
+    let directory = Directory::open(&path)?;
+    let mut operations = Vec::new();
     for file in std::fs::read_dir(&path)? {
         ItemFile::read_items(&directory, &file?.file_name().to_string_lossy(), |_, payload| {
             if let Ok(ControlItem::Proof(proof)) = codec::decode_versioned(FORMAT_VERSION, payload)

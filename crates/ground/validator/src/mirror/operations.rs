@@ -23,7 +23,8 @@ pub(crate) struct KnownOperations {
 impl KnownOperations {
     pub fn add_leaf(&self, leaf: &Leaf) {
         let Some(operation) = LoggedOperation::from_leaf(leaf) else { return };
-        let (mut operations, mut bytes_by_client) = (self.operations.lock(), self.bytes_by_client.lock());
+        let mut operations = self.operations.lock();
+        let mut bytes_by_client = self.bytes_by_client.lock();
         let byte_count = bytes_by_client.entry(leaf.client).or_default();
         if *byte_count < MAX_BYTES_PER_CLIENT && !operations.contains(&operation) {
             *byte_count += codec::get_encoded_size(leaf).max(MIN_OPERATION_BYTES);
@@ -70,7 +71,8 @@ mod tests {
         let known = KnownOperations::default();
         for (client, sequence) in (0..5000).map(|sequence| (1, sequence)).chain([(2, 9000)]) {
             let governance = SignedGovernance::create_unsigned(GovernanceOperation { sequence, actions: Vec::new() });
-            let (client, entry) = (PrincipalId(client), Entry::Governance(Box::new(governance)));
+            let client = PrincipalId(client);
+            let entry = Entry::Governance(Box::new(governance));
             known.add_leaf(&Leaf { time: MissionTime::ZERO, client, sequence, stream_tag: 0, position: 0, entry });
         }
         let last_operations = known.list_operations(MAX_BYTES_PER_CLIENT / MIN_OPERATION_BYTES);

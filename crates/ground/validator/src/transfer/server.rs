@@ -19,7 +19,8 @@ pub(crate) async fn serve_peer(node: Arc<Node>, connection: Connection) -> anyho
     reader.set_max_frame_bytes(MAX_REQUEST_BYTES);
     loop {
         let (log, request): (LogId, LogRequest) = timeout(IDLE_TIMEOUT, reader.read_message()).await??;
-        let (view, reads_disk) = (node.get_view(), request != LogRequest::Summary);
+        let view = node.get_view();
+        let reads_disk = request != LogRequest::Summary;
         let needs_sync = view.needs_sync_before_answer(&peer_key, log, &request);
         let answer_request = move || Frame::encode_message(&view.answer_log_request(&peer_key, log, &request));
         let frame = if reads_disk {

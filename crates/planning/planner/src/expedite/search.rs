@@ -101,7 +101,8 @@ impl<'a> Search<'a> {
     }
 
     pub fn find_earliest_selection(&self) -> Selection {
-        let (empty, lower_bound) = (Selection::new(), self.compute_lower_bound());
+        let empty = Selection::new();
+        let lower_bound = self.compute_lower_bound();
         if self.options.max_pass_count == 0 || lower_bound == self.replay_selection(&empty).on_board {
             return empty;
         }
@@ -129,8 +130,10 @@ impl<'a> Search<'a> {
         compute_cost: impl Fn(&Arrival, f64) -> f64 + Sync,
     ) -> Selection {
         let run_chain = |seed| {
-            let (mut random, mut flood) = (SmallRng::seed_from_u64(seed), Flood::new(&self.command.fleet));
-            let (mut selection, mut arrival) = (initial.clone(), self.replay_selection(initial));
+            let mut random = SmallRng::seed_from_u64(seed);
+            let mut flood = Flood::new(&self.command.fleet);
+            let mut selection = initial.clone();
+            let mut arrival = self.replay_selection(initial);
             let mut best = ((arrival.on_board.max(goal), selection.len(), arrival), selection.clone());
             for move_index in 0..MOVE_COUNT {
                 let temperature = 0.4 * 0.03_f64.powf(f64::from(move_index) / f64::from(MOVE_COUNT));
@@ -144,7 +147,8 @@ impl<'a> Search<'a> {
                 let cost_change = compute_cost(&changed_arrival, changed.len() as f64)
                     - compute_cost(&arrival, selection.len() as f64);
                 if random.random::<f64>() < (-cost_change / temperature).exp() {
-                    (selection, arrival) = (changed, changed_arrival);
+                    selection = changed;
+                    arrival = changed_arrival;
                 }
             }
             best

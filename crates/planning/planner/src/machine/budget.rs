@@ -143,7 +143,8 @@ impl Step<'_> {
     /// Returns the limits of changes to passes that start before `end`. The fleet's limits hold at every whole hour.
     /// A pass that was reported as missed is free, and urgent and pinned passes are beside the budget.
     pub fn create_rebooking_limits(&self, end: MissionTime) -> Limits {
-        let (start, now) = (self.history.get_start(), self.input.now);
+        let start = self.history.get_start();
+        let now = self.input.now;
         let hours = (now.0 / HOUR_MS + 1..=end.0.div_ceil(HOUR_MS)).map(|hour| MissionTime(hour * HOUR_MS));
         let list_bookings =
             || self.history.list_started_passes().copied().chain(self.draft.list_passes(now..end.add_ms(HOUR_MS)));

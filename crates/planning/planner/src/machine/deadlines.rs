@@ -28,7 +28,8 @@ impl Step<'_> {
         }
         let plan = &self.draft.create_decision().apply_changes(self.input.plan, self.input.opportunities);
         let is_at_risk = |&OpenCommand { center, target, logged_at, deadline, ref progress }: &OpenCommand| {
-            let (registry, health) = (self.input.registry, &self.health);
+            let registry = self.input.registry;
+            let health = &self.health;
             let input =
                 ForecastInput { now, plan, registry, center, target, logged_at, not_after: deadline, progress, health };
             compute_forecast(&input).on_time_probability < MIN_ON_TIME_PROBABILITY

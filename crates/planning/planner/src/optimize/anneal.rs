@@ -94,7 +94,9 @@ impl<'a> Chain<'a> {
         repair_schedule(&mut self.schedule, &mut self.random);
         self.moved_counts = self.kept.count_moved_passes(&self.schedule);
         let batch_size = 2 * self.schedule.list_slots().count().max(1) as u64;
-        let (mut progress, mut next_calibration, mut move_count) = (0.0, 0.0, 0);
+        let mut progress = 0.0;
+        let mut next_calibration = 0.0;
+        let mut move_count = 0;
         while progress < 1.0 {
             if progress >= next_calibration {
                 next_calibration = progress + CALIBRATION_INTERVAL;
@@ -159,7 +161,8 @@ impl<'a> Chain<'a> {
     }
 
     fn compute_budget_change(&self, penalty: f64) -> f64 {
-        let (problem, changes) = (self.schedule.problem, self.schedule.get_changes());
+        let problem = self.schedule.problem;
+        let changes = self.schedule.get_changes();
         let mut total = 0.0;
         for (index, (slot, _)) in changes.iter().enumerate() {
             for radio in slot.radios {

@@ -33,7 +33,8 @@ pub(super) struct Criterion {
 impl Criterion {
     /// The load counts the satellites without an exchange.
     pub fn create_as_planned(satellite_count: usize, quorum: usize) -> Self {
-        let (unit, spare_count) = (get_load_unit(satellite_count), (satellite_count - quorum) as f64);
+        let unit = get_load_unit(satellite_count);
+        let spare_count = (satellite_count - quorum) as f64;
         let width = (spare_count + 1.0).sqrt();
         Self {
             satellite_loads: [unit as i16, 0, 0, 0],
@@ -47,7 +48,8 @@ impl Criterion {
 
     /// The load is the logarithm of the Chernoff bound on the probability that fewer than `quorum` votes arrive.
     pub fn create_with_misses(satellite_count: usize, quorum: usize, miss_probability: f64) -> Self {
-        let (unit, late_count) = (get_load_unit(satellite_count), (satellite_count - quorum) as f64 + 1.0);
+        let unit = get_load_unit(satellite_count);
+        let late_count = (satellite_count - quorum) as f64 + 1.0;
         // A Poisson variable with this mean reaches `late_count` with a probability of about 2%.
         let tolerated_mean = (late_count.sqrt() - 1.0).powi(2).max(0.05);
         let base = late_count / tolerated_mean;
@@ -113,7 +115,8 @@ impl Coverage {
 
     /// Replaces all exchanges, and bisects for the target wait that they just fail to meet.
     pub fn calibrate_target(&mut self, exchanges: &[Exchange]) {
-        let (mut low_ms, mut high_ms) = (0, MAX_WAIT_MS);
+        let mut low_ms = 0;
+        let mut high_ms = MAX_WAIT_MS;
         while high_ms - low_ms > CELL_MS / 8 {
             let middle_ms = low_ms.midpoint(high_ms);
             self.rebuild_loads(exchanges, middle_ms);
@@ -174,10 +177,12 @@ fn update_loads<const IS_REVERT: bool>(coverage: &mut Coverage, exchanges: &[Exc
         let step = i16::from(strength * if IS_REVERT { -exchange.sign } else { exchange.sign });
         let chunks = cells.start / LANE_COUNT..cells.end.div_ceil(LANE_COUNT);
         let row = &mut coverage.strengths[usize::from(exchange.satellite) * coverage.loads.len()..];
-        let (mut offset, length) = (((cells.start % LANE_COUNT) as u16).wrapping_neg(), cells.len() as u16);
+        let mut offset = ((cells.start % LANE_COUNT) as u16).wrapping_neg();
+        let length = cells.len() as u16;
         let mut change = 0_i32;
         for (loads, strengths) in coverage.loads[chunks.clone()].iter_mut().zip(&mut row[chunks]) {
-            let (mut new_loads, mut new_strengths) = (*loads, *strengths);
+            let mut new_loads = *loads;
+            let mut new_strengths = *strengths;
             for lane in 0..LANE_COUNT {
                 let is_covered = offset.wrapping_add(lane as u16) < length;
                 let old_strength = i16::from(new_strengths.0[lane]);
@@ -186,14 +191,16 @@ fn update_loads<const IS_REVERT: bool>(coverage: &mut Coverage, exchanges: &[Exc
                 let new_load = old_load
                     .wrapping_sub(get_satellite_load(old_strength))
                     .wrapping_add(get_satellite_load(new_strength));
-                (new_strengths.0[lane], new_loads.0[lane]) = (new_strength as i8, new_load);
+                new_strengths.0[lane] = new_strength as i8;
+                new_loads.0[lane] = new_load;
                 if !IS_REVERT {
                     change = change.wrapping_add(
                         criterion.compute_cell_cost(new_load).wrapping_sub(criterion.compute_cell_cost(old_load)),
                     );
                 }
             }
-            (*loads, *strengths) = (new_loads, new_strengths);
+            *loads = new_loads;
+            *strengths = new_strengths;
             offset = offset.wrapping_add(LANE_COUNT as u16);
         }
         total_change += i64::from(change);

@@ -187,7 +187,8 @@ fn create_constraints(
 /// unless those are more than the longest interval away from the baseline's passes.
 fn infer_period(baseline: &[Pass], fixed: &[Pass], bookable: &ContactPlan, rules: &BookingRules) -> Range<MissionTime> {
     let starts_ms = baseline.iter().chain(fixed).map(|pass| pass.start.0);
-    let (first_ms, last_ms) = (starts_ms.clone().min().unwrap_or(0), starts_ms.max().unwrap_or(0));
+    let first_ms = starts_ms.clone().min().unwrap_or(0);
+    let last_ms = starts_ms.max().unwrap_or(0);
     let last_bookable_ms = bookable.get_contacts().last().map_or(0, |contact| contact.start.0).max(last_ms);
     let reach_ms = rules.max_interval_ms.min(24 * HOUR_MS);
     let start_ms = if first_ms <= reach_ms { 0 } else { first_ms };

@@ -53,7 +53,8 @@ fn meets_budget(schedule: &Schedule<'_>, satellite: u16) -> bool {
 /// Finds, by dynamic programming, the cheapest ground passes that come nearest to the budget of `satellite`. A booked
 /// pass is free, a new one is cheap, and one that displaces another satellite is expensive. Random costs break cycles.
 fn choose_ground_passes(schedule: &Schedule<'_>, satellite: u16, random: &mut SmallRng) -> Option<Vec<Slot>> {
-    let (problem, limits) = (schedule.problem, schedule.problem.get_limits(satellite));
+    let problem = schedule.problem;
+    let limits = schedule.problem.get_limits(satellite);
     let fixed = schedule.get_bookings(satellite).iter().filter(|slot| problem.is_fixed(slot));
     let mut slots: Vec<Slot> = limits.slots.iter().chain(fixed).copied().collect();
     slots.sort_unstable_by_key(|slot| slot.index);

@@ -183,7 +183,8 @@ impl Mover<'_, '_> {
 
     /// Releases `pass`, and fills the gap with a relayed exchange or with a neighboring pass.
     fn remove_ground_pass(&mut self, pass: Slot) -> Option<()> {
-        let (satellite, problem) = (pass.radios[0], self.schedule.problem);
+        let satellite = pass.radios[0];
+        let problem = self.schedule.problem;
         if let Some(radio) = self.release_ground_pass(pass)? {
             self.add_relayed_exchange(radio, pass.start_ms)?;
         }

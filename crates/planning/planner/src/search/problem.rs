@@ -56,7 +56,8 @@ impl Slot {
 impl<'a> Problem<'a> {
     pub fn new(constraints: &'a Constraints, fleet: &Fleet) -> Self {
         let Constraints { rules, opportunities, fixed, period, .. } = constraints;
-        let (satellites, duration_ms) = (fleet.get_satellites(), period.end.get_ms_since(period.start));
+        let satellites = fleet.get_satellites();
+        let duration_ms = period.end.get_ms_since(period.start);
         let convert_time = |time: MissionTime| time.get_ms_since(period.start).min(MAX_TIME_MS) as u32;
         let convert_duration = |value_ms: u64| value_ms.min(duration_ms) as u32;
         let radios: Vec<Radio> = [(satellites, false), (satellites, true), (fleet.get_centers(), false)]

@@ -52,7 +52,8 @@ fn book_free_ground_passes_that_deliver_at_reported_time() {
     for (seed, max_pass_count) in [(0, 24), (1, 3), (2, 8), (3, 24)] {
         let problem = Problem::from_seed(seed);
         let report = problem.expedite_command(ExpediteOptions { max_pass_count, ..Default::default() });
-        let (plan, now) = (report.extend_plan(&problem.plan, &problem.opportunities), problem.command.now);
+        let plan = report.extend_plan(&problem.plan, &problem.opportunities);
+        let now = problem.command.now;
         assert!(contains_plan(&plan, &problem.plan) && contains_plan(&problem.opportunities, &plan));
         assert!(!has_busy_radio(&plan), "seed {seed}");
         assert!(report.bookings.len() <= max_pass_count && report.bookings.iter().any(|booking| booking.gain_ms > 0));

@@ -24,7 +24,8 @@ fn predict_opportunities(seed: u16) -> ContactPlan {
         inclination_deg: f64::from(50 + seed * 17 % 50),
         ..WalkerFleet::DEFAULT
     };
-    let (start, names) = ("2030-01-01T00:00:00Z".parse().unwrap(), Default::default());
+    let start = "2030-01-01T00:00:00Z".parse().unwrap();
+    let names = Default::default();
     let satellites = number_satellites(parse_elements(&fleet.format_tles(start).unwrap()).unwrap(), &names, start);
     let stations = parse_stations(&fleet.format_stations(), &names).unwrap();
     let predictor = Predictor::new(&satellites.unwrap(), &stations, start, Duration::from_millis(DURATION_MS)).unwrap();

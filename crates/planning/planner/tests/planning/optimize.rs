@@ -29,7 +29,8 @@ fn find_violation(plan: &ContactPlan, opportunities: &ContactPlan, baseline: &Co
             [0].into_iter().chain(contacts.iter().map(|contact| contact.start.0)).chain([DURATION_MS]).collect();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
     };
-    let (groups, budgets) = (group_by_radio(plan), group_by_radio(baseline));
+    let groups = group_by_radio(plan);
+    let budgets = group_by_radio(baseline);
     let mut checks = vec![(!contains_plan(opportunities, plan), "opportunity"), (has_busy_radio(plan), "slew")];
     for radio @ (_, is_crosslink) in groups.keys().chain(budgets.keys()).filter(|radio| radio.0.is_satellite()) {
         let [contacts, budget] = [&groups, &budgets].map(|groups| groups.get(radio).cloned().unwrap_or_default());
@@ -62,7 +63,8 @@ fn shorten_wait_within_budget_and_above_lower_bound() {
         let options = OptimizeOptions { time_limit: Some(Duration::MAX), ..Default::default() };
         let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
         assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
-        let (before, after) = (&report.baseline, &report.optimized);
+        let before = &report.baseline;
+        let after = &report.optimized;
         assert!(after.as_planned.p99_s < 0.9 * before.as_planned.p99_s, "seed {seed}: {:?}", after.as_planned);
         assert!(after.with_misses.p99_s < before.with_misses.p99_s, "seed {seed}: {:?}", after.with_misses);
         assert!((0.4..=1.0).contains(&(report.lower_bound_p99_s / after.as_planned.p99_s)), "seed {seed}");
@@ -135,7 +137,8 @@ fn stay_below_budget_if_outage_leaves_too_few_opportunities() {
 
 #[test]
 fn name_cause_of_unsolvable_problem() {
-    let ((opportunities, baseline), empty) = (create_problem(1), ContactPlan::default());
+    let (opportunities, baseline) = create_problem(1);
+    let empty = ContactPlan::default();
     let get_error = |opportunities, baseline, fixed: &ContactPlan| {
         let options = OptimizeOptions { fixed: fixed.clone(), ..create_short_options() };
         run_optimizer(opportunities, baseline, &options).unwrap_err()

@@ -131,7 +131,8 @@ fn obey_declared_outages_and_pinned_and_excluded_passes() {
 #[test]
 fn book_passes_within_allowance_for_command_that_would_be_late() {
     let (opportunities, baseline) = create_problem(1);
-    let (target, logged_at) = (NodeId(3), MissionTime::ZERO);
+    let target = NodeId(3);
+    let logged_at = MissionTime::ZERO;
     let bookable = opportunities.filter_contacts(|contact| contact.start.0 >= 15 * MINUTE_MS);
     let deadline = compute_arrivals(&bookable, logged_at, target)[1].unwrap().add_ms(2 * HOUR_MS);
     // A quarter of the baseline leaves no budget for a timely sweep.

@@ -124,7 +124,8 @@ impl PageRequest {
                 .ok_or_else(|| format!("cursor {text:?} is not a next_cursor of this list"))
         };
         let cursor = parameters.cursor.map(parse_cursor).transpose()?;
-        let (from_time, to_time) = (parameters.from_ms, parameters.to_ms);
+        let from_time = parameters.from_ms;
+        let to_time = parameters.to_ms;
         let entry_filter = Filter { client, from_time, to_time, packet_digest, ..Filter::default() };
         Ok(Self { center, satellite, id_prefix, stages, class, is_terminal, entry_filter, cursor, order, limit })
     }

@@ -111,8 +111,9 @@ async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTre
             .ok()
             .map(Arc::new)
     };
-    let (group, deadline, mut results) =
-        (compute_group.boxed().shared(), Instant::now() + GATEWAY_TIMEOUT, BTreeMap::new());
+    let group = compute_group.boxed().shared();
+    let deadline = Instant::now() + GATEWAY_TIMEOUT;
+    let mut results = BTreeMap::new();
     let plan = state.compute_plan_version();
     for (index, report) in reports.iter().enumerate() {
         let key = ForecastKey { command: report.id, location: report.location, stage: report.stage, plan };

@@ -55,7 +55,8 @@ pub(super) async fn encode_packet(
     let dictionary = dictionaries.get_current(&registry)?;
     let packet =
         dictionary.encode_packet(&request.command, &request.arguments).map_err(ApiError::from_invalid_request)?;
-    let (digest, decoded) = (registry.extensions.dictionaries[0].digest, dictionary.decode_packet(&packet));
+    let digest = registry.extensions.dictionaries[0].digest;
+    let decoded = dictionary.decode_packet(&packet);
     Ok(Json(json!({"packet_hex": hex::encode(packet), "dictionary": digest, "decoded": decoded})))
 }
 
@@ -81,7 +82,8 @@ pub(super) async fn forecast_orders(
     if orders.len() > MAX_CAMPAIGN_COMMAND_COUNT {
         return Err(ApiError::from_invalid_request(format!("orders has more than {MAX_CAMPAIGN_COMMAND_COUNT} items")));
     }
-    let (orders, plan) = (Vec::from_iter(&orders), state.get_contact_plan().await?);
+    let orders = Vec::from_iter(&orders);
+    let plan = state.get_contact_plan().await?;
     let (dictionaries, registry) = state.load_dictionaries(&orders).await;
     for &order in &orders {
         SignedCommand::create_unsigned(order.clone())

@@ -46,8 +46,8 @@ impl EntryBody {
 
     /// `proof` is one that this process has built from verified leaves.
     pub fn list_from_proof(proof: &BatchProof) -> impl Iterator<Item = Self> {
-        let (LogId { center, epoch }, status) =
-            (proof.last_entry.get_checkpoint().log, proof.last_entry.verdict.get_status());
+        let LogId { center, epoch } = proof.last_entry.get_checkpoint().log;
+        let status = proof.last_entry.verdict.get_status();
         proof.list_leaves().map(move |(index, bytes)| {
             let leaf = codec::decode(bytes).expect("the client has decoded the leaf");
             Self::new(center, Position { epoch, index }, status, leaf)

@@ -43,9 +43,12 @@ async fn compute_gain(
     report: &CommandReport,
 ) -> ApiResult<ExpeditingGain> {
     let _permit = state.expediting_permits.acquire().await;
-    let (plan, progress) = (state.get_contact_plan().await?, state.client.get_command_votes(report).await?);
-    let (head, now) = (state.client.get_session().get_head(), state.clock.get_time());
-    let (center, target) = (report.location.log.center, report.command.order.satellite);
+    let plan = state.get_contact_plan().await?;
+    let progress = state.client.get_command_votes(report).await?;
+    let head = state.client.get_session().get_head();
+    let now = state.clock.get_time();
+    let center = report.location.log.center;
+    let target = report.command.order.satellite;
     let health = &state.get_overview().await.report.health;
     let clock_speed = state.clock.get_speed();
     let command =

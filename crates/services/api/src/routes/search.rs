@@ -96,7 +96,8 @@ async fn find_batches(
     max_limit: usize,
 ) -> ApiResult<Page<BatchProof>> {
     let limit = check_limit(parameters.limit, max_limit)?;
-    let (filter, order) = (parameters.create_filter(), parameters.order);
+    let filter = parameters.create_filter();
+    let order = parameters.order;
     let wait_for_index = async |epoch| {
         let indexer = server.get_indexer(LogId { center, epoch })?;
         ApiResult::Ok((epoch, indexer.wait_until_current(&server.client).await, indexer))

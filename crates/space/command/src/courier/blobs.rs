@@ -80,7 +80,8 @@ impl BlobStore {
     /// Returns `false` if the uploads that no command names have exhausted the store or the share of `uploader`.
     /// Old uploads are deleted only to make space, because a clock that is ahead must not lose an image.
     pub fn insert_upload(&mut self, now: MissionTime, uploader: PrincipalId, blob: Blob) -> bool {
-        let (id, share) = (blob.get_id(), Share::Uploader(uploader));
+        let id = blob.get_id();
+        let share = Share::Uploader(uploader);
         if !self.has_upload_capacity(id, share) {
             self.uploads.retain(|_, upload| now.0.abs_diff(upload.time.0) <= RETENTION_MS);
             self.delete_obsolete_blobs();

@@ -102,7 +102,8 @@ impl OutcomeChain {
         let state = chain.get_state_mut();
         while let Some(superseded) = state.unsigned.pop_back_if(|last| is_repeated_by_next_boot(&last.event)) {
             if let ChainEvent::Start { is_disk_current: false, disk_time: earlier_time } = superseded.event {
-                (is_disk_current, disk_time) = (false, disk_time.min(earlier_time));
+                is_disk_current = false;
+                disk_time = disk_time.min(earlier_time);
             }
         }
         state.last_heartbeat_time.get_or_insert(now);
@@ -139,7 +140,9 @@ impl OutcomeChain {
             let report = Arc::new(Report::Link(signed.link.clone().sign(&self.context, &**signer)));
             let unproven = &mut self.get_state_mut().unproven[index];
             replacements.push((unproven.key, report.clone()));
-            (unproven.key, unproven.report, unproven.final_centers) = (report.compute_key(), report, BTreeSet::new());
+            unproven.key = report.compute_key();
+            unproven.report = report;
+            unproven.final_centers = BTreeSet::new();
         }
         replacements
     }
@@ -156,12 +159,14 @@ impl OutcomeChain {
             && self.is_next_event_due()
             && let Some(UnsignedEvent { boot, time, event, share }) = self.get_state_mut().unsigned.pop_front()
         {
-            let (satellite, final_count) = (self.satellite, self.get_final_count());
+            let satellite = self.satellite;
+            let final_count = self.get_final_count();
             let link = ChainLink { satellite, incarnation, boot, sequence, previous, final_count, time, event };
             let tip = ChainTip { incarnation, link_count: sequence + 1, hash: link.compute_hash() };
             let charge_bytes = compute_charge(&link.event);
             let report = Arc::new(Report::Link(link.sign(&self.context, &*signer)));
-            let (state, key) = (self.get_state_mut(), report.compute_key());
+            let state = self.get_state_mut();
+            let key = report.compute_key();
             state.tip = Some(tip);
             reports.push(report.clone());
             state.unproven.push_back(UnprovenLink { report, key, final_centers: BTreeSet::new(), share, charge_bytes });
@@ -172,7 +177,9 @@ impl OutcomeChain {
     /// Returns `None` while an event is unsigned, because the head would deny it.
     pub fn sign_head(&self, now: MissionTime) -> Option<SignedChainHead> {
         let ChainTip { incarnation, link_count, hash } = self.state.tip.filter(|_| self.state.unsigned.is_empty())?;
-        let (satellite, boot, final_count) = (self.satellite, self.boot, self.get_final_count());
+        let satellite = self.satellite;
+        let boot = self.boot;
+        let final_count = self.get_final_count();
         let head = ChainHead { satellite, incarnation, boot, link_count, hash, final_count, time: now };
         Some(head.sign(&self.context, &**self.signer.as_ref()?))
     }
@@ -188,7 +195,8 @@ impl OutcomeChain {
     /// Records a verified proof. Returns the keys of the links that are no longer kept.
     pub fn record_finality(&mut self, key: ReportKey, center: NodeId, required_center_count: usize) -> Vec<ReportKey> {
         let Some(index) = self.find_index(key) else { return Vec::new() };
-        let (unproven, mut released) = (&mut self.get_state_mut().unproven, Vec::new());
+        let unproven = &mut self.get_state_mut().unproven;
+        let mut released = Vec::new();
         unproven[index].final_centers.insert(center);
         while let Some(link) = unproven.pop_front_if(|link| link.final_centers.len() >= required_center_count) {
             released.push(link.key);
@@ -237,7 +245,8 @@ impl OutcomeChain {
     }
 
     fn begin_incarnation(&mut self, now: MissionTime, incarnation: u32) {
-        let (boot, share) = (self.boot, Share::Satellite(self.satellite));
+        let boot = self.boot;
+        let share = Share::Satellite(self.satellite);
         let state = self.get_state_mut();
         state.tip = Some(ChainTip { incarnation, link_count: 0, hash: Hash::default() });
         if !matches!(state.unsigned.front(), Some(UnsignedEvent { event: ChainEvent::Start { .. }, .. })) {
@@ -254,7 +263,8 @@ impl OutcomeChain {
     }
 
     fn queue_event(&mut self, time: MissionTime, event: ChainEvent, share: Option<Share>) {
-        let (boot, share) = (self.boot, share.unwrap_or(Share::Satellite(self.satellite)));
+        let boot = self.boot;
+        let share = share.unwrap_or(Share::Satellite(self.satellite));
         self.get_state_mut().unsigned.push_back(UnsignedEvent { boot, time, event, share });
     }
 
@@ -281,7 +291,8 @@ impl OutcomeChain {
     }
 
     fn get_state_mut(&mut self) -> &mut OutcomeChainState {
-        (self.is_dirty, self.usage) = (true, None);
+        self.is_dirty = true;
+        self.usage = None;
         Arc::make_mut(&mut self.state)
     }
 }

@@ -21,7 +21,8 @@ const SHORT_FORWARDING_PERIOD_MS: u64 = 6 * HOUR_MS;
 impl Courier {
     /// Lists this node's requests for proofs, then the reports and proofs that it holds, those of `peer` first.
     pub(super) fn list_report_tags(&self, now: MissionTime, peer: NodeId) -> Vec<Tag> {
-        let (node, mut tags) = (self.config.node, Vec::new());
+        let node = self.config.node;
+        let mut tags = Vec::new();
         for unproven in self.chain.iter().flat_map(|chain| chain.list_unproven_links()).take(MAX_PROOF_REQUEST_COUNT) {
             tags.push(unproven.key.tag.to_request_tag());
             tags.extend(unproven.final_centers.iter().map(|center| unproven.key.tag.to_proof_tag(*center)));
@@ -122,7 +123,8 @@ impl Courier {
         peer: NodeId,
         known: &BTreeSet<Tag>,
     ) -> Vec<ForwardedReport> {
-        let (mut returned, mut returned_bytes) = (Vec::new(), 0);
+        let mut returned = Vec::new();
+        let mut returned_bytes = 0;
         let reports = self.get_store(peer).into_iter().flat_map(|store| store.get_reports().values().rev());
         for held in reports.filter(|held| held.outcome.is_some() && !known.contains(&held.key.tag)) {
             let Some(report) = &held.report else { continue };
@@ -158,7 +160,8 @@ impl Courier {
 
     /// On a gateway: asks its outbox for each of the requested links that it cannot prove, as after a restart.
     pub(super) fn request_logging(&mut self, satellite: NodeId, keys: Vec<ReportKey>) {
-        let (share, node) = (Share::Satellite(satellite), self.config.node);
+        let share = Share::Satellite(satellite);
+        let node = self.config.node;
         let Some(store) = self.reports.get(&StoreId::for_last_key(satellite)) else { return };
         for held in keys.iter().filter_map(|key| store.get_reports().get(key)) {
             let is_proven = held.proofs.len() >= get_required_center_count(&self.root.registry)

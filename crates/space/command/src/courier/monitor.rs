@@ -19,7 +19,8 @@ impl Courier {
 }
 
 fn compute_status(now: MissionTime, satellite: NodeId, store: &ReportStore) -> Option<ChainStatus> {
-    let (claims, newest) = (store.get_claims(), store.get_newest_claim()?);
+    let claims = store.get_claims();
+    let newest = store.get_newest_claim()?;
     let links = store.get_reports().values().filter_map(|held| Some((held.point?, held.received_at)));
     let points = links.chain(claims.iter().map(|claim| (claim.point, claim.received_at)));
     let points = points.map(|(point, received_at)| ChainPoint { time: received_at, ..point });

@@ -128,7 +128,8 @@ impl SendQueue {
     /// Takes the first item, and those of its round and rank that fit in the same message.
     pub fn pop_batch(&mut self) -> Option<(Rank, Vec<Item>)> {
         let (order, first) = self.items.pop_front()?;
-        let (mut batch, mut index) = (vec![first], 0);
+        let mut batch = vec![first];
+        let mut index = 0;
         while batch.len() < batch[0].get_round_size()
             && let Some((_, item)) = self.items.get(index).filter(|(other_order, _)| *other_order == order)
         {

@@ -251,7 +251,8 @@ impl ReportStore {
     pub fn clamp_times(&mut self, now: MissionTime) {
         let latest_expiry = now.add_ms(FORWARDING_PERIOD_MS);
         for held in self.reports.values_mut() {
-            (held.received_at, held.forward_until) = (held.received_at.min(now), held.forward_until.min(latest_expiry));
+            held.received_at = held.received_at.min(now);
+            held.forward_until = held.forward_until.min(latest_expiry);
         }
         self.claims.iter_mut().for_each(|claim| claim.received_at = claim.received_at.min(now));
         self.request.iter_mut().for_each(|request| request.valid_until = request.valid_until.min(latest_expiry));
@@ -259,10 +260,14 @@ impl ReportStore {
 
     /// Frees the proofs and the oldest contents of settled reports. Returns the keys that are within the bounds.
     fn reduce_settled_reports(&mut self, now: MissionTime) -> BTreeSet<ReportKey> {
-        let (mut kept, mut settled_count, mut settled_bytes, mut unsettled_bytes) = (Vec::new(), 0, 0, 0);
+        let mut kept = Vec::new();
+        let mut settled_count = 0;
+        let mut settled_bytes = 0;
+        let mut unsettled_bytes = 0;
         for held in self.reports.values_mut().rev() {
             let is_within_bounds = if held.is_settled {
-                (settled_count, settled_bytes) = (settled_count + 1, settled_bytes + held.size);
+                settled_count += 1;
+                settled_bytes += held.size;
                 held.proofs = Vec::new();
                 if settled_bytes > MAX_SETTLED_BYTES {
                     held.report = None;

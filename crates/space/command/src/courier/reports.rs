@@ -95,7 +95,8 @@ impl Courier {
             Err(error) => return self.record_failure(peer, &error),
         }
         let store = self.reports.entry(StoreId::for_last_key(peer)).or_default();
-        let (point, final_count) = (ChainPoint::from_head(&signed.head), signed.head.final_count);
+        let point = ChainPoint::from_head(&signed.head);
+        let final_count = signed.head.final_count;
         store.record_claim(Claim { point, final_count, received_at: now });
         let is_due = store.logged_head.is_none_or(|last| now.0.abs_diff(last.received_at.0) >= HEAD_LOG_INTERVAL_MS);
         if is_due && !self.exhausted_shares.contains(&Share::Satellite(peer)) {
@@ -170,7 +171,8 @@ impl Courier {
         report: Report,
         lifetime_ms: u64,
     ) -> Result<(), ChainError> {
-        let (satellite, report) = (report.get_satellite(), Arc::new(report));
+        let satellite = report.get_satellite();
+        let report = Arc::new(report);
         let mut held = HeldReport::new(now, report.clone(), lifetime_ms);
         for id in StoreId::for_all_keys(satellite) {
             if let Some(known) = self.reports.get_mut(&id).and_then(|store| store.get_report_mut(held.key)) {
@@ -206,7 +208,8 @@ impl Courier {
 
     /// Returns the report that `proof` names, if this node has a use for the proof.
     fn find_unproven_report(&self, proof: &ReportProof) -> Option<&Report> {
-        let (ReportInclusion { satellite, key, .. }, center) = (&proof.inclusion, proof.get_center());
+        let ReportInclusion { satellite, key, .. } = &proof.inclusion;
+        let center = proof.get_center();
         if *satellite == self.config.node {
             let unproven = self.chain.as_ref()?.get_unproven_link(*key)?;
             return (!unproven.final_centers.contains(&center)).then_some(&unproven.report);

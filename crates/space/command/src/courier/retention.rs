@@ -50,7 +50,8 @@ impl Courier {
     }
 
     pub(super) fn verify_bundles(&mut self) {
-        let (verifier, root) = (&self.config.verifier, &self.root);
+        let verifier = &self.config.verifier;
+        let root = &self.root;
         let has_dropped_bundle = self.bundles.retain_bundles(|command, held| {
             let result = held.bundle.verify(verifier, root);
             result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
@@ -63,7 +64,8 @@ impl Courier {
 
     /// Rebuilds the store of each other satellite in which a report no longer verifies under that satellite's last key.
     pub(super) fn verify_reports(&mut self) {
-        let (verifier, node) = (&self.config.verifier, self.config.node);
+        let verifier = &self.config.verifier;
+        let node = self.config.node;
         let is_outdated = |id: &StoreId, store: &mut ReportStore| {
             let reports = store.get_reports().values().filter_map(|held| held.report.as_ref());
             let mut statuses = reports.map(|report| report.to_entry().verify_satellite_signature(verifier));
@@ -128,7 +130,8 @@ impl Courier {
             return;
         }
         for (&command, held) in self.bundles.list_entries_mut() {
-            let (order, share) = (held.get_order(), held.get_share());
+            let order = held.get_order();
+            let share = held.get_share();
             let mut stores = StoreId::for_all_keys(order.satellite).into_iter().filter_map(|id| self.reports.get(&id));
             let has_outcome = stores.any(|store| store.list_command_reports(command).next().is_some());
             let is_due = if has_outcome { is_past_grace(now, order) } else { now > order.not_after };
@@ -144,7 +147,8 @@ impl Courier {
     /// After a step back of this node's clock, moves the arrival times of bundles to `now`, so that they become overdue.
     fn clamp_bundle_times(&mut self, now: MissionTime) {
         for (_, held) in self.bundles.list_entries_mut().filter(|(_, held)| held.received_at > now) {
-            (held.received_at, self.is_dirty) = (now, true);
+            held.received_at = now;
+            self.is_dirty = true;
         }
     }
 

@@ -350,7 +350,8 @@ impl Courier {
         command: CommandId,
         held: &HeldBundle,
     ) -> bool {
-        let (node, target) = (self.config.node, held.get_order().satellite);
+        let node = self.config.node;
+        let target = held.get_order().satellite;
         let is_unloggable = peer.is_satellite() && self.exhausted_shares.contains(&held.get_share());
         let is_own_cancellation = target == peer && held.get_order().compute_cancelled_id().is_some();
         if is_unloggable || self.lacks_authority(held) || (self.is_retired_peer(peer) && !is_own_cancellation) {
@@ -399,7 +400,9 @@ impl Courier {
 
     fn pop_queued_message(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) -> Option<Message> {
         let (rank, items) = session.queue.pop_batch()?;
-        let (mut bundles, mut reports, mut inclusions) = (Vec::new(), Vec::new(), Vec::new());
+        let mut bundles = Vec::new();
+        let mut reports = Vec::new();
+        let mut inclusions = Vec::new();
         for item in &items {
             match item {
                 Item::Bundle { command, tag, bundle, .. } => {
@@ -407,7 +410,8 @@ impl Courier {
                     if self.config.node.is_center() && peer.is_satellite() {
                         let event = DeliveryEvent::Uplinked { satellite: peer };
                         let delivery = Delivery { command: *command, event, time: now };
-                        let (center, share) = (bundle.get_checkpoint().log.center, self.get_command_share(command));
+                        let center = bundle.get_checkpoint().log.center;
+                        let share = self.get_command_share(command);
                         self.events.push_back(Event::Delivery { center, delivery, share });
                     }
                     bundles.push(&**bundle);

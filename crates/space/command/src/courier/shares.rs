@@ -52,7 +52,8 @@ impl ShareUsage {
 
 /// Orders `items` round-robin by their keys. Items of one key, and items of one round, keep their order.
 pub fn interleave_shares<Key: Ord, Item>(items: impl IntoIterator<Item = (Key, Item)>) -> Vec<Item> {
-    let (mut counts, mut ranked) = (BTreeMap::<Key, usize>::new(), Vec::new());
+    let mut counts = BTreeMap::<Key, usize>::new();
+    let mut ranked = Vec::new();
     for (key, item) in items {
         let count = counts.entry(key).or_default();
         *count += 1;

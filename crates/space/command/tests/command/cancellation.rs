@@ -40,7 +40,8 @@ fn cancel_burn_only_for_its_own_signer_or_two_people() {
 
 #[test]
 fn cancel_unseen_command_for_its_owner_and_no_impostor() {
-    let (mut satellite, mut order) = (create_satellite(), create_burn(1));
+    let mut satellite = create_satellite();
+    let mut order = create_burn(1);
     order.extensions.owner = Some(BOTH_OPERATORS[0]);
     let mut forged = order.create_cancellation([0; 16]);
     forged.extensions.owner = Some(THIRD_OPERATOR);

@@ -63,8 +63,9 @@ impl Satellite {
 
 /// Makes `entry` root-final as the only entry of `center`, and returns that proof in the name of `report`.
 fn prove_entry(ledger: &Ledger, center: NodeId, entry: Entry, report: &Report) -> Message {
-    let (log, mut view, leaf) =
-        (LogId { center, epoch: 0 }, FillerLog::default(), TestFleet::create_leaf(START, entry));
+    let log = LogId { center, epoch: 0 };
+    let mut view = FillerLog::default();
+    let leaf = TestFleet::create_leaf(START, entry);
     let leaf_header = (leaf.time, leaf.client, leaf.sequence, leaf.position);
     let index = view.append_leaf(leaf);
     let record = Arc::new(ledger.keys.finalize_log(&ledger.head, &view, log).prove_record(log).unwrap());
@@ -127,7 +128,8 @@ fn bound_the_chain_in_a_restart_loop_and_still_report_commands() {
     for boot_number in 1..=60 {
         satellite = Satellite::start_boot(&ledger, boot_number, satellite.courier.take_chain_state());
         for nonce in 0..100 {
-            let (command, kind) = (create_burn(nonce).compute_id(), OutcomeKind::Held);
+            let command = create_burn(nonce).compute_id();
+            let kind = OutcomeKind::Held;
             let outcome = Outcome { command, center: CENTERS[0], satellite: TARGET, kind, time: START };
             satellite.courier.record_outcome(START, outcome);
         }
@@ -144,7 +146,8 @@ fn sign_kept_links_again_with_a_new_key() {
     let mut ledger = Ledger::new();
     let mut satellite = Satellite::start_boot(&ledger, 0, Arc::default());
     assert!(satellite.execute_bundle(ledger.log_order(&create_routine(0), &BOTH_OPERATORS)));
-    let (links, signer) = (satellite.list_kept_links(), orbital_fixtures::create_stand_in_signer([3; 32]));
+    let links = satellite.list_kept_links();
+    let signer = orbital_fixtures::create_stand_in_signer([3; 32]);
     satellite.courier.sign_links(START, &signer, Some(0));
     let expected = links.into_iter().map(|link| Report::Link(link.sign(&ledger.keys.context, &*signer)));
     assert_eq!(satellite.list_sent_reports(START), Vec::from_iter(expected));
@@ -191,7 +194,8 @@ fn encode_chain_and_courier_records_as_known() {
         _ => None,
     });
     let entries = codec::encode(&Vec::from_iter(entries));
-    let (chain, courier) = (satellite.courier.take_chain_state(), gateway.take_state().unwrap());
+    let chain = satellite.courier.take_chain_state();
+    let courier = gateway.take_state().unwrap();
     assert_eq!(codec::decode(&codec::encode(&(&chain, &courier))), Ok((chain.clone(), courier.clone())));
     let [entries, chain, courier] =
         [entries, codec::encode(&chain), codec::encode(&courier)].map(|bytes| Hash::compute(&bytes));

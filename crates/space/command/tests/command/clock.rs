@@ -96,7 +96,8 @@ fn hold_command_after_rollback_of_both_disk_and_clock() {
     satellite.now = from_hours(2);
     let order = satellite.issue_order(create_burn(1));
     let burn = satellite.uplink_order(&order);
-    (satellite.disk, satellite.clock_offset_ms) = (old_disk, -3 * HOUR_MS);
+    satellite.disk = old_disk;
+    satellite.clock_offset_ms = -3 * HOUR_MS;
     satellite.restart_gate_at(from_hours(3));
     satellite.now = from_hours(6);
     satellite.open_ground_pass();
@@ -107,11 +108,13 @@ fn hold_command_after_rollback_of_both_disk_and_clock() {
 #[test]
 fn let_no_recording_outvote_time_of_live_gateway() {
     let mut satellite = TestSatellite::new();
-    let (old_disk, recording) = (satellite.disk.clone(), satellite.create_briefing());
+    let old_disk = satellite.disk.clone();
+    let recording = satellite.create_briefing();
     satellite.now = from_hours(2);
     let order = satellite.issue_order(create_burn(1));
     let burn = satellite.uplink_order(&order);
-    (satellite.disk, satellite.clock_offset_ms) = (old_disk, -3 * HOUR_MS);
+    satellite.disk = old_disk;
+    satellite.clock_offset_ms = -3 * HOUR_MS;
     satellite.restart_gate_at(from_hours(3));
     satellite.receive_briefing(NodeId(1002), recording, false);
     satellite.now = from_hours(6);
@@ -233,7 +236,9 @@ fn execute_only_recovery_command_whatever_clock_and_incarnation() {
         satellite.now = MissionTime(YEAR_MS as u64);
         let order = satellite.issue_order(CommandOrder { incarnation: 5, ..create_routine(1) });
         let burn = satellite.issue_order(create_burn(2));
-        (satellite.clock_offset_ms, satellite.is_suspended, satellite.has_returned_outcomes) = (offset_ms, true, false);
+        satellite.clock_offset_ms = offset_ms;
+        satellite.is_suspended = true;
+        satellite.has_returned_outcomes = false;
         satellite.restart_gate_at(satellite.now.add_ms(1000));
         satellite.receive_briefing(GATEWAY, satellite.create_briefing(), false);
         for order in [&order, &order, &burn] {

@@ -110,7 +110,8 @@ fn stop_verifying_for_peer_that_sends_forgeries() {
 #[test]
 fn retire_bundle_only_on_outcome_of_its_target() {
     let mut ledger = Ledger::new();
-    let (command, bundle) = (create_burn(1).compute_id(), ledger.finalize_order(&create_burn(1)));
+    let command = create_burn(1).compute_id();
+    let bundle = ledger.finalize_order(&create_burn(1));
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
     gateway.insert_bundle(START, Source::Local, bundle.clone()).unwrap();
     assert!(gateway.insert_report(START, sign_outcome(&ledger, NodeId(2), TARGET, command)).is_err());
@@ -235,7 +236,8 @@ fn uplink_nothing_while_unable_to_log() {
 #[test]
 fn delete_old_upload_only_to_make_space() {
     let mut gateway = create_courier(&Ledger::new(), GATEWAY, ContactPlan::default());
-    let (image, later) = (gateway.upload_blob(START, BOTH_OPERATORS[0], b"image").unwrap(), from_hours(365 * 24));
+    let image = gateway.upload_blob(START, BOTH_OPERATORS[0], b"image").unwrap();
+    let later = from_hours(365 * 24);
     gateway.handle_timeout(later);
     for number in 0..512_u32 {
         assert!(gateway.read_blob(image).is_some());
@@ -278,7 +280,8 @@ fn request_refused_commands_once_the_store_has_space() {
 #[test]
 fn log_outcome_under_replaced_key_without_retiring_its_command() {
     let mut ledger = Ledger::new();
-    let (command, bundle) = (create_burn(1).compute_id(), ledger.finalize_order(&create_burn(1)));
+    let command = create_burn(1).compute_id();
+    let bundle = ledger.finalize_order(&create_burn(1));
     let keys = orbital_fixtures::create_stand_in_signer([3; 32]).get_node_keys();
     ledger.apply_governance(GovernanceAction::SetSatellite { id: TARGET, keys });
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
@@ -316,7 +319,8 @@ fn forward_outcome_from_a_record_of_version_1() {
 
 #[test]
 fn repeat_the_chunks_that_the_end_of_a_one_way_pass_may_have_cut_off() {
-    let (mut ledger, bytes) = (Ledger::new(), vec![5; 20 * orbital_command::CHUNK_BYTES]);
+    let mut ledger = Ledger::new();
+    let bytes = vec![5; 20 * orbital_command::CHUNK_BYTES];
     let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
     let image = gateway.upload_blob(START, BOTH_OPERATORS[0], &bytes).unwrap();
     let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) };
@@ -333,7 +337,8 @@ fn repeat_the_chunks_that_the_end_of_a_one_way_pass_may_have_cut_off() {
 
 #[test]
 fn exclude_cancellation_of_burn_while_other_operator_floods_commands_and_cancellations() {
-    let (mut ledger, flooder) = (Ledger::new(), &BOTH_OPERATORS[1..]);
+    let mut ledger = Ledger::new();
+    let flooder = &BOTH_OPERATORS[1..];
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
     for nonce in 0..700 {
         for order in [create_routine(nonce), create_routine(nonce + 1000).create_cancellation([0; 16])] {
@@ -375,7 +380,8 @@ fn brief_no_cancellation_without_authority_over_its_burn() {
 
 #[test]
 fn leave_minimum_share_after_ten_satellites_fill_theirs_in_turn() {
-    let (capacity, honest) = (16 << 20, Share::Satellite(NodeId(31)));
+    let capacity = 16 << 20;
+    let honest = Share::Satellite(NodeId(31));
     let floods = (1..=10).map(|number| (Share::Satellite(NodeId(number)), capacity >> number));
     for (size, is_exhausted) in [(65_535, false), (65_536, true)] {
         let usage = ShareUsage::new(capacity, floods.clone().chain([(honest, size)]));

@@ -154,7 +154,8 @@ fn execute_at_most_once_across_restarts_and_log_entries() {
 #[test]
 fn recover_instead_of_repeating_interrupted_command() {
     let mut satellite = TestSatellite::new();
-    let (command, bundle) = (create_burn(1).compute_id(), satellite.ledger.finalize_order(&create_burn(1)));
+    let command = create_burn(1).compute_id();
+    let bundle = satellite.ledger.finalize_order(&create_burn(1));
     satellite.receive_bundle(&bundle).unwrap();
     assert!(matches!(satellite.poll_request(), Some(ExecutionRequest::Run(_))));
     satellite.restart_gate();

@@ -61,7 +61,8 @@ fn hold_command_that_earlier_boot_could_have_run() {
 fn hold_old_order_that_center_logs_again_with_new_time() {
     let order = TestSatellite::new().issue_order(create_routine(1));
     let mut satellite = roll_back_after(&order, None);
-    (satellite.now, satellite.ledger.time) = (from_hours(3), from_hours(3));
+    satellite.now = from_hours(3);
+    satellite.ledger.time = from_hours(3);
     satellite.open_ground_pass();
     let command = satellite.uplink_order(&order);
     assert_eq!(satellite.list_outcomes(command), [Executed, Held]);
@@ -123,7 +124,8 @@ fn release_held_command_only_for_its_boot_and_signers_of_its_class() {
 
 #[test]
 fn ignore_replayed_confirmation_after_second_rollback() {
-    let (mut satellite, order) = (TestSatellite::with_counter(None), create_burn(1));
+    let mut satellite = TestSatellite::with_counter(None);
+    let order = create_burn(1);
     satellite.restart_gate_at(from_hours(2));
     satellite.open_ground_pass();
     let burn = satellite.uplink_order(&order);
@@ -185,8 +187,8 @@ fn execute_overdue_burn_only_once_peers_exclude_its_cancellation() {
 #[test]
 fn never_execute_overdue_burn_that_was_cancelled_during_outage() {
     for (counter, expected) in [(None, EffectUnknown), (Some(0), Cancelled)] {
-        let (mut satellite, order) =
-            (TestSatellite::with_counter(counter), create_timed_burn(1, from_minutes(20), Some(DAY_MS)));
+        let mut satellite = TestSatellite::with_counter(counter);
+        let order = create_timed_burn(1, from_minutes(20), Some(DAY_MS));
         let burn = satellite.uplink_order(&order);
         satellite.has_returned_outcomes = false;
         satellite.restart_gate_at(from_minutes(40));
@@ -331,7 +333,8 @@ fn execute_at_most_once_and_on_time_under_random_faults() {
     let mut kinds = std::collections::BTreeSet::new();
     for seed in 0..200_u64 {
         let mut satellite = TestSatellite::with_counter(seed.is_multiple_of(2).then_some(0));
-        let (mut orders, mut disks) = (Vec::<CommandOrder>::new(), Vec::new());
+        let mut orders = Vec::<CommandOrder>::new();
+        let mut disks = Vec::new();
         for step in 0..80_u128 {
             let [action, choice, minute_count, ..] = codec::hash_value("test", &(seed, step)).0.map(usize::from);
             let end = satellite.now.add_ms(from_minutes(1 + minute_count as u64 % 90).0);

@@ -41,7 +41,8 @@ impl TestSatellite {
     }
 
     pub fn from_ledger(ledger: Ledger, counter: Option<u64>) -> Self {
-        let (boot, now) = (BootId([0; 16]), MissionTime::ZERO);
+        let boot = BootId([0; 16]);
+        let now = MissionTime::ZERO;
         Self {
             gate: Gate::new(now, create_config(&ledger, boot), GateState::create_provisioned(counter), counter),
             ledger,
@@ -61,7 +62,8 @@ impl TestSatellite {
     }
 
     pub fn restart_gate(&mut self) {
-        (self.boot, self.boot_time) = (BootId::derive(&Hash::compute(&self.boot.0).0), self.now);
+        self.boot = BootId::derive(&Hash::compute(&self.boot.0).0);
+        self.boot_time = self.now;
         let config = create_config(&self.ledger, self.boot);
         self.gate = Gate::new(self.read_clock(), config, codec::decode(&self.disk).unwrap(), self.counter);
     }

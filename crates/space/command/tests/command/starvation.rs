@@ -57,7 +57,8 @@ fn carry_outcome_although_satellites_with_lower_numbers_exhaust_the_budget() {
             Arc::default(),
         );
         let signer = ledger.keys.create_signer(KeyOwner::Satellite(satellite));
-        let (command, kind) = (order.compute_id(), OutcomeKind::Executed);
+        let command = order.compute_id();
+        let kind = OutcomeKind::Executed;
         source.record_admission(&bundle);
         source.record_outcome(START, Outcome { command, center: GATEWAY, satellite, kind, time: START });
         source.sign_links(START, &signer, Some(0));
@@ -121,7 +122,8 @@ fn send_every_direct_command_and_few_carried_ones_beyond_pass_budget() {
 /// The carrier already has the command, and may meet its target before it meets another gateway.
 #[test]
 fn carry_bounded_number_of_cancellations_beyond_pass_budget() {
-    let (mut ledger, carrier) = (Ledger::new(), NodeId(1));
+    let mut ledger = Ledger::new();
+    let carrier = NodeId(1);
     let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
     gateway.open_session(START, carrier, SessionKind::OneWayPass);
     gateway.set_pass_budget(carrier, 0);

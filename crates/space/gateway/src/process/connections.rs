@@ -65,7 +65,8 @@ pub async fn serve_gateway(network: &Network, connection: Connection, peer: Node
     let Connection { peer_key, mut reader, writer, .. } = connection;
     let budget = network.get_peer_budget(peer_key);
     let (link, _guard, dropped) = Link::new(network, writer);
-    let (link_id, sender) = (link.id, link.sender.clone());
+    let link_id = link.id;
+    let sender = link.sender.clone();
     network.send_input(Input::WanOpened { peer, link });
     let send_heartbeats = async {
         while sender.send_frame(Frame::encode_message(&WanFrame::Heartbeat)).await.is_ok() {

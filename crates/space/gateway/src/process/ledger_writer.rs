@@ -37,7 +37,8 @@ impl LedgerWriter {
         requests.sort_by_key(|request| request.center);
         for batch in split_into_batches(&requests) {
             let (ids, entries): (_, Vec<_>) = batch.iter().map(|request| (request.id, request.entry.clone())).unzip();
-            let (writer, center) = (self.clone(), batch[0].center);
+            let writer = self.clone();
+            let center = batch[0].center;
             self.runtime.spawn(async move {
                 let is_logged = writer.log_entries(center, entries).await;
                 writer.network.send_input(Input::LogResult { ids, center, is_logged });

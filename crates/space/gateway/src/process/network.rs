@@ -134,7 +134,8 @@ impl Network {
             let dialers = futures::future::join_all(peers.map(|gateway| self.dial_gateway(&endpoint, gateway)));
             let others = gateways.iter().filter(|gateway| gateway.center != self.center);
             let probes = futures::future::join_all(others.map(|gateway| self.probe_gateway(&endpoint, gateway)));
-            let (authorizer, handler) = (self.clone(), self.clone());
+            let authorizer = self.clone();
+            let handler = self.clone();
             let server = endpoint.clone().serve_connections(
                 listener,
                 move |key, service| authorizer.identify_peer(key, service),
@@ -184,7 +185,8 @@ impl Network {
 
     /// Ends when the connection does, or when the registry no longer gives its key the same role.
     async fn serve_peer(&self, connection: Connection, peer: PeerRole) {
-        let (key, service) = (connection.peer_key, connection.service);
+        let key = connection.peer_key;
+        let service = connection.service;
         let serve_connection = async {
             match peer {
                 PeerRole::Gateway(center) => connections::serve_gateway(self, connection, center).await,
@@ -218,7 +220,8 @@ impl Network {
 
     /// Evaluates `condition` at each new head, revocation and address.
     async fn wait_until(&self, condition: impl Fn() -> bool) {
-        let (mut head, mut client_registry) = (self.head.clone(), self.client_registry.subscribe());
+        let mut head = self.head.clone();
+        let mut client_registry = self.client_registry.subscribe();
         let mut addresses = self.addresses.subscribe();
         while !condition() {
             tokio::select! {

@@ -8,7 +8,8 @@ use std::{cmp::Ordering, sync::Arc};
 impl Replica {
     /// Returns the only message for an unauthenticated peer: a summary that says no more than which head this node has.
     pub fn create_head_request(&self) -> Message {
-        let (progress, handover_count) = (self.get_progress(), self.count_handovers());
+        let progress = self.get_progress();
+        let handover_count = self.count_handovers();
         Message::Summary(Arc::new(Summary { progress, handover_count, ..Summary::default() }))
     }
 
@@ -38,7 +39,8 @@ impl Replica {
     }
 
     pub(super) fn receive_handover(&mut self, handover: &Handover) -> Result<Verdict, BlockError> {
-        let (known_count, final_epoch) = (self.count_handovers(), self.get_epoch());
+        let known_count = self.count_handovers();
+        let final_epoch = self.get_epoch();
         match handover.committee.epoch.cmp(&(known_count + 1)) {
             Ordering::Less => return Ok(Verdict::Ignored),
             Ordering::Greater => return Ok(Verdict::Deferred),

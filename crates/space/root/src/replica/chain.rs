@@ -100,7 +100,8 @@ impl Replica {
 
     /// Makes `snapshot`, which is later than the final head, the final head.
     pub(super) fn apply_head(&mut self, snapshot: Arc<RootSnapshot>) {
-        let (previous_epoch, previous_registry) = (self.get_epoch(), self.get_final_state().registry.get_hash());
+        let previous_epoch = self.get_epoch();
+        let previous_registry = self.get_final_state().registry.get_hash();
         let dropped_blocks = self.tree.advance_root(snapshot);
         let head = self.tree.get_root().id;
         tracing::debug!(node = %self.config.node, height = head.height, view = %head.view, "finalized a root block");

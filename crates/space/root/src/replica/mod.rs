@@ -55,7 +55,7 @@ pub(crate) enum Verdict {
 
 /// Whether a replica signs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum VotingStatus {
     /// A gateway, or a satellite whose keys are not in the committee.
     Relaying,
     /// No peer has yet confirmed that the disk is current.
@@ -69,7 +69,7 @@ pub enum Standing {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Status {
-    pub standing: Standing,
+    pub voting_status: VotingStatus,
     pub committee_epoch: u32,
     pub view: View,
     pub proposer: Proposer,
@@ -277,7 +277,8 @@ impl Replica {
     /// Replaces the plan from which deadlines are computed. `changed_plan`, which a planner may have forged, can only
     /// postpone them, by a bounded time.
     pub fn set_plan(&mut self, base_plan: Arc<ContactPlan>, changed_plan: Option<Arc<ContactPlan>>) {
-        (self.config.plan, self.changed_plan) = (base_plan, changed_plan);
+        self.config.plan = base_plan;
+        self.changed_plan = changed_plan;
         self.apply_registry();
     }
 
@@ -350,7 +351,7 @@ impl Replica {
 
     /// False for a readmitted satellite too: its incarnation is still the one whose state it lost.
     pub fn is_voting(&self) -> bool {
-        self.get_standing() == Standing::Voting
+        self.get_voting_status() == VotingStatus::Voting
     }
 
     pub fn get_view(&self) -> View {
@@ -360,7 +361,7 @@ impl Replica {
     pub fn get_status(&self) -> Status {
         let count_votes = |phase| self.get_votes(phase).list_votes_above(self.get_certified(phase).into()).count();
         Status {
-            standing: self.get_standing(),
+            voting_status: self.get_voting_status(),
             committee_epoch: self.get_epoch(),
             view: self.view,
             proposer: self.get_proposer(),
@@ -419,18 +420,20 @@ impl Replica {
         }
     }
 
-    pub fn get_standing(&self) -> Standing {
+    pub fn get_voting_status(&self) -> VotingStatus {
         match () {
-            () if self.signer.is_none() || !self.config.node.is_satellite() => Standing::Relaying,
-            () if self.vote_state.is_suspended() => Standing::Rejoining,
-            () if self.vote_state.is_readmitted => Standing::Readmitted,
-            () if !self.has_exchanged_state => Standing::Starting,
-            () => Standing::Voting,
+            () if self.signer.is_none() || !self.config.node.is_satellite() => VotingStatus::Relaying,
+            () if self.vote_state.is_suspended() => VotingStatus::Rejoining,
+            () if self.vote_state.is_readmitted => VotingStatus::Readmitted,
+            () if !self.has_exchanged_state => VotingStatus::Starting,
+            () => VotingStatus::Voting,
         }
     }
 
     fn get_voting_signer(&self) -> Option<Arc<dyn Signer>> {
-        self.signer.clone().filter(|_| matches!(self.get_standing(), Standing::Voting | Standing::Readmitted))
+        self.signer
+            .clone()
+            .filter(|_| matches!(self.get_voting_status(), VotingStatus::Voting | VotingStatus::Readmitted))
     }
 
     fn get_epoch(&self) -> u32 {

@@ -88,7 +88,8 @@ impl Monitor {
         }
         self.failed_view_count += 1;
         self.view_start = now;
-        (self.backlog_height, self.first_final) = (None, None);
+        self.backlog_height = None;
+        self.first_final = None;
         self.is_complaining = false;
         self.deadlines.clear_timers();
     }
@@ -243,7 +244,8 @@ impl Replica {
         proposer: Proposer,
         start: MissionTime,
     ) -> bool {
-        let (registry, start) = (&self.get_final_state().registry, start.max(monitor.view_start));
+        let registry = &self.get_final_state().registry;
+        let start = start.max(monitor.view_start);
         monitor.deadlines.is_expired(self.now, registry, (expectation, proposer), start, monitor.failed_view_count)
     }
 }

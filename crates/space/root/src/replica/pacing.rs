@@ -68,7 +68,8 @@ impl Replica {
 
     /// Returns whether every center and every rejoining satellite in `block` has room in the chain up to `parent`.
     pub(super) fn is_within_quotas(&self, block: &Block, parent: Parent<'_>) -> bool {
-        let (usage, quota) = (self.tree.compute_usage(&parent.id.hash), self.get_quota(parent));
+        let usage = self.tree.compute_usage(&parent.id.hash);
+        let quota = self.get_quota(parent);
         block.items.iter().all(|item| match item {
             Item::Rejoin(signed) => {
                 signed.request.previous_incarnation <= self.get_final_state().get_incarnation(signed.request.satellite)

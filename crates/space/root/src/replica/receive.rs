@@ -124,7 +124,8 @@ impl Replica {
     }
 
     pub(super) fn receive_heartbeat(&mut self, signed: &Arc<SignedHeartbeat>) -> Outcome {
-        let (heartbeat, registry) = (&signed.heartbeat, &self.tree.get_tip().state.registry);
+        let heartbeat = &signed.heartbeat;
+        let registry = &self.tree.get_tip().state.registry;
         if !self.heartbeats.is_new(self.now, heartbeat)
             || !is_relevant_source(self.get_proposer_registry(), self.view, heartbeat.source)
         {
@@ -145,7 +146,8 @@ impl Replica {
     }
 
     fn process_message(&mut self, peer: NodeId, message: &Message) -> Verdict {
-        let (revision, progress) = (self.revision, self.get_progress());
+        let revision = self.revision;
+        let progress = self.get_progress();
         let outcome = match message {
             Message::Summary(summary) => self.receive_summary(peer, summary),
             Message::View(certificate) => self.receive_view_certificate(certificate),

@@ -72,7 +72,8 @@ impl Replica {
         }
         tracing::warn!(node = %self.config.node, "the root vote state is lost or old; rejoining");
         self.draw_rejoin_nonce();
-        (self.vote_state.is_rejoining, self.vote_state.is_readmitted) = (true, false);
+        self.vote_state.is_rejoining = true;
+        self.vote_state.is_readmitted = false;
         self.needs_sync = true;
     }
 
@@ -92,7 +93,9 @@ impl Replica {
             return;
         }
         let Some(signer) = &self.signer else { return };
-        let (satellite, nonce, state) = (self.config.node, self.rejoin_nonce, self.get_final_state());
+        let satellite = self.config.node;
+        let nonce = self.rejoin_nonce;
+        let state = self.get_final_state();
         if self.has_own_nonce(state) {
             tracing::info!(node = %satellite, incarnation = state.get_incarnation(satellite), "rejoined the root committee");
             self.vote_state.resume_at(self.tree.get_root());

@@ -76,7 +76,8 @@ impl Replica {
             (!is_sending_all_blocks || session.summary_received.is_some()).then_some(session.highest_block);
         let limits = SendLimits { kind: session.kind?, block_streak, budget, last_budgeted_block };
         let message = self.select_message(&mut knowledge, limits);
-        let (revision, has_new_registry) = (self.revision, self.get_final_state().registry.governance_sequence > 0);
+        let revision = self.revision;
+        let has_new_registry = self.get_final_state().registry.governance_sequence > 0;
         let session = self.sessions.get_mut(&peer)?;
         session.block_streak = if matches!(message, Some(Message::Block(_))) { block_streak + 1 } else { 0 };
         if let Some(Message::Block(signed)) = &message {
@@ -86,7 +87,8 @@ impl Replica {
             Some(message) => knowledge.record_message(message),
             // The peer of a one-way pass may have an old registry. It is large, so it goes in a second round.
             None if session.summary_received.is_none() && has_new_registry && !session.has_sent_registry => {
-                (session.has_sent_registry, session.is_sending_all_blocks) = (true, true);
+                session.has_sent_registry = true;
+                session.is_sending_all_blocks = true;
                 session.knowledge = Some(Knowledge::default());
                 return self.poll_message(now, peer);
             }

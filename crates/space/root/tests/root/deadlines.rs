@@ -75,7 +75,8 @@ fn send_a_peer_the_anchors_inside_its_merged_one_once() {
     anchors.iter().for_each(|anchor| deliver(&mut sender, anchor.clone()));
     deliver(&mut receiver, create_anchor_message(&forge, 0, 24));
     for expected_messages in [&anchors[..], &[]] {
-        let (now, peer) = (MissionTime::ZERO, NodeId(2));
+        let now = MissionTime::ZERO;
+        let peer = NodeId(2);
         sender.open_session(now, peer, SessionKind::Pass);
         sender.handle_message(now, peer, list_messages(&receiver).remove(0));
         let messages: Vec<_> = std::iter::from_fn(|| sender.poll_message(now, peer)).skip(1).collect();
@@ -114,7 +115,8 @@ fn measure_censorship(byzantine_count: u16, has_merged_anchors: bool) -> (Option
     let mut spec = create_spec(31, 6, LockRule::Unlock);
     spec.proposers.rotate_right(1);
     let is_byzantine = move |node: NodeId| (32 - byzantine_count..=31).contains(&node.0);
-    let (plan, log) = (generate_plan(&spec, DURATION_HOURS, 1), get_log(1));
+    let plan = generate_plan(&spec, DURATION_HOURS, 1);
+    let log = get_log(1);
     let mut network = Network::start(&spec, DURATION_HOURS, 1);
     network.filter = Box::new(move |_, _, receiver, message| match message {
         Message::Item(Item::Anchor(anchor)) => !is_byzantine(receiver) || anchor.get_checkpoint().log != log,
@@ -151,7 +153,8 @@ fn replace_a_censoring_proposer_as_soon_with_merged_anchors_as_without() {
 /// Returns the hour of the first view change within two days, if the ground proposers hold items for `hold_hours`.
 fn measure_replacement_hour(has_sequencer: bool, hold_hours: u64) -> Option<u64> {
     let mut spec = FleetSpec::new(31, 6);
-    (spec.parameters.has_sequencer, spec.proposers[0]) = (has_sequencer, PEER);
+    spec.parameters.has_sequencer = has_sequencer;
+    spec.proposers[0] = PEER;
     let mut network = Network::new(Forge::new(&spec), &generate_plan(&spec, 96, 1), 1);
     network.tuning.gather_delay_ms += hold_hours * HOUR_MS;
     network.start_nodes(&list_nodes(&spec));

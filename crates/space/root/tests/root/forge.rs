@@ -189,8 +189,8 @@ impl Forge {
     }
 
     pub fn sign_report(&self, signer: u16, rank: u16, lock: Position) -> SignedReport {
-        let (signer, report) =
-            (NodeId(signer), Report { committee_epoch: 0, view: create_view(rank), lock, incarnation: 0 });
+        let signer = NodeId(signer);
+        let report = Report { committee_epoch: 0, view: create_view(rank), lock, incarnation: 0 };
         SignedReport { report, signer, signature: self.fleet.context.sign_bls(&*self.create_signer(signer), &report) }
     }
 
@@ -208,7 +208,8 @@ pub fn deliver(replica: &mut Replica, message: Message) {
 
 /// Returns everything that `replica` would send to a peer that has nothing.
 pub fn list_messages(replica: &Replica) -> Vec<Message> {
-    let (mut replica, peer) = (replica.clone(), NodeId(999));
+    let mut replica = replica.clone();
+    let peer = NodeId(999);
     replica.open_session(MissionTime::ZERO, peer, SessionKind::Pass);
     replica.handle_message(MissionTime::ZERO, peer, Message::Summary(Arc::default()));
     std::iter::from_fn(|| replica.poll_message(MissionTime::ZERO, peer)).collect()

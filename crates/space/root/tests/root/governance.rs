@@ -13,7 +13,8 @@ fn submit_operation(network: &mut Network, sequence: u64, actions: Vec<Governanc
 #[test]
 fn launch_retire_and_rekey_satellites() {
     for lock_rule in [LockRule::Reports, LockRule::Unlock] {
-        let (spec, grown_spec) = (create_spec(4, 2, lock_rule), create_spec(5, 2, lock_rule));
+        let spec = create_spec(4, 2, lock_rule);
+        let grown_spec = create_spec(5, 2, lock_rule);
         let mut network = Network::new(Forge::new(&spec), &generate_plan(&grown_spec, 240, 1), 1);
         let next_signer = network.forge.create_signer(NodeId(99));
         network.extra_signers.insert(NodeId(2), next_signer.clone());
@@ -33,7 +34,7 @@ fn launch_retire_and_rekey_satellites() {
         network.wait_until(96, |network| {
             network.replicas.values().all(|replica| replica.get_status().committee_epoch == 2)
         });
-        assert_eq!(network.get_replica(1).get_status().standing, Standing::Relaying);
+        assert_eq!(network.get_replica(1).get_status().voting_status, VotingStatus::Relaying);
 
         // The quorum now needs the rekeyed satellite, and the new one, which jumps over both changes.
         network.stop_nodes(&[NodeId(4)]);
@@ -147,7 +148,8 @@ fn keep_committee_changes_across_passes_that_are_too_short_for_all() {
     let mut gateway = Replica::new(forge.create_config(PEER), StoredState::Lost, MissionTime::ZERO);
     gateway.handle_unauthenticated_message(MissionTime::ZERO, &Message::Jump(head.create_update(None).into()));
 
-    let (mut satellite, now) = (forge.start_voter(StoredState::Lost), MissionTime::ZERO);
+    let mut satellite = forge.start_voter(StoredState::Lost);
+    let now = MissionTime::ZERO;
     // Each pass has room for a summary and three more messages.
     for _ in 0..7 {
         assert_eq!(satellite.get_final_height(), 0);
@@ -164,7 +166,8 @@ fn keep_committee_changes_across_passes_that_are_too_short_for_all() {
 fn take_only_verified_heads_from_an_unauthenticated_peer() {
     let forge = Forge::create_small(LockRule::Unlock);
     let mut satellite = Replica::new(forge.create_config(NodeId(1)), StoredState::Provisioned, MissionTime::ZERO);
-    let (block, initial_status) = (forge.build_child(&forge.get_genesis_block(), 1, 0), satellite.get_status());
+    let block = forge.build_child(&forge.get_genesis_block(), 1, 0);
+    let initial_status = satellite.get_status();
     for message in
         [Message::Summary(Default::default()), forge.sign_block(&block, None), forge.create_jump(&block, &[3, 4])]
     {
@@ -194,9 +197,9 @@ fn propose_a_revocation_before_an_earlier_draft_that_replaces_its_signers() {
 fn start_voting_only_after_a_summary_from_a_registered_node() {
     let forge = Forge::create_small(LockRule::Unlock);
     let mut satellite = Replica::new(forge.create_config(NodeId(1)), StoredState::Provisioned, MissionTime::ZERO);
-    for (peer, expected) in [(NodeId(99), Standing::Starting), (PEER, Standing::Voting)] {
+    for (peer, expected) in [(NodeId(99), VotingStatus::Starting), (PEER, VotingStatus::Voting)] {
         satellite.handle_message(MissionTime::ZERO, peer, Message::Summary(Default::default()));
-        assert_eq!(satellite.get_standing(), expected);
+        assert_eq!(satellite.get_voting_status(), expected);
     }
 }
 

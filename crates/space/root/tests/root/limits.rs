@@ -38,7 +38,8 @@ fn refuse_blocks_beyond_the_window() {
 #[test]
 fn evict_branches_of_a_flooding_proposer_and_keep_the_voted_one() {
     let forge = Forge::create_small(LockRule::Unlock);
-    let (mut replica, genesis) = (forge.start_voter(StoredState::Provisioned), forge.get_genesis_block());
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let genesis = forge.get_genesis_block();
     let build_branch = |size| forge.build_block(&genesis, 1, vec![forge.create_anchor(TestFleet::LOG, 0, size)]);
     (1..=2000).for_each(|size| deliver(&mut replica, forge.sign_block(&build_branch(size), None)));
     assert!(replica.get_status().block_count <= 2 * 256 + 64);
@@ -101,7 +102,8 @@ fn survive_corrupted_messages_without_false_finality() {
     let mut replica = Replica::new(network.forge.create_config(NodeId(1002)), StoredState::Lost, MissionTime::ZERO);
     for (now, bytes) in messages.borrow().iter() {
         for attempt in (0..20).rev() {
-            let (mut bytes, peer) = (bytes.clone(), NodeId(rng.random_range(1..1000)));
+            let mut bytes = bytes.clone();
+            let peer = NodeId(rng.random_range(1..1000));
             let index = rng.random_range(0..bytes.len());
             let end = (index + rng.random_range(1..=8)).min(bytes.len());
             if attempt > 0 {

@@ -79,7 +79,8 @@ pub fn list_nodes(spec: &FleetSpec) -> Vec<NodeId> {
 }
 
 pub fn create_pass(start_ms: u64, duration_ms: u64, left: NodeId, right: NodeId) -> [Contact; 2] {
-    let (start, end) = (MissionTime(start_ms), MissionTime(start_ms + duration_ms));
+    let start = MissionTime(start_ms);
+    let end = MissionTime(start_ms + duration_ms);
     [(left, right), (right, left)].map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 2000 })
 }
 
@@ -121,7 +122,8 @@ pub fn create_spec(satellite_count: u16, center_count: u16, lock_rule: LockRule)
 }
 
 pub fn map_in_parallel<T: Sync, R: Send>(inputs: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    let (queue, results) = (Mutex::new(inputs.iter()), Mutex::new(Vec::new()));
+    let queue = Mutex::new(inputs.iter());
+    let results = Mutex::new(Vec::new());
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from).min(8) {
             scope.spawn(|| {
@@ -207,7 +209,9 @@ impl Network {
     pub fn start_node(&mut self, address: NodeId, stored: StoredState) {
         let mut config = self.forge.create_config(get_identity(address));
         config.signers.extend(self.extra_signers.get(&address).cloned());
-        (config.plan, config.tuning, config.entropy) = (Arc::clone(&self.plan), self.tuning.clone(), self.rng.random());
+        config.plan = Arc::clone(&self.plan);
+        config.tuning = self.tuning.clone();
+        config.entropy = self.rng.random();
         let stored = codec::decode(&codec::encode(&stored)).unwrap();
         self.replicas.insert(address, Replica::new(config, stored, self.now));
         if let Some(&size) = self.log_sizes.get(&LogId { center: address, epoch: 0 }) {
@@ -376,7 +380,8 @@ impl Network {
     /// Releases `proposal` if a quorum of the running gateways accepts it.
     pub fn sequence_proposal(&mut self, proposal: Proposal) {
         let gateways: Vec<_> = self.replicas.keys().copied().filter(|node| node.is_center()).collect();
-        let (context, registry) = (&self.forge.fleet.context, &self.forge.genesis.registry);
+        let context = &self.forge.fleet.context;
+        let registry = &self.forge.genesis.registry;
         let voters =
             gateways.iter().filter(|gateway| self.replicas[gateway].check_sequencer_proposal(self.now, &proposal));
         let shares: Vec<_> = voters
@@ -410,7 +415,8 @@ impl Network {
         let (Message::Block(signed), false) = (message, self.byzantine_voters.is_empty()) else { return Vec::new() };
         let block = signed.block.compute_id();
         let sign_vote = |(&voter, phase): (&u16, Phase)| {
-            let (voter, statement) = (NodeId(voter), VoteStatement { phase, block });
+            let voter = NodeId(voter);
+            let statement = VoteStatement { phase, block };
             Vote {
                 statement,
                 voter,
@@ -440,7 +446,8 @@ impl Network {
             let certificates = (witnessed_logs.filter_map(LogState::get_witnessed_certificate))
                 .chain(head.state.chain.logs.values().flat_map(|log| &log.certificate));
             self.root_final_checkpoints.extend(certificates.map(|certificate| certificate.statement.checkpoint));
-            let (id, parent_hash) = (head.id, (head.header.compute_id() == head.id).then_some(head.header.parent_hash));
+            let id = head.id;
+            let parent_hash = (head.header.compute_id() == head.id).then_some(head.header.parent_hash);
             self.disks.insert(address, state);
             self.parents.extend(parent_hash.map(|parent_hash| (id.hash, parent_hash)));
             self.check_final_block(id);

@@ -25,8 +25,10 @@ fn are_sizes_final(network: &Network, sizes: &BTreeMap<LogId, u64>) -> bool {
 
 /// Gateway 1001 proposes a block with an anchor of its own as the leader of the sequencer. Returns whether it was signed.
 fn sequence_own_anchor(network: &mut Network, is_large: bool) -> bool {
-    let (forge, log) = (network.forge.clone(), get_log(0));
-    let (context, tip) = (&forge.fleet.context, network.get_replica(1001).get_tip());
+    let forge = network.forge.clone();
+    let log = get_log(0);
+    let context = &forge.fleet.context;
+    let tip = network.get_replica(1001).get_tip();
     let mut size = tip.state.chain.logs[&log].get_size();
     let anchor =
         if is_large { create_large_anchor(&forge, log, &mut size) } else { forge.create_anchor(log, size, size + 1) };
@@ -39,7 +41,8 @@ fn sequence_own_anchor(network: &mut Network, is_large: bool) -> bool {
 #[test]
 fn reject_a_block_with_two_anchors_of_one_log() {
     let forge = Forge::create_small(LockRule::Unlock);
-    let (mut replica, log) = (forge.start_voter(StoredState::Provisioned), get_log(0));
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let log = get_log(0);
     let anchors = vec![forge.create_anchor(log, 0, 8), forge.create_anchor(log, 8, 16)];
     let block = forge.build_block(&forge.get_genesis_block(), 1, anchors);
     assert_eq!(replica.check_block(block.block.as_ref().unwrap()), Err(BlockError::RepeatedLog(log).into()));
@@ -72,7 +75,8 @@ fn limit_one_center_to_a_third_of_the_window_until_its_blocks_are_final() {
 #[test]
 fn limit_the_bytes_that_one_center_has_in_flight() {
     let forge = Forge::create_small(LockRule::Unlock);
-    let (mut replica, mut block) = (forge.start_voter(StoredState::Provisioned), forge.get_genesis_block());
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let mut block = forge.get_genesis_block();
     let mut size = 0;
     for _ in 0..100 {
         block = forge.build_block(&block, 1, vec![create_large_anchor(&forge, get_log(0), &mut size)]);
@@ -85,7 +89,8 @@ fn limit_the_bytes_that_one_center_has_in_flight() {
 #[test]
 fn admit_one_rejoin_of_a_satellite_at_a_time() {
     let forge = Forge::create_small(LockRule::Unlock);
-    let (mut replica, satellite) = (forge.start_voter(StoredState::Provisioned), NodeId(4));
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let satellite = NodeId(4);
     let create_rejoin = |previous_incarnation| {
         let request = RejoinRequest { satellite, previous_incarnation, nonce: [0; 16] };
         let signature = forge.fleet.context.sign_ed25519(&*forge.create_signer(satellite), &request);
@@ -118,7 +123,7 @@ fn restore_stored_blocks_that_exceed_every_quota() {
     let prefix = bytes.strip_suffix(&encode_tail(Vec::new())[..]).unwrap();
     let stored = codec::decode(&[prefix, &encode_tail(chain.iter().map(sign_block).collect())].concat()).unwrap();
     let status = forge.start_voter(stored).get_status();
-    assert_eq!((status.standing, status.tip_height), (Standing::Voting, 202));
+    assert_eq!((status.voting_status, status.tip_height), (VotingStatus::Voting, 202));
 }
 
 #[test]
@@ -141,7 +146,8 @@ fn propose_at_once_for_a_center_beside_a_flooding_one() {
 #[test]
 fn keep_the_early_anchor_of_a_center_beside_a_flooding_one() {
     let forge = Forge::create_small(LockRule::Unlock);
-    let (mut replica, now) = (forge.start_voter(StoredState::Provisioned), MissionTime::ZERO);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let now = MissionTime::ZERO;
     replica.submit_item(now, forge.create_anchor(get_log(1), 8, 16));
     for size in 1..3000 {
         replica.submit_item(now, forge.create_anchor(get_log(0), size, size + 1));
@@ -188,7 +194,10 @@ fn measure_flood(flood: Flood) -> (usize, u64) {
         true
     });
     network.log_sizes.remove(&get_log(0));
-    let (mut size, mut block_count, mut samples, mut max_wait_minutes) = (0, 0, Vec::new(), 0);
+    let mut size = 0;
+    let mut block_count = 0;
+    let mut samples = Vec::new();
+    let mut max_wait_minutes = 0;
     for minute in 1..=30 * 60 {
         // The honest leader of the test network proposes on each full minute.
         network.run_until(MissionTime(minute * MINUTE_MS + MINUTE_MS / 4));

@@ -97,7 +97,7 @@ fn run_seed(seed: u64) -> (usize, u16) {
         }
         // A twin that has noticed the other starts over, and so signs again whatever it signed before.
         for &twin in &twins {
-            if network.replicas[&twin].get_status().standing == Standing::Rejoining {
+            if network.replicas[&twin].get_status().voting_status == VotingStatus::Rejoining {
                 network.start_node(twin, StoredState::Provisioned);
             }
         }

@@ -97,9 +97,9 @@ fn vote_only_with_readmission_and_its_base_and_a_later_view() {
         ];
         let last_message = messages.remove(last_index);
         messages.into_iter().for_each(|message| deliver(&mut replica, message));
-        assert_eq!(replica.get_status().standing, Standing::Rejoining, "without message {last_index}");
+        assert_eq!(replica.get_status().voting_status, VotingStatus::Rejoining, "without message {last_index}");
         deliver(&mut replica, last_message);
-        assert_eq!((replica.get_status().standing, replica.is_voting()), (Standing::Readmitted, false));
+        assert_eq!((replica.get_status().voting_status, replica.is_voting()), (VotingStatus::Readmitted, false));
     }
 }
 
@@ -130,11 +130,11 @@ fn ignore_readmission_of_an_earlier_start_or_without_enough_signatures() {
     let mut wiped_again = Replica::new(config, StoredState::Lost, MissionTime::ZERO);
     deliver(&mut wiped_again, forge.sign_block(&base, None));
     deliver_all(&mut wiped_again, &forge, &base, Item::Governance(signed.clone()));
-    assert_eq!(wiped_again.get_status().standing, Standing::Rejoining);
+    assert_eq!(wiped_again.get_status().voting_status, VotingStatus::Rejoining);
 
     Arc::make_mut(&mut signed).signatures.pop();
     deliver_all(&mut replica, &forge, &base, Item::Governance(signed));
-    assert_eq!(replica.get_status().standing, Standing::Rejoining);
+    assert_eq!(replica.get_status().voting_status, VotingStatus::Rejoining);
 }
 
 #[test]

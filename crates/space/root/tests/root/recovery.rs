@@ -45,7 +45,7 @@ fn resume_after_all_nodes_restart_at_once() {
 fn count_a_rejoined_satellite_toward_the_quorum() {
     let (mut network, _) = start_fleet(2);
     network.start_node(NodeId(3), StoredState::Lost);
-    assert_eq!(network.get_replica(3).get_status().standing, Standing::Rejoining);
+    assert_eq!(network.get_replica(3).get_status().voting_status, VotingStatus::Rejoining);
     wait_for_incarnation(&mut network, 3);
     network.stop_nodes(&[6, 7].map(NodeId));
     network.wait_for_finality(48);
@@ -73,7 +73,7 @@ fn replace_a_proposer_that_lost_its_disk() {
 fn treat_the_disk_of_another_node_as_lost() {
     let (mut network, _) = start_fleet(5);
     network.start_node(NodeId(3), StoredState::Restored(network.disks[&NodeId(4)].clone()));
-    assert_eq!(network.get_replica(3).get_status().standing, Standing::Rejoining);
+    assert_eq!(network.get_replica(3).get_status().voting_status, VotingStatus::Rejoining);
 }
 
 #[test]

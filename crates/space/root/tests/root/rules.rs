@@ -50,7 +50,8 @@ fn vote_only_in_the_current_view() {
 #[test]
 fn reject_block_with_uncertified_anchor_or_altered_items() {
     let forge = Forge::create_small(LockRule::Unlock);
-    let (mut replica, genesis) = (forge.start_voter(StoredState::Provisioned), forge.get_genesis_block());
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let genesis = forge.get_genesis_block();
     let mut log = orbital_fixtures::FillerLog::default();
     log.fill_to_size(8);
     let minority_anchor = Item::Anchor(forge.fleet.sign_anchor(&log, TestFleet::LOG, 0, 1..=4).into());
@@ -107,7 +108,8 @@ fn count_votes_for_descendants_toward_their_ancestors() {
 fn count_no_vote_toward_an_earlier_view_or_another_branch() {
     let forge = Forge::create_small(LockRule::Unlock);
     let (mut replica, chain) = start_with_chain(&forge, 1);
-    let (later, rival) = (forge.build_child(&chain[0], 2, 0), forge.build_child(&forge.get_genesis_block(), 1, 1));
+    let later = forge.build_child(&chain[0], 2, 0);
+    let rival = forge.build_child(&forge.get_genesis_block(), 1, 1);
     deliver(&mut replica, forge.certify_view(2, QUORUM));
     [&later, &rival].into_iter().for_each(|block| deliver(&mut replica, forge.sign_block(block, None)));
     for (voter, block) in [(2, &chain[0]), (3, &later), (4, &rival)] {
@@ -240,7 +242,7 @@ fn sign_nothing_before_a_state_exchange() {
     let forge = Forge::create_small(LockRule::Unlock);
     let mut replica = Replica::new(forge.create_config(NodeId(1)), StoredState::Provisioned, MissionTime::ZERO);
     deliver(&mut replica, forge.sign_block(&forge.build_child(&forge.get_genesis_block(), 1, 0), None));
-    assert_eq!((replica.get_status().standing, replica.take_durable_state()), (Standing::Starting, None));
+    assert_eq!((replica.get_status().voting_status, replica.take_durable_state()), (VotingStatus::Starting, None));
     deliver(&mut replica, Message::Summary(Default::default()));
     assert!(replica.take_durable_state().is_some() && find_own_vote(&replica, Phase::Prepare).is_some());
 }
@@ -253,17 +255,17 @@ fn rejoin_on_an_own_signature_beyond_the_disk() {
     let mut forged = forge.sign_votes(Phase::Prepare, &unknown, &[2]);
     forged[0].voter = NodeId(1);
     let cases = [
-        (Message::Votes(forge.sign_votes(Phase::Prepare, &chain[0], &[1])), Standing::Voting),
-        (Message::Votes(forged), Standing::Voting),
-        (Message::Votes(forge.sign_votes(Phase::Prepare, &unknown, &[1])), Standing::Rejoining),
-        (Message::Votes(forge.sign_votes(Phase::Commit, &chain[0], &[1])), Standing::Rejoining),
-        (Message::Reports(vec![forge.sign_report(1, 2, Position::default())]), Standing::Rejoining),
-        (forge.create_jump(&unknown, &[1, 2, 3]), Standing::Rejoining),
+        (Message::Votes(forge.sign_votes(Phase::Prepare, &chain[0], &[1])), VotingStatus::Voting),
+        (Message::Votes(forged), VotingStatus::Voting),
+        (Message::Votes(forge.sign_votes(Phase::Prepare, &unknown, &[1])), VotingStatus::Rejoining),
+        (Message::Votes(forge.sign_votes(Phase::Commit, &chain[0], &[1])), VotingStatus::Rejoining),
+        (Message::Reports(vec![forge.sign_report(1, 2, Position::default())]), VotingStatus::Rejoining),
+        (forge.create_jump(&unknown, &[1, 2, 3]), VotingStatus::Rejoining),
     ];
     for (message, expected) in cases {
         let mut replica = replica.clone();
         deliver(&mut replica, message.clone());
-        assert_eq!(replica.get_status().standing, expected, "after {message:?}");
+        assert_eq!(replica.get_status().voting_status, expected, "after {message:?}");
     }
 }
 
@@ -281,7 +283,7 @@ fn resume_only_on_a_final_request_with_the_fresh_nonce() {
     let mut replica = forge.start_voter(StoredState::Lost);
     let replayed = forge.build_block(&forge.get_genesis_block(), 1, vec![old_request]);
     deliver(&mut replica, forge.create_jump(&replayed, QUORUM));
-    assert_eq!(replica.get_status().standing, Standing::Rejoining);
+    assert_eq!(replica.get_status().voting_status, VotingStatus::Rejoining);
 
     let fresh = forge.build_block(&replayed, 1, vec![find_request(&replica).unwrap()]);
     deliver(&mut replica, forge.sign_block(&fresh, None));

@@ -125,7 +125,8 @@ const LONG_CHAIN_LENGTH: u64 = 256;
 
 fn start_voter_with_long_chain() -> Replica {
     let forge = Forge::create_small(LockRule::Unlock);
-    let (mut replica, mut block) = (forge.start_voter(StoredState::Provisioned), forge.get_genesis_block());
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let mut block = forge.get_genesis_block();
     for height in 0..LONG_CHAIN_LENGTH {
         block = forge.build_child(&block, 1, height as u16 % 8);
         deliver(&mut replica, forge.sign_block(&block, None));
@@ -143,7 +144,8 @@ fn poll_block_heights(replica: &mut Replica, now: MissionTime, peer: NodeId) -> 
 
 #[test]
 fn exceed_pass_budget_only_for_first_copy_of_each_block() {
-    let (mut replica, peer) = (start_voter_with_long_chain(), NodeId(2));
+    let mut replica = start_voter_with_long_chain();
+    let peer = NodeId(2);
     replica.open_session(MissionTime::ZERO, peer, SessionKind::Pass);
     for (minute, budget, expected_count) in [
         (0, BudgetState::AtBlockLimit, 0),
@@ -160,7 +162,9 @@ fn exceed_pass_budget_only_for_first_copy_of_each_block() {
 
 #[test]
 fn start_one_way_pass_at_oldest_block_only_while_stalled() {
-    let (mut replica, peer, mut oldest_count) = (start_voter_with_long_chain(), NodeId(2), 0);
+    let mut replica = start_voter_with_long_chain();
+    let peer = NodeId(2);
+    let mut oldest_count = 0;
     for now in (0..40).map(|hour| MissionTime(hour * HOUR_MS)) {
         replica.open_session(now, peer, SessionKind::Pass);
         replica.mark_session_one_way(peer);

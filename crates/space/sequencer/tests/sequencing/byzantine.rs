@@ -7,7 +7,8 @@ use orbital_root::{Block, Heartbeat, Item, Proposal, Proposer, Replica};
 
 /// Returns a block that holds only the next anchor of the first center.
 fn build_own_block(fleet: &TestFleet, root: &Replica) -> Proposal {
-    let (size, mut log) = (root.get_tip().state.chain.logs[&TestFleet::LOG].get_size(), FillerLog::default());
+    let size = root.get_tip().state.chain.logs[&TestFleet::LOG].get_size();
+    let mut log = FillerLog::default();
     log.fill_to_size(size + 1);
     let anchor = Item::Anchor(fleet.sign_anchor(&log, TestFleet::LOG, size, 1..=5).into());
     Proposal::Block(Block::build(&fleet.context, root.get_tip(), root.get_view(), [anchor]))
@@ -24,7 +25,8 @@ fn forge_share(network: &Network, index: usize) -> orbital_sequencer::Message {
     const SHARE_TAG: u8 = 1;
     let centers = network.fleet.genesis.registry.centers.iter();
     let gateways: Vec<_> = centers.map(|(node, center)| (*node, center.gateway.clone())).collect();
-    let (instance, committed) = (codec::hash_value("orbital/1/sequencer", &gateways), create_highest_proposal());
+    let instance = codec::hash_value("orbital/1/sequencer", &gateways);
+    let committed = create_highest_proposal();
     let signer = network.fleet.create_signer(KeyOwner::Gateway(network.get_node(index)));
     let signature = signer.sign_bls(&committed.1.compute_message(&network.fleet.context));
     codec::decode(&codec::encode(&(instance, SHARE_TAG, committed, signature, false))).unwrap()
@@ -72,7 +74,8 @@ fn replace_censoring_leader_that_commits_within_every_timeout() {
 fn continue_after_two_gateways_attest_greatest_height() {
     let mut network = Network::new(6, 0);
     for (sender, recipient) in [4, 5].into_iter().flat_map(|sender| (0..4).map(move |recipient| (sender, recipient))) {
-        let (peer, share) = (network.get_node(sender), forge_share(&network, sender));
+        let peer = network.get_node(sender);
+        let share = forge_share(&network, sender);
         network.gateways[recipient].as_mut().unwrap().sequencer.handle_message(peer, share);
     }
     assert_anchored_within(&mut network, 250);
@@ -84,7 +87,8 @@ fn discard_stored_proposal_above_committed_height() {
     (0..6).for_each(|index| network.stop_gateway(index));
     for disk in &mut network.disks {
         // The record ends with its latest proposal, which is a heartbeat too.
-        let (mut bytes, tail) = (codec::encode(&disk.sequencer), codec::encode(&create_highest_proposal()));
+        let mut bytes = codec::encode(&disk.sequencer);
+        let tail = codec::encode(&create_highest_proposal());
         bytes.splice(bytes.len() - tail.len().., tail);
         disk.sequencer = codec::decode(&bytes).unwrap();
     }
@@ -96,7 +100,8 @@ fn discard_stored_proposal_above_committed_height() {
 #[test]
 fn continue_while_one_gateway_fills_every_inbox() {
     let mut network = Network::new(6, 0);
-    let (peer, share) = (network.get_node(5), forge_share(&network, 5));
+    let peer = network.get_node(5);
+    let share = forge_share(&network, 5);
     network.stop_gateway(5);
     network.inbox_flood = Some((peer, share));
     assert_anchored_within(&mut network, 250);

@@ -98,7 +98,8 @@ impl Network {
             return;
         }
         self.start_count += 1;
-        let (node, entropy) = (self.get_node(index), codec::hash_value("test", &self.start_count).0);
+        let node = self.get_node(index);
+        let entropy = codec::hash_value("test", &self.start_count).0;
         let signer = self.fleet.create_signer(KeyOwner::Gateway(node));
         let config = ReplicaConfig {
             genesis: Arc::new(self.fleet.genesis.clone()),
@@ -203,7 +204,8 @@ impl Network {
     fn deliver_messages(&mut self) {
         while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
             let (sender, recipient, message) = entry.remove();
-            let (peer, censorship) = (self.get_node(sender), self.censorship);
+            let peer = self.get_node(sender);
+            let censorship = self.censorship;
             let gateway = self.gateways[recipient].as_mut().unwrap();
             match message {
                 WanMessage::Root(_) if censorship.is_some_and(|(index, _)| index == recipient) => {}

@@ -112,7 +112,8 @@ impl<'a> Automaton<'a> {
     }
 
     fn intern_state(&mut self, mut replica: Replica, disk: Option<Arc<DurableState>>, mut history: History) -> u32 {
-        let (tree, disk) = (self.tree, replica.take_durable_state().or(disk));
+        let tree = self.tree;
+        let disk = replica.take_durable_state().or(disk);
         for phase in Phase::ALL {
             // The adversary delivers no single votes, so every vote is the replica's own.
             for vote in replica.list_newest_votes(phase).map(|vote| vote.statement.block) {
@@ -162,8 +163,11 @@ impl<'a> Automaton<'a> {
         if let Some(&Some(next)) = self.states[state_index as usize].transitions.get(action_index as usize) {
             return next;
         }
-        let (tree, state) = (self.tree, &self.states[state_index as usize]);
-        let (mut replica, mut disk, mut history) = (state.replica.clone(), state.disk.clone(), state.history.clone());
+        let tree = self.tree;
+        let state = &self.states[state_index as usize];
+        let mut replica = state.replica.clone();
+        let mut disk = state.disk.clone();
+        let mut history = state.history.clone();
         let node = history.node;
         let action = self.actions[action_index as usize].clone();
         let is_deferrable = !matches!(action, Action::Restart | Action::Wipe | Action::EnterView { .. });
@@ -173,7 +177,9 @@ impl<'a> Automaton<'a> {
                     tree.forge.start_node(node, disk.clone().map_or(StoredState::Provisioned, StoredState::Restored));
             }
             Action::Wipe if node == WIPED_SATELLITE && !history.is_wiped => {
-                (replica, disk, history.is_wiped) = (tree.forge.start_node(node, StoredState::Lost), None, true);
+                replica = tree.forge.start_node(node, StoredState::Lost);
+                disk = None;
+                history.is_wiped = true;
             }
             Action::Wipe => {}
             Action::EnterView { committee_epoch, view_number } => {
@@ -227,7 +233,8 @@ impl<'a> Automaton<'a> {
 
     pub fn list_actions(&self, histories: [&History; 3], current_view_number: u16) -> Vec<Action> {
         let count_signers = |phase, block| count_signers(histories, phase, block).min(QUORUM_SIZE);
-        let (shape, is_wiped) = (&self.tree.shape, histories.iter().any(|history| history.is_wiped));
+        let shape = &self.tree.shape;
+        let is_wiped = histories.iter().any(|history| history.is_wiped);
         let mut actions = vec![Action::Restart, Action::Wipe];
         for (spec, block) in shape.0.iter().zip(1..).filter(|(spec, _)| spec.view_number <= current_view_number) {
             let BlockHeader { committee_epoch, view, .. } = self.tree.blocks[block].header;
@@ -285,7 +292,8 @@ impl<'a> Automaton<'a> {
     /// Returns the states that silent steps reach from `starts`, which share one history, and the states one signature
     /// further. Both lists have the nearest state first.
     pub fn list_reachable_states(&mut self, starts: &[u32], actions: &[u32]) -> (Vec<u32>, Vec<u32>) {
-        let (mut silent, mut signed) = (starts.to_vec(), Vec::new());
+        let mut silent = starts.to_vec();
+        let mut signed = Vec::new();
         let mut seen: HashSet<u32> = starts.iter().copied().collect();
         let mut index = 0;
         while let Some(&state) = silent.get(index) {
@@ -320,5 +328,5 @@ fn summarize_replica(replica: &Replica) -> (Hash, Vec<Message>) {
     // The summary shows whether there is a proof, and which one it is has no effect either.
     messages.retain(|message| !matches!(message, Message::Equivocation(_)));
     let locks = Vec::from_iter(replica.list_checkpoint_locks());
-    (Hash::compute(&codec::encode(&(&messages, replica.get_standing() as u8, locks))), messages)
+    (Hash::compute(&codec::encode(&(&messages, replica.get_voting_status() as u8, locks))), messages)
 }

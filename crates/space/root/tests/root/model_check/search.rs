@@ -239,7 +239,8 @@ impl<'a> Model<'a> {
 
     /// Returns a group for each of `states` that no earlier one reaches by silent steps.
     fn select_earliest_states(&mut self, states: Vec<u32>, actions: &[u32]) -> Vec<u32> {
-        let (mut covered, mut groups) = (HashSet::new(), Vec::new());
+        let mut covered = HashSet::new();
+        let mut groups = Vec::new();
         for state in states {
             if !covered.contains(&state) {
                 covered.extend(self.automaton.list_reachable_states(&[state], actions).0);

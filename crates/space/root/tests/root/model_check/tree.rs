@@ -133,7 +133,8 @@ impl<'a> ModelTree<'a> {
         let complaint = Complaint { committee_epoch, target, period: 0 };
         let sign_complaint = |signer| (signer, self.sign_statement(committee_epoch, signer, &complaint));
         let signatures = list_other_satellites(INTACT_SATELLITE).map(sign_complaint).collect();
-        let (context, committee) = (&self.forge.fleet.context, &self.forge.genesis.registry.committee);
+        let context = &self.forge.fleet.context;
+        let committee = &self.forge.genesis.registry.committee;
         Message::View(Arc::new(ViewCertificate::aggregate(context, committee, complaint, &signatures).unwrap()))
     }
 
