@@ -1,7 +1,7 @@
 //! The settings and keys of a validator.
 
 use crate::CopyKind;
-use orbital_finality::SpillStorage;
+use orbital_finality::{AnchorLimit, SpillStorage};
 use orbital_ledger::Limits;
 use orbital_protocol::{ledger::list_mirror_centers, *};
 use std::{sync::Arc, time::Duration};
@@ -10,6 +10,8 @@ use std::{sync::Arc, time::Duration};
 const MAX_COMMAND_DELAY: Duration = Duration::from_secs(50);
 /// A healthy mirror needs up to this wall time, however fast the mission clock runs.
 const MIN_COMMAND_WALL_DELAY: Duration = Duration::from_secs(1);
+/// The encoded entries per second of wall time that a mirror has to copy: 28,000 digests, or 10 Mbit/s on the WAN.
+const MIRROR_REFERENCE_BYTES_PER_S: f64 = 1e6;
 /// A mirror that has not grown for this mission time counts as dead. A chunk arrives sooner or times out.
 const MIRROR_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_MIRROR_STALL_WALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,8 +63,13 @@ impl NodeConfig {
         logs.find_map(|log| self.find_member(head, *log)).map_or(0, |(_, index)| index)
     }
 
-    pub(crate) fn get_max_command_delay_ms(&self) -> u64 {
-        MAX_COMMAND_DELAY.max(MIN_COMMAND_WALL_DELAY.mul_f64(self.clock_speed)).as_millis() as u64
+    pub(crate) fn create_anchor_limit(&self, mirrored_size: u64) -> AnchorLimit {
+        let max_command_delay = MAX_COMMAND_DELAY.max(MIN_COMMAND_WALL_DELAY.mul_f64(self.clock_speed));
+        AnchorLimit::Mirrored {
+            size: mirrored_size,
+            max_command_delay_ms: max_command_delay.as_millis() as u64,
+            reference_bytes_per_s: (MIRROR_REFERENCE_BYTES_PER_S / self.clock_speed).ceil() as u64,
+        }
     }
 
     /// Returns a wall time, or `None` if anchors wait for no mirror.

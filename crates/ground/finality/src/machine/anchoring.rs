@@ -1,6 +1,6 @@
 //! Anchor rounds: when to sign, the exchange of shares, and the delivery of certified anchors to gateways.
 
-use super::{Finality, FinalityError, PeerMessage};
+use super::{CommandDelay, Finality, FinalityError, PeerMessage};
 use crate::schedule;
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
@@ -14,10 +14,13 @@ const ROUTINE_DELAY_FACTOR: u64 = 72;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum AnchorLimit {
     Unlimited,
-    /// Those up to `size`. A larger one that has a hazardous command waits for `max_command_delay_ms` at most.
+    /// Those up to `size`. A larger one waits.
     Mirrored {
         size: u64,
+        /// How long the mirror can delay a hazardous command.
         max_command_delay_ms: u64,
+        /// The encoded entries per mission second that a mirror has to copy. It is not charged for a faster burst.
+        reference_bytes_per_s: u64,
     },
     /// None, because its disk may be old.
     Suspended,
@@ -104,6 +107,7 @@ impl Finality {
         }
         let local_size = if has_reached_cut { None } else { Some(*round.local_size.get_or_insert(self.size)) };
         let Round { cut, mirror_wait, .. } = *round;
+        self.credit_mirror(view, now)?;
         let start_time = mirror_wait.map_or(now, |wait| wait.start_time);
         let max_size = match self.get_size_limit(start_time) {
             Some((size, end_time)) if now < end_time => size,
@@ -158,19 +162,33 @@ impl Finality {
 
     /// Returns the largest size to sign, and when that limit ends for a share that has waited since `start_time`.
     fn get_size_limit(&self, start_time: MissionTime) -> Option<(u64, MissionTime)> {
-        let AnchorLimit::Mirrored { size, max_command_delay_ms } = self.anchor_limit else { return None };
-        let end_time = match self.command_cut {
-            Some((index, cut)) if index >= self.anchors.get_anchored_size() => cut.add_ms(max_command_delay_ms),
-            _ => start_time.add_ms(max_command_delay_ms * ROUTINE_DELAY_FACTOR),
+        let AnchorLimit::Mirrored { size, max_command_delay_ms, .. } = self.anchor_limit else { return None };
+        let max_delay_ms = max_command_delay_ms * ROUTINE_DELAY_FACTOR;
+        let end_time = match &self.command_delay {
+            Some(delay) if delay.index >= self.anchors.get_anchored_size() => {
+                delay.cut.add_ms((delay.credit_ms + max_command_delay_ms).min(max_delay_ms))
+            }
+            _ => start_time.add_ms(max_delay_ms),
         };
         Some((size, end_time))
+    }
+
+    fn credit_mirror(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), MerkleError> {
+        let unanchored = self.anchors.get_anchored_size()..self.size;
+        if let AnchorLimit::Mirrored { size, reference_bytes_per_s, .. } = self.anchor_limit
+            && let Some(delay) = &mut self.command_delay
+            && unanchored.contains(&delay.index)
+        {
+            delay.record_progress(view, now, unanchored, size, reference_bytes_per_s)?;
+        }
+        Ok(())
     }
 
     /// Discards the timers after the clock has stepped back, since they would be late by the size of the step.
     fn follow_clock(&mut self, now: MissionTime) {
         if now.add_ms(self.get_parameters().anchor_delay_ms) < self.last_input_time {
             self.last_commit_time = self.last_commit_time.min(now);
-            self.command_cut = None;
+            self.command_delay = None;
             self.round = None;
         }
         self.last_input_time = now;
@@ -193,9 +211,10 @@ impl Finality {
             period_ms = parameters.anchor_delay_ms;
             let time = view.read_time(index)?;
             cut = cut.min(schedule::compute_cut(time, period_ms, parameters));
-            if self.command_cut.is_none_or(|(known_index, _)| known_index != index) {
+            if self.command_delay.as_ref().is_none_or(|delay| delay.index != index) {
                 let local_time = time.min(self.last_commit_time);
-                self.command_cut = Some((index, schedule::compute_cut(local_time, period_ms, parameters)));
+                let command_cut = schedule::compute_cut(local_time, period_ms, parameters);
+                self.command_delay = Some(CommandDelay::new(index, command_cut));
             }
         }
         if self.closing_size.is_some() {

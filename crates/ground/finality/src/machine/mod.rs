@@ -2,6 +2,7 @@
 
 mod anchoring;
 mod branches;
+mod command_delay;
 mod governance;
 mod plan_changes;
 mod witnessed;
@@ -17,6 +18,7 @@ use crate::{
 };
 use anchoring::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
+use command_delay::CommandDelay;
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
 use std::{io, sync::Arc};
@@ -87,8 +89,7 @@ pub struct Finality {
     anchor_limit: AnchorLimit,
     durable_size: u64,
     due_size: u64,
-    /// The index of the first hazardous command that had no anchor, and when its anchor became due.
-    command_cut: Option<(u64, MissionTime)>,
+    command_delay: Option<CommandDelay>,
     detector: ForkDetector,
     commands: CommandTracker,
     gateway_entries: GatewayEntryTracker,
@@ -131,7 +132,7 @@ impl Finality {
             anchor_limit: AnchorLimit::Unlimited,
             durable_size: u64::MAX,
             due_size: 0,
-            command_cut: None,
+            command_delay: None,
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
             gateway_entries: GatewayEntryTracker::default(),

@@ -12,7 +12,7 @@ fn set_limit(branch: &mut Branch, limit: AnchorLimit) {
 }
 
 fn set_mirrored_size(branch: &mut Branch, size: u64) {
-    set_limit(branch, AnchorLimit::Mirrored { size, max_command_delay_ms: 50_000 });
+    set_limit(branch, AnchorLimit::Mirrored { size, max_command_delay_ms: 50_000, reference_bytes_per_s: 1_000_000 });
 }
 
 /// Two faulty validators can make an anchor of any three shares.
@@ -67,6 +67,52 @@ fn delay_a_command_behind_a_waiting_anchor_by_50_seconds() {
     run_until_deadline(&mut branch);
     assert_eq!(branch.now, MissionTime::from_seconds(1_320 + 50));
     assert!(branch.nodes[0].machine.get_anchored_size() > index);
+}
+
+/// Logs 20,000 entries/s for 300 s, `burst_rate` more in the last 20 s, and then a burn. The mirror starts at size 0, and
+/// `get_mirrored_size` takes the seconds since the burn's anchor was due. Returns that time for the first share, and
+/// whether the mirror then held all that it signs.
+fn measure_command_delay(burst_rate: u64, get_mirrored_size: impl Fn(u64) -> u64) -> (u64, bool) {
+    let mut branch = Branch::new(&create_fleet(), &ALL);
+    set_mirrored_size(&mut branch, 0);
+    for time_s in 1..=300u64 {
+        branch.log.fill_to_size(20_000 * time_s + burst_rate * time_s.saturating_sub(280));
+        branch.commit_action(time_s, "load");
+    }
+    let index = branch.commit_entry(300, create_command(&branch.fleet, BURN_APID, 2));
+    for delay_s in 0.. {
+        branch.now = MissionTime::from_seconds(320 + delay_s);
+        let mirrored_size = get_mirrored_size(delay_s).min(index + 1);
+        set_mirrored_size(&mut branch, mirrored_size);
+        if get_largest_share_size(&branch) > 0 {
+            assert_eq!(branch.nodes[0].machine.get_anchored_size(), index + 1);
+            return (delay_s, mirrored_size > index);
+        }
+    }
+    unreachable!("the range has no end")
+}
+
+#[test]
+fn delay_a_command_until_a_delivering_mirror_has_copied_a_burst() {
+    for entries_per_s in [29_000, 50_000, 200_000] {
+        let expected_s = 20_400_002u64.div_ceil(entries_per_s);
+        assert_eq!(measure_command_delay(1_000_000, |delay_s| 5_600_000 + delay_s * entries_per_s), (expected_s, true));
+    }
+}
+
+#[test]
+fn delay_a_command_by_50_seconds_once_the_mirror_of_a_burst_stops_delivering() {
+    assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s), (50, false));
+    assert_eq!(measure_command_delay(1_000_000, |delay_s| 200_000 * delay_s.min(100) + delay_s), (150, false));
+    // The same entries are claimed again and again.
+    assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s % 2 * 10_000_000), (51, false));
+}
+
+#[test]
+fn delay_a_command_by_50_seconds_for_a_backlog_that_the_mirror_has_caused() {
+    for entries_per_s in [1, 29_000, 100_000] {
+        assert_eq!(measure_command_delay(0, |delay_s| delay_s * entries_per_s), (50, false));
+    }
 }
 
 #[test]

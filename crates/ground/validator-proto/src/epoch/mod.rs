@@ -416,7 +416,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         };
         match self.view.mirror_progress.and_then(|progress| progress.anchor_limit) {
             _ if !may_sign => AnchorLimit::Suspended,
-            Some(size) => AnchorLimit::Mirrored { size, max_command_delay_ms: self.config.get_max_command_delay_ms() },
+            Some(size) => self.config.create_anchor_limit(size),
             None => AnchorLimit::Unlimited,
         }
     }
