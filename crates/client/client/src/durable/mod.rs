@@ -99,7 +99,7 @@ impl EventSender {
 /// submitter of that outbox resumes.
 ///
 /// While one center works, each entry is logged once and in order, also through crashes of this process. A change of
-/// center, or an epoch that ends without a closing entry, can log the submission in flight twice.
+/// center, or an epoch that ends without a closing entry, can log the submissions in flight twice.
 ///
 /// ```no_run
 /// use orbital_client::{Client, DurableOptions, Outbox, OutboxLimits};

@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 /// Each candidate center is probed this much later than the previous one.
 const PROBE_STAGGER: Duration = Duration::from_millis(250);
 
-/// The exclusive right to submit, at the center in use. Only one submission is in flight, so that after a restart the
-/// receipt of any new one shows that the previous run's last one is either in the log or can never be.
+/// The exclusive right to submit, at the center in use. The submissions in flight form one stream, so that after a restart
+/// the receipt of any new one shows that each of them is either in the log or can never be.
 pub struct SubmissionRoute {
     submitter: Arc<Submitter>,
     failover_timeout: Duration,

@@ -1,22 +1,30 @@
 //! Submits the pending entries of an outbox, oldest first.
 
-use super::outbox::{ReceiptSpan, Stage, StoredBatch};
+use super::outbox::{ReceiptSpan, Stage, StoredBatch, count_submission_entries};
 use super::route::{fetch_sequence_bound, retry_operation};
 use super::{Attempt, DurableEvent, OutboxError, SequenceBound, SharedSubmitter, SubmissionRoute};
 use crate::{Acknowledgement, ClientError, SubmissionLookup};
 use orbital_protocol::{Entry, LogId, Submission};
 use std::convert::Infallible;
+use std::ops::Range;
 use tokio::time::sleep;
 
+/// The submissions of one round trip. They carry 20,000 digests/s to a center that is 1.6 s away, and a submitter never
+/// refuses so few as overload.
+const MAX_SUBMISSION_COUNT: usize = 8;
+
 impl SharedSubmitter {
-    /// Logs `recovery_entry`, and then looks up the previous run's last submission, which can no longer be committed.
+    /// Logs `recovery_entry`, and then looks up the previous run's last submissions. None of them can be committed any
+    /// more, since each but the first is valid only directly after its predecessor.
     pub(super) async fn recover_attempt(
         &self,
         route: &mut SubmissionRoute,
         recovery_entry: Entry,
     ) -> Result<(), OutboxError> {
         let acknowledgement = loop {
-            if let Some(acknowledgement) = submit_batch(route, vec![recovery_entry.clone()]).await {
+            let entries = vec![recovery_entry.clone()];
+            let result = route.get_submitter().submit_entries(entries.clone());
+            if let Some(acknowledgement) = wait_for_receipt(route, entries, result).await {
                 break acknowledgement;
             }
         };
@@ -25,26 +33,52 @@ impl SharedSubmitter {
                 contents.set_stage(number..number + 1, Some(create_stage(&acknowledgement)));
             }
         });
-        let Some(Attempt { start, numbers }) = self.outbox.read_state(|state| state.attempt.clone()) else {
+        let Some(mut attempt) = self.outbox.read_state(|state| state.attempt.clone()) else {
             return Ok(());
         };
-        let mut entries = Vec::new();
-        while numbers.start + (entries.len() as u64) < numbers.end {
-            match self.outbox.read_batch(numbers.start + entries.len() as u64..numbers.end).await? {
-                StoredBatch::Entries(batch) => entries.extend(batch),
-                StoredBatch::Missing(_) => return Ok(()),
-            }
+        if attempt.start.log.center != route.get_center() {
+            return Ok(());
         }
-        if start.log.center == route.get_center()
-            && let Some(Some(acknowledgement)) =
-                route.run_with_failover(retry_operation(|| self.find_attempt(start, entries.clone()))).await
-        {
-            self.outbox.update_contents(|contents| {
-                contents.set_stage(numbers, Some(create_stage(&acknowledgement)));
-                contents.set_attempt(None);
-            });
+        for entries in self.read_submissions(attempt.numbers.clone()).await? {
+            let find_receipt = retry_operation(|| self.find_attempt(attempt.start, entries.clone()));
+            let Some(Some(acknowledgement)) = route.run_with_failover(find_receipt).await else { break };
+            self.record_receipt(&mut attempt, &acknowledgement);
         }
         Ok(())
+    }
+
+    /// Divides the start of `numbers` into submissions, up to the first missing entry. The division depends only on the
+    /// entries, so that a later run finds the same submissions.
+    async fn read_submissions(&self, mut numbers: Range<u64>) -> Result<Vec<Vec<Entry>>, OutboxError> {
+        let mut submissions = Vec::new();
+        let mut entries = Vec::new();
+        while submissions.len() < MAX_SUBMISSION_COUNT {
+            let entry_count = count_submission_entries(entries.iter());
+            if entry_count == entries.len()
+                && !numbers.is_empty()
+                && let StoredBatch::Entries(batch) = self.outbox.read_batch(numbers.clone()).await?
+            {
+                numbers.start += batch.len() as u64;
+                entries.extend(batch);
+            } else if entry_count > 0 {
+                submissions.push(entries.drain(..entry_count).collect());
+            } else {
+                break;
+            }
+        }
+        Ok(submissions)
+    }
+
+    /// Removes the first submission from `attempt`.
+    fn record_receipt(&self, attempt: &mut Attempt, acknowledgement: &Acknowledgement) {
+        let numbers = attempt.numbers.start..attempt.numbers.start + u64::from(acknowledgement.entry_count);
+        assert!(numbers.end <= attempt.numbers.end, "a receipt for {numbers:?} exceeds {attempt:?}");
+        attempt.numbers.start = numbers.end;
+        attempt.start = get_next_bound(acknowledgement);
+        self.outbox.update_contents(|contents| {
+            contents.set_stage(numbers, Some(create_stage(acknowledgement)));
+            contents.set_attempt((!attempt.numbers.is_empty()).then(|| attempt.clone()));
+        });
     }
 
     async fn find_attempt(
@@ -69,7 +103,7 @@ impl SharedSubmitter {
         }
     }
 
-    /// What arrives while a submission is in flight forms the next one, so there is no batching timer.
+    /// What arrives while submissions are in flight forms the next ones, so there is no batching timer.
     pub(super) async fn submit_pending(&self) -> Result<Infallible, OutboxError> {
         loop {
             self.outbox.wait_for_pending().await?;
@@ -80,24 +114,27 @@ impl SharedSubmitter {
     async fn submit_oldest(&self, route: &mut SubmissionRoute) -> Result<(), OutboxError> {
         let start = route.find_next_submission().await;
         let mut numbers = self.outbox.wait_for_pending().await?;
-        let entries = match self.outbox.read_batch(numbers.clone()).await? {
-            StoredBatch::Entries(entries) => entries,
-            StoredBatch::Missing(entry_count) => {
+        let submissions = self.read_submissions(numbers.clone()).await?;
+        if submissions.is_empty() {
+            if let StoredBatch::Missing(entry_count) = self.outbox.read_batch(numbers.clone()).await? {
                 numbers.end = numbers.start + entry_count;
                 self.events.send_event(DurableEvent::EntriesLost { entry_count });
                 self.outbox.update_contents(|contents| contents.set_stage(numbers, None));
-                return Ok(());
             }
-        };
-        numbers.end = numbers.start + entries.len() as u64;
-        let attempt = Attempt { start, numbers: numbers.clone() };
-        let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(Some(attempt)));
+            return Ok(());
+        }
+        numbers.end = numbers.start + submissions.iter().map(Vec::len).sum::<usize>() as u64;
+        let mut attempt = Attempt { start, numbers };
+        let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(Some(attempt.clone())));
         self.outbox.wait_until_durable(change).await?;
-        if let Some(acknowledgement) = submit_batch(route, entries).await {
-            self.outbox.update_contents(|contents| {
-                contents.set_stage(numbers, Some(create_stage(&acknowledgement)));
-                contents.set_attempt(None);
-            });
+        let submitter = route.get_submitter();
+        let mut results = Vec::new();
+        for entries in &submissions {
+            results.push(submitter.submit_entries(entries.clone()));
+        }
+        for (entries, result) in submissions.into_iter().zip(results) {
+            let Some(acknowledgement) = wait_for_receipt(route, entries, result).await else { break };
+            self.record_receipt(&mut attempt, &acknowledgement);
         }
         Ok(())
     }
@@ -116,13 +153,26 @@ impl SharedSubmitter {
     }
 }
 
-/// Returns `None` if the route has changed instead. A submission whose result stays unknown is repeated.
-async fn submit_batch(route: &mut SubmissionRoute, entries: Vec<Entry>) -> Option<Acknowledgement> {
+/// Submits `entries` again if `first_result` is an error. Returns `None` if the route has changed instead.
+async fn wait_for_receipt(
+    route: &mut SubmissionRoute,
+    entries: Vec<Entry>,
+    first_result: impl Future<Output = Result<Acknowledgement, ClientError>>,
+) -> Option<Acknowledgement> {
     let submitter = route.get_submitter();
-    let acknowledgement =
-        route.run_with_failover(retry_operation(|| submitter.submit_entries(entries.clone()))).await?;
-    route.next_submission = Some(SequenceBound { log: acknowledgement.log, sequence: acknowledgement.sequence + 1 });
+    let submit_until_logged = async {
+        match first_result.await {
+            Ok(acknowledgement) => acknowledgement,
+            Err(_) => retry_operation(|| submitter.submit_entries(entries.clone())).await,
+        }
+    };
+    let acknowledgement = route.run_with_failover(submit_until_logged).await?;
+    route.next_submission = route.next_submission.max(Some(get_next_bound(&acknowledgement)));
     Some(acknowledgement)
+}
+
+fn get_next_bound(acknowledgement: &Acknowledgement) -> SequenceBound {
+    SequenceBound { log: acknowledgement.log, sequence: acknowledgement.sequence + 1 }
 }
 
 fn create_stage(acknowledgement: &Acknowledgement) -> Stage {

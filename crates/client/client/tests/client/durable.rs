@@ -189,3 +189,31 @@ async fn log_submission_in_flight_once_after_restart() {
     log_entries(&fixture.open_submitter(TIMEOUT), [0, 1]).await;
     assert_eq!(fixture.list_digests(LOG), create_entries([0, 0, 1]));
 }
+
+#[tokio::test]
+async fn send_backlog_without_waiting_for_receipts_and_log_it_once_after_restart() {
+    let fixture = Fixture::start_fleet();
+    let commit_three_without_receipt: Behavior = Arc::new(|message, answer_honestly| match message {
+        ClientMessage::Submit(signed) => {
+            if signed.submission.sequence < 3 {
+                answer_honestly();
+            }
+            Vec::new()
+        }
+        _ => answer_honestly(),
+    });
+    fixture.fleet.set_behavior(1..=7, commit_three_without_receipt);
+    // The full submissions are equal, so only their sequence numbers tell them apart.
+    let entries = create_entries((0..=u8::MAX).cycle().take(4 * MAX_SUBMISSION_ENTRY_COUNT + 1));
+    let submitter = fixture.open_submitter(TIMEOUT);
+    submitter.get_outbox().update_contents(|contents| {
+        for entry in &entries {
+            contents.append_entry(entry.clone()).unwrap();
+        }
+    });
+    wait_until(|| fixture.list_digests(LOG).len() == 3 * MAX_SUBMISSION_ENTRY_COUNT).await;
+    submitter.close_submitter().await;
+    fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    limit_time(fixture.open_submitter(TIMEOUT).get_outbox().wait_until_acknowledged()).await.unwrap();
+    assert!(fixture.list_digests(LOG) == entries);
+}

@@ -176,7 +176,7 @@ impl OutboxContents {
     }
 
     /// Returns `None` if the first of `numbers` has left memory.
-    fn list_recent(&self, numbers: &Range<u64>) -> Option<impl Iterator<Item = &Entry>> {
+    fn list_recent(&self, numbers: &Range<u64>) -> Option<impl Iterator<Item = &Entry> + Clone> {
         let offset = numbers.start.checked_sub(self.get_first_recent_number())?;
         Some(self.recent_entries.range(offset as usize..).take((numbers.end - numbers.start) as usize))
     }
@@ -338,11 +338,16 @@ fn find_batch(chunks: &Chunks, numbers: &Range<u64>) -> Option<StoredBatch> {
     Some(collect_batch(consecutive.map_while(|((number, entry), expected)| (number == expected).then_some(entry))))
 }
 
-fn collect_batch<'a>(entries: impl Iterator<Item = &'a Entry>) -> StoredBatch {
+fn collect_batch<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) -> StoredBatch {
+    StoredBatch::Entries(entries.clone().take(count_submission_entries(entries)).cloned().collect())
+}
+
+/// Returns how many of the first `entries` fit in one submission.
+pub(super) fn count_submission_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> usize {
     let mut byte_count = 0;
-    let batch = entries.take(MAX_SUBMISSION_ENTRY_COUNT).take_while(|entry| {
+    let has_capacity = |entry: &&Entry| {
         byte_count += codec::get_encoded_size(*entry);
         byte_count <= MAX_SUBMISSION_BYTES
-    });
-    StoredBatch::Entries(batch.cloned().collect())
+    };
+    entries.take(MAX_SUBMISSION_ENTRY_COUNT).take_while(has_capacity).count()
 }

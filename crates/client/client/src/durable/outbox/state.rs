@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A lower bound on the position of a key's next submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct SequenceBound {
     pub log: LogId,
     pub sequence: u64,
 }
 
-/// The entries `numbers` may have been submitted, as one submission at or after `start`.
+/// The entries `numbers` may have been submitted, in order and at or after `start`. Each submission but the last is full.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
     pub start: SequenceBound,
