@@ -60,9 +60,22 @@ Peak memory was 28 MiB with a million retained digests.
 
 A port held 4,096 packets for up to 250 ms, so a stalled disk capped it at 16,000 packets/s and the kernel dropped the rest. It now holds 8,192.
 
+## Losses before the digest
+
+Two failover runs at 20,000 packets/s forwarded only 97% and 85% of the datagrams, and the gate reported nothing. The fork test paused
+the gate's process, and the socket held half a second. With Linux's default `rmem_max` it holds 25 ms.
+
+| Loss | Chosen | Rejected |
+|---|---|---|
+| The kernel drops datagrams | A thread per port that only reads, 64 MiB behind it, and a socket buffer of 32 MiB | Reading in the gate's task, which also prints, signs and waits for the outbox's lock |
+| Nobody counts those drops | The socket's row in `/proc/net/udp`, every second and at the stop | `SO_RXQ_OVFL` reports a drop only with the next datagram, so the end of a pass stays silent. `SO_MEMINFO` needs `unsafe`. |
+| SIGTERM discards unread input | The socket connects to itself, so the kernel refuses new datagrams and keeps the buffered ones. TCP is read until it pauses. | Reading until the buffer is empty never ends under load |
+| A consumer is cut off after 4,096 packets, and packets without one vanish | 64 MiB per consumer, and a count | Storing packets for an absent consumer: it would show old telemetry as current |
+| 4,096 digests per round trip | Eight submissions in flight, as one stream. The division depends only on the entries, so a restart finds each again, and the disk format is unchanged. | A sliding window: a telecommand needs a moment with nothing in flight |
+
 ## Other centers
 
-The submitter leaves a center only for one that answers a quorum read, so an outage of the gate's own network repeats nothing. The submission in flight may
+The submitter leaves a center only for one that answers a quorum read, so an outage of the gate's own network repeats nothing. The submissions in flight may
 be logged at both. A hazardous command gets one attempt, after a fresh probe: without it, the first burn after a silent outage would always fail.
 
 ## Entries of clients that are gone
@@ -82,4 +95,4 @@ Validators served a losing branch only to a client that knew a leaf's hash. They
 by bisection, and the server keeps one index per branch. Nothing proves where an epoch without a closing entry ended, so a search over one is never complete.
 That would have made every later Python search of the center raise an error, hence the second flag, `is_current`.
 
-The fork test first hung: the gate showed its receipt to the restored validators, which then rightly refused to sign. The test now pauses the gate until the second branch exists.
+The fork test first hung: the gate showed its receipt to the restored validators, which then rightly refused to sign. The test now cuts the gate off from the validators until the second branch exists.

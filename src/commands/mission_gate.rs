@@ -42,8 +42,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 /// Prints one JSON object per line with --json. A closed output does not stop the gate.
 fn print_line(session: &ClientSession, value: &impl serde::Serialize, text: &str) {
-    let json = serde_json::to_string(value).ok().filter(|_| session.is_json);
-    let _output_is_closed = writeln!(std::io::stdout(), "{}", json.as_deref().unwrap_or(text));
+    let line =
+        if session.is_json { &serde_json::to_string(value).expect("an event has only string keys") } else { text };
+    let _output_is_closed = writeln!(std::io::stdout(), "{line}");
 }
 
 fn format_ports(config: &GateConfig) -> String {
@@ -74,6 +75,14 @@ fn format_event(event: &GateEvent) -> String {
         }
         GateEvent::TelemetryDropped { packet_count } => {
             format!("DROPPED: the digests of {packet_count} telemetry packets, because the queue was full")
+        }
+        GateEvent::DatagramsLost { satellite, input, datagram_count } => {
+            format!("LOST: the kernel dropped {datagram_count} datagrams at {input}, a port of satellite {satellite}")
+        }
+        GateEvent::TelemetryUndelivered { satellite, output, packet_count } => {
+            format!(
+                "UNDELIVERED: {packet_count} telemetry packets of satellite {satellite} reached no consumer at {output}"
+            )
         }
         GateEvent::InputRejected { satellite, source, byte_count, reason, .. } => {
             format!("REJECTED: {byte_count} bytes from {source} on a port of satellite {satellite}: {reason}")

@@ -7,10 +7,12 @@ use super::{CENTER, LOG, lock_machine};
 use base64::prelude::*;
 use orbital_client::Client;
 use orbital_cluster::ChildProcess;
+use orbital_config::{ClientProfile, ConfigFile};
+use orbital_workload::{IsolationSwitch, TcpProxy};
 use orbital_protocol::{
     BatchProof, Entry, EntryStatus, Hash, NodeId, RootVerifier, StandardScheme, VerifiedEntry, codec,
 };
-use rustix::process::Signal;
+use rustix::net::sockopt;
 use serde_json::Value;
 use std::collections::HashSet;
 use std::net::UdpSocket;
@@ -20,6 +22,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 const OTHER_CENTER: NodeId = NodeId(1002);
+const GATE_PRINCIPAL: &str = "submitter-1";
+const SOCKET_BUFFER_SIZE: usize = 32 << 20;
 const DEFAULT_PACKET_RATE: u64 = 1_000;
 const PACKET_HEADER: [u8; 6] = [0x03, 0x00, 0xc0, 0x00, 0x00, 0x07];
 
@@ -29,21 +33,37 @@ fn get_packet_rate() -> u64 {
 
 /// A gate at `CENTER`, between an antenna and a mission control system.
 struct LoadedGate {
-    process: ChildProcess,
+    _process: ChildProcess,
+    /// Cuts the gate off from the validators.
+    switch: IsolationSwitch,
+    _proxies: Vec<TcpProxy>,
     is_stopping: Arc<AtomicBool>,
     sender: Option<JoinHandle<u64>>,
     receiver: Option<JoinHandle<HashSet<Hash>>>,
 }
 
 impl LoadedGate {
+    /// Must be called inside a tokio runtime.
     fn start_gate(fleet: &TestFleet) -> Self {
+        let switch = IsolationSwitch::default();
+        let mut proxies = Vec::new();
+        let install_proxies = |profile: &mut ClientProfile| {
+            for validator in &mut profile.validators {
+                let proxy = TcpProxy::start_proxy(validator.address, vec![switch.clone()], Duration::ZERO).unwrap();
+                validator.address = proxy.get_address();
+                proxies.push(proxy);
+            }
+        };
+        ClientProfile::update_file(&fleet.cluster.get_profile_path(GATE_PRINCIPAL), install_proxies).unwrap();
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, 8 << 20).unwrap();
+        if sockopt::set_socket_recv_buffer_size_force(&socket, SOCKET_BUFFER_SIZE).is_err() {
+            sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE).unwrap();
+        }
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         let ports = format!(r#"input.udp = "127.0.0.1:0", output.udp = "{}""#, socket.local_addr().unwrap());
         std::fs::write(fleet.get_path("gate.toml"), format!("version = 1\ntelemetry = [{{satellite = 1, {ports}}}]"))
             .unwrap();
-        let process = fleet.spawn_orbital("mission-gate --config gate.toml --as submitter-1 --json", "gate.jsonl");
+        let process = fleet.spawn_orbital(&format!("mission-gate --config gate.toml --as {GATE_PRINCIPAL} --json"), "gate.jsonl");
         let read_output = || std::fs::read_to_string(fleet.get_path("gate.jsonl")).unwrap();
         wait_until("the gate listens", || read_output().contains('\n'));
         let event: Value = serde_json::from_str(read_output().lines().next().unwrap()).unwrap();
@@ -54,7 +74,7 @@ impl LoadedGate {
         let receiver_flag = is_stopping.clone();
         let sender = Some(thread::spawn(move || send_packets(&antenna, &sender_flag)));
         let receiver = Some(thread::spawn(move || receive_digests(&socket, &receiver_flag)));
-        Self { process, is_stopping, sender, receiver }
+        Self { _process: process, switch, _proxies: proxies, is_stopping, sender, receiver }
     }
 
     /// Returns the digests of the packets that were passed on. The gate keeps running.
@@ -243,14 +263,14 @@ fn finalize_every_digest_after_fork_and_show_both_branches() {
     fleet.kill_processes(&validators);
     validators[..5].iter().for_each(|id| fleet.copy_directory(*id, "snapshot", "data"));
     // The gate's receipts would prove the disks old.
-    gate.process.send_signal(Signal::STOP);
+    gate.switch.isolate_node();
     fleet.start_processes(&validators[..5]);
     let submitter = client.open_submitter(CENTER);
     let filler = create_entries(2, &HashSet::from_iter((0..=u8::MAX).map(|tag| Hash::compute(&[tag]))));
     let extend_second_branch =
         async { while submitter.submit_entries(filler.clone()).await.unwrap().first_index < fork_index {} };
     runtime.block_on(tokio::time::timeout(Duration::from_secs(120), extend_second_branch)).unwrap();
-    gate.process.send_signal(Signal::CONT);
+    gate.switch.reconnect_node();
 
     fleet.start_processes(&[&validators[5..], &mirrors].concat());
     let read_position = |name: &str| fleet.run_json(&format!("get {fork_index} --as {name} --timeout 120s"));

@@ -1,4 +1,4 @@
-//! `orbital mission-gate` through crashes of the gate.
+//! `orbital mission-gate` through crashes, pauses and stops of the gate.
 
 use super::{TestCluster, create_command, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
@@ -7,7 +7,8 @@ use orbital_protocol::{BURN_APID, HOUSEKEEPING_APID, Hash, create_telecommand_pa
 use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeSet;
-use std::net::{SocketAddr, UdpSocket};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -31,6 +32,17 @@ fn create_packet(tag: u32) -> Vec<u8> {
     create_telecommand_packet(HOUSEKEEPING_APID, &tag.to_be_bytes()).unwrap()
 }
 
+/// Returns the process and the path of its output, once it listens.
+fn spawn_gate(cluster: &TestCluster, timeout: &str) -> (ChildProcess, PathBuf) {
+    let output_path = cluster.directory.path().join("gate.jsonl");
+    let arguments = format!("mission-gate --config gate.toml --json --timeout {timeout}");
+    let mut command = create_command(cluster.directory.path(), &arguments);
+    command.stdout(std::fs::File::create(&output_path).unwrap());
+    let process = ChildProcess::spawn_command(command).unwrap();
+    assert!(wait_until(TIMEOUT, || !read_events(&output_path).is_empty()));
+    (process, output_path)
+}
+
 impl TestGate {
     fn start_gate(cluster: &TestCluster) -> Self {
         Self::start_gate_with(cluster, "", "2min")
@@ -45,14 +57,7 @@ impl TestGate {
             "gate.toml",
             format!("version = 1\n{settings}\ncommand = [{{{port}}}]\ntelemetry = [{{{port}, {output}}}]"),
         );
-        let output_path = cluster.directory.path().join("gate.jsonl");
-        let mut command = create_command(
-            cluster.directory.path(),
-            &format!("mission-gate --config gate.toml --json --timeout {timeout}"),
-        );
-        command.stdout(std::fs::File::create(&output_path).unwrap());
-        let process = ChildProcess::spawn_command(command).unwrap();
-        assert!(wait_until(TIMEOUT, || !read_events(&output_path).is_empty()));
+        let (process, output_path) = spawn_gate(cluster, timeout);
         let config: GateConfig = serde_json::from_value(read_events(&output_path)[0]["ports"].take()).unwrap();
         let [Endpoint::Udp(command_address), Endpoint::Udp(telemetry_address)] =
             [config.command_ports[0].input, config.telemetry_ports[0].input]
@@ -92,6 +97,15 @@ fn list_logged_values(cluster: &TestCluster, pointer: &str) -> Vec<String> {
     let log = get_stdout(cluster.run_client("log --from 0 --json"));
     let lines = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     lines.filter_map(|line| Some(line["leaf"]["entry"].pointer(pointer)?.as_str()?.to_owned())).collect()
+}
+
+fn list_logged_events(cluster: &TestCluster) -> Vec<Value> {
+    let parse_action = |text| serde_json::from_slice(&hex::decode(text).unwrap()).unwrap();
+    list_logged_values(cluster, "/bytes").into_iter().map(parse_action).collect()
+}
+
+fn sum_field(events: &[Value], field: &str) -> u64 {
+    events.iter().flat_map(|event| event[field].as_u64()).sum()
 }
 
 #[test]
@@ -187,14 +201,71 @@ fn report_dropped_digests_during_outage_and_log_their_count() {
         packet_count += 1;
     }
     get_stdout(cluster.run_orbital("cluster up --only validator"));
-    let count_drops =
-        |events: &[Value]| -> u64 { events.iter().flat_map(|event| event["packet_count"].as_u64()).sum() };
-    let count_logged_drops = || {
-        let parse_action = |text| serde_json::from_slice(&hex::decode(text).unwrap()).unwrap();
-        count_drops(&Vec::from_iter(list_logged_values(&cluster, "/bytes").into_iter().map(parse_action)))
-    };
+    let count_logged_drops = || sum_field(&list_logged_events(&cluster), "packet_count");
     assert!(wait_until(TIMEOUT, || count_logged_drops() > 0));
-    let dropped_count = count_drops(&gate.end_gate(Signal::TERM));
+    let dropped_count = sum_field(&gate.end_gate(Signal::TERM), "packet_count");
     assert_eq!(count_logged_drops(), dropped_count);
     assert_eq!(list_logged_values(&cluster, "/digest").len() as u64 + dropped_count, u64::from(packet_count));
+}
+
+#[test]
+fn log_or_count_every_datagram_that_arrives_before_stop() {
+    let cluster = TestCluster::start_cluster("validator");
+    let gate = TestGate::start_gate(&cluster);
+    gate.process.send_signal(Signal::STOP);
+    // They exceed the largest buffers of the kernel and the gate together.
+    let datagram_count = 3_000;
+    for _ in 0..datagram_count {
+        gate.socket.send_to(&[1; 60_000], gate.telemetry_address).unwrap();
+    }
+    gate.send_command(1);
+    gate.process.send_signal(Signal::TERM);
+    gate.process.send_signal(Signal::CONT);
+    let lost_count = sum_field(&gate.end_gate(Signal::TERM), "datagram_count");
+    assert!((1..datagram_count).contains(&lost_count), "{lost_count}");
+    assert_eq!(sum_field(&list_logged_events(&cluster), "datagram_count"), lost_count);
+    assert_eq!(list_logged_values(&cluster, "/digest").len() as u64, datagram_count - lost_count);
+    assert_eq!(list_logged_values(&cluster, "/order/action/bytes"), [hex::encode(create_packet(1))]);
+}
+
+#[test]
+fn log_and_pass_on_whole_tcp_stream_that_is_sent_before_stop() {
+    let cluster = TestCluster::start_cluster("validator");
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [input, output, second_input] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    let tables = format!(
+        r#"{{satellite = 1, input.tcp_client = "{input}", output.tcp_client = "{output}"}},
+           {{satellite = 2, input.tcp_client = "{second_input}", output.tcp_server = "127.0.0.1:0"}}"#
+    );
+    cluster.write_file("gate.toml", format!("version = 1\ntelemetry = [{tables}]"));
+    let (process, output_path) = spawn_gate(&cluster, "2min");
+    let [mut antenna, mut consumer, mut second_antenna] = listeners.map(|listener| listener.accept().unwrap().0);
+    // The consumer gets packets only once the gate has seen its connection.
+    consumer.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let mut marker_count = 0;
+    assert!(wait_until(TIMEOUT, || {
+        antenna.write_all(&create_packet(0)).unwrap();
+        marker_count += 1;
+        consumer.peek(&mut [0]).is_ok()
+    }));
+
+    process.send_signal(Signal::STOP);
+    let stream = Vec::from_iter((1..=2_000).flat_map(create_packet));
+    antenna.write_all(&stream).unwrap();
+    antenna.write_all(&stream[..3]).unwrap();
+    second_antenna.write_all(&create_packet(0)).unwrap();
+    process.send_signal(Signal::TERM);
+    process.send_signal(Signal::CONT);
+    let mut forwarded = Vec::new();
+    consumer.set_read_timeout(Some(TIMEOUT)).unwrap();
+    consumer.read_to_end(&mut forwarded).unwrap();
+    assert!(forwarded.ends_with(&stream));
+    assert!(wait_until(TIMEOUT, || process.get_exit_status().is_some()));
+    assert!(process.get_exit_status().unwrap().success());
+    assert_eq!(list_logged_values(&cluster, "/digest").len(), marker_count + 2_001);
+    let mut events = read_events(&output_path).split_off(1);
+    assert_eq!(list_logged_events(&cluster), events);
+    assert_eq!(sum_field(&events, "byte_count"), 3);
+    events.retain(|event| event["event"] == "telemetry-undelivered" && event["satellite"] == 2);
+    assert_eq!(sum_field(&events, "packet_count"), 1);
 }

@@ -1,5 +1,6 @@
 //! The gate's reports.
 
+use crate::Endpoint;
 use orbital_client::{DurableEvent, EntryLocation};
 use orbital_protocol::{CommandClass, CommandId, Entry, Hash, NodeId};
 use serde::Serialize;
@@ -24,9 +25,13 @@ pub enum GateEvent {
     CommandsDropped { packet_count: u64 },
     /// Telemetry packets arrived while the queue was full. They were passed on, but have no digest in the log.
     TelemetryDropped { packet_count: u64 },
+    /// The kernel dropped datagrams at the UDP port `input`, so their packets were neither logged nor passed on.
+    DatagramsLost { satellite: NodeId, input: Endpoint, datagram_count: u64 },
+    /// Telemetry packets have their digests, but `output` had no consumer or failed.
+    TelemetryUndelivered { satellite: NodeId, output: Endpoint, packet_count: u64 },
     /// Bytes of a TCP stream were not whole packets. They were neither issued as commands nor passed on.
     InputRejected { satellite: NodeId, source: SocketAddr, byte_count: usize, digest: Hash, reason: String },
-    /// A TCP peer stopped answering, reset its connection, or read too slowly.
+    /// A TCP peer stopped answering, reset its connection, read too slowly, or kept sending after the stop.
     ConnectionLost { peer: SocketAddr, reason: String },
     /// The previous run crashed or left a queue. Each of its telecommands will be reported as logged or failed.
     QueueRecovered {

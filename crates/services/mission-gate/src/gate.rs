@@ -1,15 +1,19 @@
 //! Joins the ports to the ledger.
 
+use crate::connector::sleep_after_stop;
 use crate::drops::report_drops;
 use crate::forwarder::Forwarder;
-use crate::input::Input;
+use crate::input::{Input, READ_TIMEOUT_AFTER_STOP};
 use crate::issuer::CommandIssuer;
+use crate::port_losses::LossMonitor;
 use crate::queue::{Queue, QueueState, QueuedCommand, open_unlocked_queue};
 use crate::stream::{Arrival, Rejection, StreamKind};
-use crate::{CommandPort, GateConfig, GateEvent, TelemetryPort};
+use crate::{CommandPort, Endpoint, GateConfig, GateEvent, TelemetryPort};
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::future::maybe_done;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use orbital_client::{ChangeNumber, Client, DurableOptions, DurableSubmitter, OrderOptions, OutboxLimits};
 use orbital_config::MissionClock;
 use orbital_protocol::{CommandAction, Entry, Hash, NodeId, Role};
@@ -21,13 +25,14 @@ use std::path::Path;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 /// Telemetry packets per port that wait for the sync of their digests. While the disk stalls, a port passes on this many
 /// per `MAX_FORWARD_DELAY`, which must exceed a center's load.
 const FORWARD_QUEUE_LENGTH: usize = 8192;
 /// A slow or full disk delays telemetry by no more than this.
 const MAX_FORWARD_DELAY: Duration = Duration::from_millis(250);
-/// How long the gate waits for the receipts of its queued packets when it is told to stop.
+/// How long a gate that is told to stop waits for its TCP consumers, and then for the receipts of its queue.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the gate waits for the current root head before it opens its ports without it.
 const START_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,6 +49,7 @@ pub struct MissionGate {
     max_queue_bytes: Option<NonZeroU64>,
     command_ports: Vec<(CommandPort, Input)>,
     telemetry_ports: Vec<(TelemetryPort, Input, Option<Forwarder>)>,
+    stop: CancellationToken,
 }
 
 impl MissionGate {
@@ -74,8 +80,8 @@ impl MissionGate {
                 Some(output) => Some(Forwarder::bind_output(output, &port.allowed_hosts).await?),
                 None => None,
             };
-            (port.input, port.output) =
-                (input.get_endpoint()?, forwarder.as_ref().map(Forwarder::get_endpoint).transpose()?);
+            port.input = input.get_endpoint()?;
+            port.output = forwarder.as_ref().map(Forwarder::get_endpoint);
             telemetry_ports.push((port, input, forwarder));
         }
         let queue_directory = data_directory.join("mission-gate");
@@ -92,6 +98,7 @@ impl MissionGate {
             max_queue_bytes: config.max_queue_bytes,
             command_ports,
             telemetry_ports,
+            stop: CancellationToken::new(),
         })
     }
 
@@ -105,8 +112,8 @@ impl MissionGate {
         }
     }
 
-    /// Serves the ports until `shutdown` completes, then logs what is queued. Fails if some of it got no receipt, or if
-    /// the disk fails.
+    /// Serves the ports until `shutdown` completes, then reads and logs what has arrived. Fails if some of it got no
+    /// receipt, or if the disk fails.
     pub async fn serve_ports(
         self,
         shutdown: impl Future<Output = ()>,
@@ -128,15 +135,18 @@ impl MissionGate {
                 log_event(&GateEvent::Submitter(submitter.receive_event().await));
             }
         };
-        let forwarders = self.telemetry_ports.iter().flat_map(|(.., forwarder)| forwarder);
-        let consumers = forwarders.map(|forwarder| forwarder.serve_consumers(&log_event));
+        let stop_at_shutdown = async {
+            shutdown.await;
+            self.stop.cancel();
+            std::future::pending::<Infallible>().await
+        };
         tokio::select! {
             error = self.queue.outbox.wait_for_failure() => Err(error.into()),
             result = log_submitter_events => result,
             never = report_drops(&self.queue, report_event) => match never {},
-            (_, result) = join(join_all(consumers), std::future::pending()) => result,
+            never = stop_at_shutdown => match never {},
             Err(error) = self.check_current_registry() => Err(error),
-            result = self.process_packets(&submitter, shutdown, report_event, &log_event) => result,
+            result = self.process_packets(&submitter, report_event, &log_event) => result,
         }
     }
 
@@ -152,7 +162,6 @@ impl MissionGate {
     async fn process_packets(
         &self,
         submitter: &DurableSubmitter,
-        shutdown: impl Future<Output = ()>,
         report_event: &dyn Fn(&GateEvent),
         log_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
@@ -166,26 +175,14 @@ impl MissionGate {
             self.queue.wait_until(|state| !state.has_drops()).await;
             self.queue.outbox.wait_until_acknowledged().await
         };
-        let mut telemetry_inputs = Vec::new();
-        let mut telemetry_outputs = Vec::new();
-        for (port, input, forwarder) in &self.telemetry_ports {
-            let (sender, receiver) = mpsc::channel(FORWARD_QUEUE_LENGTH);
-            telemetry_inputs.push(self.receive_telemetry(port, input, forwarder.as_ref(), sender, log_event));
-            telemetry_outputs.extend(forwarder.as_ref().map(|forwarder| self.forward_telemetry(forwarder, receiver)));
-        }
-        let command_inputs =
-            self.command_ports.iter().map(|(port, input)| self.receive_commands(port, input, log_event));
-        let stop_receiving = async {
-            tokio::select! {
-                _ = join(join_all(command_inputs), join_all(telemetry_inputs)) => {}
-                () = shutdown => {}
-            }
+        let receive_input = async {
+            self.run_ports(log_event).await;
             self.queue.update_state(|update| update.state.is_closed = true);
             sleep(DRAIN_TIMEOUT).await;
         };
         let is_drained = tokio::select! {
-            (result, _) = join(drain_queue, join_all(telemetry_outputs)) => result.map(|()| true)?,
-            () = stop_receiving => false,
+            result = drain_queue => result.map(|()| true)?,
+            () = receive_input => false,
         };
         // An unreported crash of the previous run must still be reported by the next one.
         let change = self.queue.update_state(|update| update.state.status.is_running = !has_recovered.get());
@@ -202,12 +199,60 @@ impl MissionGate {
         Ok(())
     }
 
+    /// Returns after the stop, once every packet that has arrived is queued and passed on, or reported as lost.
+    async fn run_ports(&self, log_event: &dyn Fn(&GateEvent)) {
+        let mut monitor = LossMonitor::default();
+        let describe_loss =
+            |satellite, input| move |datagram_count| GateEvent::DatagramsLost { satellite, input, datagram_count };
+        let ports = FuturesUnordered::new();
+        for (port, input) in &self.command_ports {
+            monitor.add_input(input, describe_loss(port.satellite, port.input));
+            ports.push(self.receive_commands(port, input, log_event).boxed_local());
+        }
+        for (port, input, forwarder) in &self.telemetry_ports {
+            let satellite = port.satellite;
+            let (sender, receiver) = mpsc::channel(FORWARD_QUEUE_LENGTH);
+            monitor.add_input(input, describe_loss(satellite, port.input));
+            ports.push(self.receive_telemetry(port, input, sender, log_event).boxed_local());
+            if let Some(forwarder) = forwarder {
+                let output = forwarder.get_endpoint();
+                monitor.add_output(forwarder, move |packet_count| GateEvent::TelemetryUndelivered {
+                    satellite,
+                    output,
+                    packet_count,
+                });
+                ports.push(self.run_output(forwarder, receiver, log_event).boxed_local());
+            }
+        }
+        tokio::select! {
+            () = ports.collect() => {}
+            never = monitor.follow_losses(log_event) => match never {},
+        }
+        monitor.report_remaining_losses(log_event).await;
+    }
+
+    async fn run_output(
+        &self,
+        forwarder: &Forwarder,
+        held_packets: mpsc::Receiver<HeldPacket>,
+        log_event: &dyn Fn(&GateEvent),
+    ) {
+        let mut consumers = std::pin::pin!(maybe_done(forwarder.serve_consumers(log_event)));
+        let serve_until_closed = consumers.as_mut().then(|()| std::future::pending::<Infallible>());
+        tokio::select! {
+            () = self.forward_telemetry(forwarder, held_packets) => {}
+            never = serve_until_closed => match never {},
+        }
+        let _unwritten_packets_are_counted = timeout(DRAIN_TIMEOUT, consumers).await;
+    }
+
     /// A malformed datagram is logged as a command too. No routine rule matches it, so it is held as hazardous.
     ///
     /// Each order gets a random nonce. Packets repeat byte for byte after a restart of mission control, so equal bytes
     /// do not mean a duplicate.
     async fn receive_commands(&self, port: &CommandPort, input: &Input, log_event: &dyn Fn(&GateEvent)) {
         let client = &self.client;
+        let read_deadline = sleep_after_stop(&self.stop, READ_TIMEOUT_AFTER_STOP).shared();
         let queue_command = async |arrival, source| {
             let bytes = match arrival {
                 Arrival::Packet(bytes) | Arrival::Malformed(bytes) => bytes,
@@ -217,9 +262,12 @@ impl MissionGate {
             };
             let not_before = self.clock.get_time();
             let not_after = not_before + Duration::from_secs(port.valid_for_s.into());
-            // TCP can make the sender wait. UDP cannot, and the kernel would drop datagrams without a count.
+            // Only TCP can make the sender wait. A datagram that waited would get a later validity window.
             if matches!(input, Input::Tcp(_)) {
-                self.queue.wait_until(QueueState::has_command_capacity).await;
+                tokio::select! {
+                    () = self.queue.wait_until(QueueState::has_command_capacity) => {}
+                    () = read_deadline.clone() => {}
+                }
             }
             let options = OrderOptions { not_before, not_after, execute_at: None, predecessor: None };
             let mut order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
@@ -228,7 +276,7 @@ impl MissionGate {
             self.queue.update_state(|update| update.push_command(QueuedCommand { order, source, log }));
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);
-        input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, log_event).await;
+        input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, &self.stop, log_event).await;
     }
 
     /// A malformed datagram is passed on and logged whole, because mission control receives it too.
@@ -236,14 +284,13 @@ impl MissionGate {
         &self,
         port: &TelemetryPort,
         input: &Input,
-        forwarder: Option<&Forwarder>,
         held_packets: mpsc::Sender<HeldPacket>,
         log_event: &dyn Fn(&GateEvent),
     ) {
         let handle_arrival = async |arrival, source| {
             // In a TCP stream it would destroy the boundaries of all later packets.
             let is_forwarded =
-                matches!((&arrival, forwarder), (Arrival::Packet(_), Some(_)) | (_, Some(Forwarder::Udp { .. })));
+                matches!((&arrival, port.output), (Arrival::Packet(_), Some(_)) | (_, Some(Endpoint::Udp(_))));
             let bytes = match arrival {
                 Arrival::Packet(bytes) | Arrival::Malformed(bytes) => bytes,
                 Arrival::Rejected(bytes, cause) => {
@@ -254,12 +301,12 @@ impl MissionGate {
             let change_number = self.queue.push_entry(entry);
             if is_forwarded {
                 let packet = HeldPacket { bytes, change_number, deadline: Instant::now() + MAX_FORWARD_DELAY };
-                let _is_stopping = held_packets.send(packet).await;
+                held_packets.send(packet).await.expect("the receiver outlives the sender");
             }
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, TELEMETRY_PACKET_TIMEOUT_MS);
         let kind = StreamKind::Telemetry { has_zero_fill: port.zero_fill };
-        input.receive_packets(kind, packet_timeout, handle_arrival, log_event).await;
+        input.receive_packets(kind, packet_timeout, handle_arrival, &self.stop, log_event).await;
     }
 
     /// Passes each packet on once its digest is synced, so that mission control sees none that a crash leaves unlogged.
@@ -270,6 +317,7 @@ impl MissionGate {
             }
             forwarder.forward_packet(bytes).await;
         }
+        forwarder.close_output();
     }
 }
 
@@ -284,14 +332,12 @@ fn select_timeout(configured_ms: Option<NonZeroU32>, default_ms: u32) -> Duratio
 }
 
 fn describe_rejection(satellite: NodeId, source: SocketAddr, bytes: &[u8], cause: Rejection) -> GateEvent {
-    let byte_count = bytes.len();
-    let digest = Hash::compute(bytes);
+    let (byte_count, digest) = (bytes.len(), Hash::compute(bytes));
     GateEvent::InputRejected { satellite, source, byte_count, digest, reason: cause.to_string() }
 }
 
 fn check_registry(config: &GateConfig, client: &Client) -> anyhow::Result<()> {
-    let head = client.get_session().get_head();
-    let principal = client.get_principal()?;
+    let (head, principal) = (client.get_session().get_head(), client.get_principal()?);
     let registry = &head.state.registry;
     let roles = registry.get_client(principal).map_or(&[][..], |(_, roles)| roles);
     let is_operator = roles.contains(&Role::Operator);

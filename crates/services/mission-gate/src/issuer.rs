@@ -4,7 +4,7 @@
 //! runs it once. A hazardous one is never submitted to a second log.
 
 use crate::GateEvent;
-use crate::input::FailureCounter;
+use crate::failures::FailureCounter;
 use crate::queue::{Queue, QueuedCommand};
 use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, SubmissionRoute,

@@ -6,16 +6,21 @@
 //! digest is logged. A packet names neither its sender nor its spacecraft, so the port that receives it decides both;
 //! see [`GateConfig`] and `docs/mission-control.md`.
 
+mod channel;
 mod config;
+mod connector;
 mod drops;
 mod event;
+mod failures;
 mod forwarder;
 mod gate;
 mod input;
 mod issuer;
 mod migration;
+mod port_losses;
 mod queue;
 mod stream;
+mod udp;
 
 pub use config::{CommandPort, Endpoint, GateConfig, TelemetryPort};
 pub use event::GateEvent;

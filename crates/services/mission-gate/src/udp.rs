@@ -1,0 +1,149 @@
+//! A UDP input. Its sender cannot be made to wait, so a thread does nothing but empty the kernel's buffer.
+
+use crate::channel::{PacketReceiver, PacketSender, create_channel};
+use crate::config::is_host_allowed;
+use crate::failures::FailureCounter;
+use anyhow::Context;
+use bytes::Bytes;
+use rustix::net::{RecvFlags, Shutdown, sockopt};
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use tokio::sync::Mutex;
+
+pub(crate) const MAX_DATAGRAM_SIZE: usize = 65_536;
+/// Linux doubles it, and charges about 1 KiB for a small datagram, so it bridges a pause of 3 s at 20,000 packets/s.
+const SOCKET_BUFFER_SIZE: usize = 32 << 20;
+/// The columns of `/proc/net/udp`, as in proc_net(5).
+const INODE_COLUMN: usize = 9;
+const DROP_COUNT_COLUMN: usize = 12;
+
+type Datagram = (Bytes, SocketAddr);
+
+pub(crate) struct UdpInput {
+    socket: Arc<UdpSocket>,
+    datagrams: Mutex<PacketReceiver<Datagram>>,
+    /// Its key in the result of [`read_drop_counts`].
+    pub inode: u64,
+}
+
+impl UdpInput {
+    pub fn bind_socket(address: SocketAddr, allowed_hosts: &[IpAddr]) -> anyhow::Result<Self> {
+        let socket = Arc::new(UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?);
+        // Only `CAP_NET_ADMIN` may exceed `net.core.rmem_max`.
+        if sockopt::set_socket_recv_buffer_size_force(&socket, SOCKET_BUFFER_SIZE).is_err() {
+            sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
+        }
+        let buffer_size = sockopt::socket_recv_buffer_size(&socket)? / 2;
+        if buffer_size < SOCKET_BUFFER_SIZE {
+            tracing::warn!(
+                %address,
+                buffer_size,
+                "a pause of the gate can overflow this socket's buffer; set net.core.rmem_max to {SOCKET_BUFFER_SIZE}"
+            );
+        }
+        let (sender, receiver) = create_channel();
+        let input =
+            Self { inode: rustix::fs::fstat(&socket)?.st_ino, socket: socket.clone(), datagrams: receiver.into() };
+        let allowed_hosts = allowed_hosts.to_vec();
+        let builder = std::thread::Builder::new().name("udp-input".into());
+        builder.spawn(move || read_datagrams(&socket, &allowed_hosts, &sender))?;
+        Ok(input)
+    }
+
+    pub fn get_address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Returns `None` once the socket is closed, and every datagram that arrived before has been returned.
+    pub async fn receive_datagram(&self) -> Option<Datagram> {
+        self.datagrams.lock().await.receive_message().await
+    }
+
+    /// Makes the kernel refuse further datagrams, as at a closed port, and keep those in its buffer.
+    pub fn close_socket(&self) {
+        // A socket that is connected to itself matches no other source.
+        let refusal = self.get_address().and_then(|address| self.socket.connect(address));
+        let shutdown = rustix::net::shutdown(&self.socket, Shutdown::Read).map_err(io::Error::from);
+        if let Err(error) = refusal.and(shutdown) {
+            tracing::warn!(%error, "cannot close a UDP input");
+        }
+    }
+}
+
+impl Drop for UdpInput {
+    fn drop(&mut self) {
+        self.close_socket();
+    }
+}
+
+fn read_datagrams(socket: &UdpSocket, allowed_hosts: &[IpAddr], sender: &PacketSender<Datagram>) {
+    let mut buffer = vec![0; MAX_DATAGRAM_SIZE];
+    let mut failures = FailureCounter::default();
+    loop {
+        match rustix::net::recvfrom(socket, &mut buffer[..], RecvFlags::empty()) {
+            Ok((size, _, Some(source))) => {
+                let source = SocketAddr::try_from(source).expect("an IP socket receives from IP addresses");
+                if !is_host_allowed(allowed_hosts, source) {
+                    failures.report_failure(format_args!("refused {source}, which is not in allowed_hosts"));
+                    continue;
+                }
+                // While the channel is full, the kernel drops datagrams and counts them.
+                let datagram = (Bytes::copy_from_slice(&buffer[..size]), source);
+                if !futures::executor::block_on(sender.send_message(size, datagram)) {
+                    return;
+                }
+            }
+            // The socket is shut down, and its buffer is empty.
+            Ok((.., None)) => return,
+            Err(rustix::io::Errno::INTR) => {}
+            Err(error) => failures.report_failure(format_args!("cannot receive a datagram: {error}")),
+        }
+    }
+}
+
+/// Returns how many datagrams the kernel has dropped at each UDP socket, by inode. Unlike `SO_RXQ_OVFL`, this also
+/// reports drops that no later datagram follows.
+pub(crate) fn read_drop_counts() -> io::Result<BTreeMap<u64, u64>> {
+    let mut table = std::fs::read_to_string("/proc/self/net/udp")?;
+    match std::fs::read_to_string("/proc/self/net/udp6") {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        result => table += &result?,
+    }
+    let parse_row = |row: &str| {
+        let parse_column = |index| row.split_whitespace().nth(index)?.parse().ok();
+        parse_column(INODE_COLUMN).zip(parse_column(DROP_COUNT_COLUMN))
+    };
+    Ok(table.lines().filter_map(parse_row).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn receive_or_count_every_datagram_and_refuse_those_after_close() {
+        for address in ["127.0.0.1:0", "0.0.0.0:0"] {
+            let input = UdpInput::bind_socket(address.parse().unwrap(), &[]).unwrap();
+            let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+            sender.connect(("127.0.0.1", input.get_address().unwrap().port())).unwrap();
+            // An empty datagram is not the end. The others exceed the channel and the socket's buffer.
+            sender.send(&[]).unwrap();
+            let sent_count = 3_000;
+            for _ in 1..sent_count {
+                sender.send(&[0; 60_000]).unwrap();
+            }
+            input.close_socket();
+            sender.send(&[1]).unwrap();
+            assert_eq!(sender.recv(&mut []).unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+            let mut received_count = 0;
+            while input.receive_datagram().await.is_some() {
+                received_count += 1;
+            }
+            assert!((2..sent_count).contains(&received_count));
+            let dropped_count = std::iter::repeat_with(|| read_drop_counts().unwrap().remove(&input.inode));
+            assert_eq!(dropped_count.take(10).flatten().next(), Some(sent_count - received_count));
+        }
+    }
+}
