@@ -8,10 +8,10 @@ use base64::prelude::*;
 use orbital_client::Client;
 use orbital_cluster::ChildProcess;
 use orbital_config::{ClientProfile, ConfigFile};
-use orbital_workload::{IsolationSwitch, TcpProxy};
 use orbital_protocol::{
     BatchProof, Entry, EntryStatus, Hash, NodeId, RootVerifier, StandardScheme, VerifiedEntry, codec,
 };
+use orbital_workload::{IsolationSwitch, TcpProxy};
 use rustix::net::sockopt;
 use serde_json::Value;
 use std::collections::HashSet;
@@ -63,7 +63,8 @@ impl LoadedGate {
         let ports = format!(r#"input.udp = "127.0.0.1:0", output.udp = "{}""#, socket.local_addr().unwrap());
         std::fs::write(fleet.get_path("gate.toml"), format!("version = 1\ntelemetry = [{{satellite = 1, {ports}}}]"))
             .unwrap();
-        let process = fleet.spawn_orbital(&format!("mission-gate --config gate.toml --as {GATE_PRINCIPAL} --json"), "gate.jsonl");
+        let process =
+            fleet.spawn_orbital(&format!("mission-gate --config gate.toml --as {GATE_PRINCIPAL} --json"), "gate.jsonl");
         let read_output = || std::fs::read_to_string(fleet.get_path("gate.jsonl")).unwrap();
         wait_until("the gate listens", || read_output().contains('\n'));
         let event: Value = serde_json::from_str(read_output().lines().next().unwrap()).unwrap();

@@ -18,7 +18,7 @@ fn get_head(testbed: &Testbed, center: NodeId) -> Arc<RootSnapshot> {
 pub fn finish_run(mut testbed: Testbed, indexes: &[usize]) -> Report {
     testbed.run_until(|testbed| indexes.iter().all(|&index| testbed.is_command_finished(index))).unwrap();
     let report = testbed.create_report().unwrap();
-    println!("{report}\n{:#?}", report.commands);
+    println!("{report}\n{:#?}\n{:#}", report.commands, report.workload.as_ref().unwrap()["warnings"]);
     assert_eq!(report.violations, []);
     for command in indexes.iter().map(|&index| &report.commands[index]) {
         assert!(command.status == CommandStatus::Executed && command.outcome_logged_s.is_some(), "{command:?}");

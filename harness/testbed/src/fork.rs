@@ -1,34 +1,72 @@
 //! The `center-fork` fault. Each faulty validator runs as two real processes with one key (*twins*), one per branch,
 //! and the honest validators are divided between the branches. With 3 or more faulty validators each has a quorum.
+//!
+//! A validator that has just started takes a certificate beyond its log for proof of an old disk, and signs nothing. The
+//! second branch is therefore cut off from all gateways, mirrors and other clients until both branches have a receipt.
 
 use crate::center::CenterClient;
 use crate::context::Context;
 use crate::processes::ProcessGroup;
-use orbital_cluster::{Cluster, PortReservation, ProcessId};
+use orbital_cluster::{Cluster, PortReservation, ProcessId, wait_until};
 use orbital_config::{ConfigFile, ValidatorAddress, ValidatorConfig};
 use orbital_protocol::{Entry, Hash, LogId, NodeId, ValidatorId};
 use orbital_scenario::Subject;
 use orbital_workload::{IsolationSwitch, TcpProxy, copy_directory};
 use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 
 /// How long the honest validators of the two branches cannot reach each other, from the first receipts on both.
-const PARTITION: Duration = Duration::from_secs(1800);
+const PARTITION_DURATION: Duration = Duration::from_secs(1800);
 /// The mission time between two entries on a branch.
 const PROBE_INTERVAL: Duration = Duration::from_secs(300);
+/// The wall time within which a dropped proxy closes its listener.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Dropping it kills the twins.
 pub(crate) struct Fork {
-    pub log: LogId,
     pub faulty_validators: Vec<ValidatorId>,
     pub twins: ProcessGroup,
     pub branch_clients: [Arc<CenterClient>; 2],
     _tasks: JoinSet<()>,
-    _proxies: Vec<TcpProxy>,
+    /// The configurations from before the fork.
+    original_configs: Vec<ValidatorConfig>,
+    _branch_partition: Partition,
+    outer_partition: Partition,
     _ports: PortReservation,
+}
+
+/// Proxies that withhold all traffic until `switch` is reconnected.
+struct Partition {
+    switch: IsolationSwitch,
+    proxies: Vec<TcpProxy>,
+}
+
+impl Partition {
+    fn new() -> Self {
+        let switch = IsolationSwitch::default();
+        switch.isolate_node();
+        Self { switch, proxies: Vec::new() }
+    }
+
+    /// Replaces `address` by that of a proxy for it.
+    fn redirect_address(&mut self, address: &mut SocketAddr) -> std::io::Result<()> {
+        let proxy = TcpProxy::start_proxy(*address, vec![self.switch.clone()], Duration::ZERO)?;
+        *address = proxy.get_address();
+        self.proxies.push(proxy);
+        Ok(())
+    }
+
+    /// Moves the validator to `listen`, and puts proxies between it and all but its peers.
+    fn isolate_validator(&mut self, config: &mut ValidatorConfig, listen: SocketAddr) -> std::io::Result<()> {
+        config.listen = listen;
+        let gateways = config.gateways.iter_mut().map(|gateway| &mut gateway.address);
+        let mirrors = config.mirror.validators.iter_mut().map(|validator| &mut validator.address);
+        gateways.chain(mirrors).try_for_each(|address| self.redirect_address(address))
+    }
 }
 
 impl Fork {
@@ -43,14 +81,17 @@ impl Fork {
     ) -> anyhow::Result<Self> {
         let center = log.center;
         let cluster = &context.cluster;
-        let validators = context.list_validators(log.center);
+        let validators = context.list_validators(center);
         let get_id = |number| ProcessId::Validator { center, number };
-        validators.iter().for_each(|validator| processes.kill_process(get_id(validator.number)));
+        let mut original_configs = Vec::new();
+        for validator in &validators {
+            processes.kill_process(get_id(validator.number));
+            original_configs.push(ValidatorConfig::read_file(&cluster.get_config_path(get_id(validator.number)))?);
+        }
 
         let mut ports = PortReservation::default();
-        let mut proxies = Vec::new();
-        let switch = IsolationSwitch::default();
-        switch.isolate_node();
+        let mut branch_partition = Partition::new();
+        let mut outer_partition = Partition::new();
         let mut branches: [Vec<ValidatorAddress>; 2] = Default::default();
         // The honest validators of each branch, as the other branch's honest validators dial them.
         let mut partitioned: [Vec<ValidatorAddress>; 2] = Default::default();
@@ -61,28 +102,38 @@ impl Fork {
             validator.address.set_port(ports.allocate_port()?);
             branches[1].push(validator);
         }
-        for (branch, validator) in (0..2).cycle().zip(honest) {
-            let proxy = TcpProxy::start_proxy(validator.address, vec![switch.clone()], Duration::ZERO)?;
+        for (branch, mut validator) in (0..2).cycle().zip(honest) {
+            if branch == 1 {
+                let public_address = validator.address;
+                validator.address.set_port(ports.allocate_port()?);
+                let switch = outer_partition.switch.clone();
+                outer_partition.proxies.push(TcpProxy::start_proxy_at(public_address, validator.address, switch)?);
+            }
             branches[branch].push(validator);
-            partitioned[branch].push(ValidatorAddress { address: proxy.get_address(), ..validator });
-            proxies.push(proxy);
+            branch_partition.redirect_address(&mut validator.address)?;
+            partitioned[branch].push(validator);
         }
 
         let twin_cluster = create_twin_cluster(cluster, log)?;
-        for (branch, members) in branches.iter().enumerate().rev() {
+        for (branch, members) in branches.iter().enumerate() {
             for member in members {
                 let id = get_id(member.number);
                 let is_faulty = faulty_validators.contains(&member.number);
-                let mut config = ValidatorConfig::read_file(&cluster.get_config_path(id))?;
+                let mut config = original_configs[member.number.get_index()].clone();
                 config.validators = members.iter().copied().filter(|peer| peer != member).collect();
-                config.validators.extend(partitioned[1 - branch].iter().filter(|_| !is_faulty));
-                let directory = if is_faulty && branch == 1 { &twin_cluster } else { cluster };
-                if is_faulty && branch == 1 {
-                    copy_directory(&config.node.data_directory, &directory.get_data_directory(id))?;
-                    config.listen = member.address;
-                    config.node.data_directory = directory.get_data_directory(id);
+                if !is_faulty {
+                    config.validators.extend(&partitioned[1 - branch]);
                 }
-                config.write_file(&directory.get_config_path(id))?;
+                if branch == 1 {
+                    outer_partition.isolate_validator(&mut config, member.address)?;
+                }
+                if branch == 1 && is_faulty {
+                    copy_directory(&config.node.data_directory, &twin_cluster.get_data_directory(id))?;
+                    config.node.data_directory = twin_cluster.get_data_directory(id);
+                    config.write_file(&twin_cluster.get_config_path(id))?;
+                } else {
+                    config.write_file(&cluster.get_config_path(id))?;
+                }
             }
         }
 
@@ -90,26 +141,33 @@ impl Fork {
             CenterClient::new(context, center, context.branch_principals[branch], branches[branch].clone())
         });
         let mut tasks = JoinSet::new();
-        tasks.spawn(extend_branches(context.clone(), branch_clients.clone(), switch));
+        let switches = [&branch_partition, &outer_partition].map(|partition| partition.switch.clone());
+        tasks.spawn(extend_branches(context.clone(), branch_clients.clone(), switches));
         Ok(Self {
-            log,
             faulty_validators: faulty_validators.to_vec(),
             twins: ProcessGroup::new(&twin_cluster, executable, faulty_validators.iter().copied().map(get_id)),
             branch_clients,
             _tasks: tasks,
-            _proxies: proxies,
+            original_configs,
+            _branch_partition: branch_partition,
+            outer_partition,
             _ports: ports,
         })
     }
 
     /// Kills the center's validators and their twins, and restores who dials whom.
     pub fn join_center(self, context: &Context, processes: &mut ProcessGroup) -> anyhow::Result<()> {
-        let validators = context.list_validators(self.log.center);
-        for validator in &validators {
-            let id = ProcessId::Validator { center: validator.center, number: validator.number };
+        drop(self.outer_partition);
+        for original in self.original_configs {
+            let id = ProcessId::Validator { center: original.center, number: original.number };
             processes.kill_process(id);
+            let is_released = wait_until(PORT_RELEASE_TIMEOUT, || TcpListener::bind(original.listen).is_ok());
+            anyhow::ensure!(is_released, "the address {} of {id} is still in use", original.listen);
             ValidatorConfig::update_file(&context.cluster.get_config_path(id), |config| {
-                config.validators = validators.iter().copied().filter(|peer| peer != validator).collect();
+                config.listen = original.listen;
+                config.validators = original.validators;
+                config.gateways = original.gateways;
+                config.mirror = original.mirror;
             })?;
         }
         Ok(())
@@ -125,7 +183,11 @@ fn create_twin_cluster(cluster: &Cluster, log: LogId) -> anyhow::Result<Cluster>
 }
 
 /// Logs different entries on the two branches for as long as both accept them, and follows each entry.
-async fn extend_branches(context: Arc<Context>, clients: [Arc<CenterClient>; 2], switch: IsolationSwitch) {
+async fn extend_branches(
+    context: Arc<Context>,
+    clients: [Arc<CenterClient>; 2],
+    [branch_switch, outer_switch]: [IsolationSwitch; 2],
+) {
     let mut tasks = JoinSet::new();
     let mut newest_keys = BTreeMap::new();
     let convert_duration = |duration| context.clock.convert_to_wall_duration(duration);
@@ -153,8 +215,9 @@ async fn extend_branches(context: Arc<Context>, clients: [Arc<CenterClient>; 2],
             tasks.spawn(async move { drop(client.follow_entry(key).await) });
         }
         if round == 0 {
-            let switch = switch.clone();
-            let delay = convert_duration(PARTITION);
+            outer_switch.reconnect_node();
+            let switch = branch_switch.clone();
+            let delay = convert_duration(PARTITION_DURATION);
             tasks.spawn(async move {
                 tokio::time::sleep(delay).await;
                 switch.reconnect_node();

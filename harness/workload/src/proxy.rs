@@ -43,17 +43,23 @@ impl TcpProxy {
         Self::start_shaped_proxy(target, switches, [shaping.clone(), shaping])
     }
 
+    /// Starts a proxy without delay that listens at `address`.
+    pub fn start_proxy_at(address: SocketAddr, target: SocketAddr, switch: IsolationSwitch) -> std::io::Result<Self> {
+        Self::serve_route(address, Route { target, switches: vec![switch], shapings: Default::default() })
+    }
+
     /// The first of `shapings` applies toward `target`, and the second to its answers.
     pub(crate) fn start_shaped_proxy(
         target: SocketAddr,
         switches: Vec<IsolationSwitch>,
         shapings: [Shaping; 2],
     ) -> std::io::Result<Self> {
-        let listener = orbital_net::bind_listener((Ipv4Addr::LOCALHOST, 0).into())?;
-        Ok(Self {
-            address: listener.local_addr()?,
-            task: tokio::spawn(accept_connections(listener, Route { target, switches, shapings })),
-        })
+        Self::serve_route((Ipv4Addr::LOCALHOST, 0).into(), Route { target, switches, shapings })
+    }
+
+    fn serve_route(address: SocketAddr, route: Route) -> std::io::Result<Self> {
+        let listener = orbital_net::bind_listener(address)?;
+        Ok(Self { address: listener.local_addr()?, task: tokio::spawn(accept_connections(listener, route)) })
     }
 
     pub fn get_address(&self) -> SocketAddr {
