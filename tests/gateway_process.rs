@@ -200,7 +200,8 @@ async fn load_two_largest_images_within_64_mib() {
     for byte in [1, 2] {
         let (image, _) = operator.upload_blob(vec![byte; MAX_BLOB_BYTES as usize]).await.unwrap();
         let order = operator.create_order(TARGET, CommandAction::SoftwareLoad { image }, WINDOW);
-        submitter.approve_command(keys.sign_command(order, &[FleetSpec::SECOND_OPERATOR])).await.unwrap();
+        let command = keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+        submitter.submit_entries(vec![Entry::Command(Box::new(command))]).await.unwrap();
     }
     wait_until("both images are loaded", async || fixture.count_executions() == 2).await;
     let process_id = fixture.supervisor.get_pid(ProcessId::Satellite(TARGET)).unwrap();

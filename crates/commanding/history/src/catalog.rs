@@ -79,6 +79,18 @@ impl CommandCatalog {
         }
     }
 
+    /// Sets the status of the entries from `start` to the end of its log.
+    pub fn set_tail_status(&mut self, start: EntryLocation, status: EntryStatus) {
+        let mut commands = Vec::new();
+        for (_, entry) in self.entries.range_mut(start..=EntryLocation { index: u64::MAX, ..start }) {
+            entry.status = status;
+            commands.extend(Self::get_command_id(&entry.leaf.entry));
+        }
+        for command in commands {
+            self.invalidate_report(command);
+        }
+    }
+
     pub fn list_operations(&self) -> impl Iterator<Item = &LoggedOperation> {
         self.operations.values()
     }

@@ -18,16 +18,16 @@ impl Client {
         Ok(SignerContext { principal: self.get_principal()?, state, now })
     }
 
-    /// Applies [`SignerContext::check_approval`] to what the centers have logged about `command` by now. A command that
-    /// its operator has passed on by other means counts as logged at `center`.
+    /// Applies [`SignerContext::check_approval`] to what the centers have logged about command `id` by now. It fails
+    /// with [`ClientError::CommandNotFound`] if they have nothing, since the command may have been orphaned.
     pub async fn check_approval(
         &self,
         center: NodeId,
         signer: &SignerContext,
-        command: &SignedCommand,
+        id: CommandId,
     ) -> Result<(), ClientError> {
-        let report = self.get_report_as_if_logged(center, command, signer.now).await?;
-        let target = match command.order.compute_target_id() {
+        let report = self.get_command_report(center, id).await?;
+        let target = match report.command.order.compute_target_id() {
             Some(id) => Some(self.get_command_report(center, id).await?),
             None => None,
         };

@@ -93,9 +93,14 @@ impl CommandFollower {
                 Some(Ok(Ok(()) | Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
                 _ => false,
             };
+            let has_undecided_tail =
+                self.client.get_session().get_root_log(log).is_some_and(|state| state.is_tail_undecided());
             let reason = match result {
                 Some(Ok(Ok(()))) if self.client.get_session().is_contested(log) => {
                     "the log has forked, and the branch that was not read may still win".to_owned()
+                }
+                Some(Ok(Ok(()))) if has_undecided_tail => {
+                    "the log has an undecided tail, and a part of it that was not read may be root-final".to_owned()
                 }
                 Some(Ok(Ok(()))) => return None,
                 Some(Ok(Err(error))) => error.to_string(),
@@ -145,7 +150,7 @@ impl CommandFollower {
     /// Entries whose status may have changed stay in the catalog until a page replaces them, so that an outage of a
     /// center does not remove its commands.
     async fn read_log(&self, log: LogId) -> Result<(), ClientError> {
-        let mut start = self.rewind_to_stale_entries(log);
+        let mut start = self.rewind_to_stale_entries(log).await;
         while start.index < u64::MAX {
             let page = self.client.collect_control_entries(start).await?;
             let end = EntryLocation { log, index: page.last().map_or(u64::MAX, |(last, _)| last.index + 1) };
@@ -165,13 +170,21 @@ impl CommandFollower {
         Ok(())
     }
 
+    /// Applies a change of the root's ruling on `log` to the entries above its anchor, which may never be readable again.
     /// Returns the location from which `log` must be read.
-    fn rewind_to_stale_entries(&self, log: LogId) -> EntryLocation {
+    async fn rewind_to_stale_entries(&self, log: LogId) -> EntryLocation {
+        let mut catalog = self.catalog.lock().await;
         let session = self.client.get_session();
         let ruling = session.get_root_log(log).map(|state| (state, session.get_evidence(log).is_some()));
         let mut logs = self.logs.lock();
         let progress = logs.entry(log).or_default();
         if progress.ruling != ruling {
+            if let Some((state, has_forked)) = &ruling
+                && (*has_forked || !state.status.is_active())
+            {
+                let status = if state.is_tail_orphaned() { EntryStatus::Orphaned } else { EntryStatus::Contested };
+                catalog.set_tail_status(EntryLocation { log, index: state.get_size() }, status);
+            }
             progress.ruling = ruling;
             progress.next_index = progress.final_index;
         }

@@ -43,12 +43,12 @@ impl Submitter {
         self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
     }
 
-    /// Adds this client's signature to a command that another operator has signed, and logs it again with both.
-    /// Fails unless [`SignerContext::check_approval`] passes.
+    /// Adds this client's signature to a command that another operator has logged, and logs it again with both.
+    /// Fails unless [`Client::check_approval`] passes.
     pub async fn approve_command(&self, command: SignedCommand) -> Result<Acknowledgement, ClientError> {
         let now = self.get_client().read_mission_time(self.get_center()).await?;
         let signer = self.fetch_signer_context(now).await?;
-        self.get_client().check_approval(self.get_center(), &signer, &command).await?;
+        self.get_client().check_approval(self.get_center(), &signer, command.order.compute_id()).await?;
         self.submit_entries(vec![Entry::Command(Box::new(self.sign_approval(command)?))]).await
     }
 
@@ -76,8 +76,15 @@ impl Submitter {
         report: &CommandReport,
         now: MissionTime,
     ) -> Result<(CommandId, Acknowledgement), ClientError> {
-        let permission = self.fetch_signer_context(now).await?.check_confirmation(report)?;
+        let signer = self.fetch_signer_context(now).await?;
+        signer.check_confirmation(report)?;
         let boot = report.held_boot.expect("only a held command passes the check");
+        // `report` may precede a cancellation, a fork or another restart.
+        let current_report = self.get_client().get_command_report(self.get_center(), report.id).await?;
+        let permission = signer.check_confirmation(&current_report)?;
+        if current_report.held_boot != Some(boot) {
+            return Err(CommandRefusal::WrongBoot(report.id).into());
+        }
         let nonce = self.get_client().get_session().draw_random();
         self.submit_request(permission, report.command.order.create_confirmation(nonce, boot, report.class)).await
     }
@@ -91,7 +98,10 @@ impl Submitter {
     /// Signs each command of [`Client::get_campaign_reports`] that awaits approval, and returns their number. If one of
     /// them can no longer be approved, it signs none. Repeating the call completes an interrupted approval.
     pub async fn approve_campaign(&self, reports: &[CommandReport], now: MissionTime) -> Result<usize, ClientError> {
-        let unapproved = match self.fetch_signer_context(now).await?.check_campaign_approval(reports) {
+        let id = CommandReport::verify_campaign(reports).map_err(CommandRefusal::from)?.id;
+        // `reports` may precede a cancellation or a fork.
+        let current_reports = self.get_client().get_campaign_reports(self.get_center(), id).await?;
+        let unapproved = match self.fetch_signer_context(now).await?.check_campaign_approval(&current_reports) {
             Err(CommandRefusal::AlreadyApproved { .. }) => return Ok(0),
             result => result?,
         };

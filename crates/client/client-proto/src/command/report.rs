@@ -67,26 +67,6 @@ impl Client {
         std::iter::successors(link.previous, |id| *previous_ids.get(id)?).take(MAX_CAMPAIGN_COMMAND_COUNT).collect()
     }
 
-    /// Does what [`Self::get_command_report`] does. If no center has `command`, it assumes that `center` logs it at `now`.
-    pub(super) async fn get_report_as_if_logged(
-        &self,
-        center: NodeId,
-        command: &SignedCommand,
-        now: MissionTime,
-    ) -> Result<CommandReport, ClientError> {
-        let id = command.order.compute_id();
-        let mut lookup = Lookup::new(self, center)?;
-        lookup.add_commands(&[id]).await?;
-        if matches!(lookup.find_order(id), Err(ClientError::CommandNotFound { .. })) {
-            let location = EntryLocation { log: self.get_session().get_current_log(center)?, index: u64::MAX };
-            let entry = Entry::Command(Box::new(command.clone()));
-            let leaf = Leaf { time: now, client: PrincipalId::LEDGER, sequence: 0, stream_tag: 0, position: 0, entry };
-            lookup.catalog.add_entry(LoggedEntry { location, status: EntryStatus::GroundFinal, leaf });
-        }
-        lookup.derive_reports(&[id]).await?;
-        lookup.get_report(id)
-    }
-
     pub(crate) fn list_centers(&self) -> Vec<NodeId> {
         self.get_session().get_head().state.registry.centers.keys().copied().collect()
     }

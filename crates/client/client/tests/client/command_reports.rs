@@ -108,3 +108,27 @@ async fn follow_new_entries_anchors_and_closed_epochs() {
     let head = finalize_governance(&head, vec![GovernanceAction::CloseEpoch { log: LOG }]);
     assert_eq!(list_stages(&head).await, [EXECUTED, CommandStage::Orphaned]);
 }
+
+#[tokio::test]
+async fn report_orphaned_command_of_log_that_cannot_be_read_again() {
+    let fleet = MockFleet::start_fleet();
+    log_burn(&fleet, LOG, 0, &[OPERATOR]);
+    let client = fleet.create_client(OPERATOR);
+    let follower = client.follow_commands();
+    assert_eq!(follower.read_logs(Duration::MAX).await, []);
+    fleet.set_behavior(1..=7, change_results(|result| *result = Err(Refusal::Unavailable)));
+    let head = finalize_governance(&FLEET.genesis.create_snapshot(), vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    client.get_session().accept_head(head).unwrap();
+    let unread_logs = follower.read_logs(Duration::MAX).await;
+    assert_eq!(follower.list_reports(None, &unread_logs).await[0].stage, CommandStage::Orphaned);
+}
+
+#[tokio::test]
+async fn report_list_as_incomplete_while_tail_is_undecided() {
+    let fleet = MockFleet::start_fleet();
+    log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);
+    let tail = fleet.lock_world().logs.remove(&(LOG, 0)).unwrap();
+    fleet.set_head(CENTER, &FLEET.close_disputed_log(&FLEET.genesis.create_snapshot(), &tail, LOG));
+    let (reports, unread_logs) = fleet.create_client(OPERATOR).list_command_reports(CENTER).await.unwrap();
+    assert_eq!((reports.len(), unread_logs), (0, vec![LOG]));
+}

@@ -43,7 +43,7 @@ impl SignerContext {
             return Ok(Permission { effect: SignatureEffect::Cancel, report: target, request: None });
         };
         if self.check_confirmable(target)? != boot {
-            return Err(CommandRefusal::WrongBoot(report.id));
+            return Err(CommandRefusal::WrongBoot(target.id));
         }
         Ok(Permission { effect: SignatureEffect::Confirm, report: target, request: None })
     }
@@ -87,7 +87,7 @@ impl SignerContext {
         &self,
         reports: &'a [CommandReport],
     ) -> Result<Vec<&'a CommandReport>, CommandRefusal> {
-        let last = verify_campaign_reports(reports)?;
+        let last = CommandReport::verify_campaign(reports)?;
         let mut unapproved = Vec::new();
         for report in reports {
             match self.check_second_signature(report) {
@@ -108,7 +108,7 @@ impl SignerContext {
         &self,
         reports: &'a [CommandReport],
     ) -> Result<Vec<&'a CommandReport>, CommandRefusal> {
-        let last = verify_campaign_reports(reports)?;
+        let last = CommandReport::verify_campaign(reports)?;
         let mut cancellable = Vec::new();
         for report in reports {
             if report.find_open_cancellation().is_some_and(|request| request.is_authorized) {
@@ -192,6 +192,13 @@ impl SignerContext {
 }
 
 impl CommandReport {
+    /// Returns the last of `reports`, if they are exactly those of one campaign.
+    pub fn verify_campaign(reports: &[Self]) -> Result<&Self, CampaignError> {
+        let last = reports.last().ok_or(CampaignError::BrokenLink(0))?;
+        verify_campaign(last.id, &Vec::from_iter(reports.iter().map(|report| &report.command.order)))?;
+        Ok(last)
+    }
+
     /// Checks that the gate can know this command when `successor` arrives.
     pub fn check_successor(&self, successor: &CommandOrder) -> Result<(), CommandRefusal> {
         let order = &self.command.order;
@@ -257,11 +264,4 @@ fn check_not_finished(report: &CommandReport) -> Result<(), CommandRefusal> {
         Some(kind) => Err(CommandRefusal::Finished { command: report.id, kind }),
         None => Ok(()),
     }
-}
-
-/// Returns the last of `reports`, if they are exactly those of one campaign.
-fn verify_campaign_reports(reports: &[CommandReport]) -> Result<&CommandReport, CampaignError> {
-    let last = reports.last().ok_or(CampaignError::BrokenLink(0))?;
-    verify_campaign(last.id, &Vec::from_iter(reports.iter().map(|report| &report.command.order)))?;
-    Ok(last)
 }

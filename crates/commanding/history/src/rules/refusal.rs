@@ -31,7 +31,7 @@ pub enum CommandRefusal {
     Finished { command: CommandId, kind: OutcomeKind },
     #[error("command {command} is {stage}, expected held; only a held command can be confirmed")]
     NotHeld { command: CommandId, stage: CommandStage },
-    #[error("the satellite has restarted since confirmation {0} was requested; confirm the command again")]
+    #[error("the satellite has restarted since the confirmation of command {0} was requested; confirm it again")]
     WrongBoot(CommandId),
     #[error("command {0} is a cancellation, which cannot be cancelled; issue its command again")]
     NotCancellable(CommandId),

@@ -1,6 +1,6 @@
 //! What the caller may sign: the answers of [`SignerContext`] as JSON, and their enforcement on submissions.
 
-use super::Caller;
+use super::{Caller, submissions::SubmissionRequest};
 use crate::{
     error::{ApiError, ApiResult},
     state::ServerState,
@@ -112,14 +112,33 @@ impl Caller {
     }
 }
 
-/// Applies the rules to each approval, cancellation and confirmation in `signed`, whichever route it has come by.
-pub(super) async fn check_commands(state: &ServerState, caller: Caller, signed: &SignedSubmission) -> ApiResult<()> {
-    for entry in &signed.submission.entries {
-        if let Entry::Command(command) = entry {
-            check_command(state, &caller.create_signer_context(state), signed.submission.log.center, command).await?;
+impl SubmissionRequest {
+    pub fn create_signer_context(&self) -> SignerContext {
+        self.caller.create_signer_context(&self.state)
+    }
+
+    /// Applies the rules to each approval, cancellation and confirmation, whichever route it has come by.
+    pub async fn check_commands(&self) -> ApiResult<()> {
+        for entry in &self.signed.submission.entries {
+            if let Entry::Command(command) = entry {
+                check_command(&self.state, &self.create_signer_context(), self.get_center(), command).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn authorize_command(&self, command: &SignedCommand) -> Result<(), CommandError> {
+        let session = self.state.client.get_session();
+        command.authorize(session.get_context(), &session.get_head().state.registry).map(drop)
+    }
+
+    /// Like [`Self::authorize_command`], for a command that may still await its approval.
+    pub fn authorize_order(&self, command: &SignedCommand) -> Result<(), CommandError> {
+        match self.authorize_command(command) {
+            Err(CommandError::MissingApprover) => Ok(()),
+            result => result,
         }
     }
-    Ok(())
 }
 
 async fn check_command(
@@ -128,12 +147,9 @@ async fn check_command(
     center: NodeId,
     command: &SignedCommand,
 ) -> ApiResult<()> {
-    if let [earlier @ .., (approver, _)] = &command.signatures[..]
-        && !earlier.is_empty()
-    {
-        let unapproved = SignedCommand { order: command.order.clone(), signatures: earlier.to_vec() };
+    if let [_, .., (approver, _)] = &command.signatures[..] {
         let approver = SignerContext { principal: *approver, ..signer.clone() };
-        return Ok(state.client.check_approval(center, &approver, &unapproved).await?);
+        return Ok(state.client.check_approval(center, &approver, command.order.compute_id()).await?);
     }
     state.client.check_predecessor(center, &command.order).await?;
     let Some(target_id) = command.order.compute_target_id() else { return Ok(()) };

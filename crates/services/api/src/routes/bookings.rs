@@ -1,16 +1,15 @@
 //! Booked passes, and the operators' requests to the planner service.
 
 use super::{
-    Caller, JsonBody, Path, Query, SharedState,
-    entries::ProvenEntryBody,
+    Path, Query, SharedState,
     fleet::MAX_PASS_COUNT,
-    submissions::{SubmissionBody, relay_submission},
+    submissions::{SubmissionRequest, SubmissionResponse},
 };
 use crate::{
     error::{ApiError, ApiResult},
     state::ServerState,
 };
-use axum::{Extension, Json, extract::State};
+use axum::{Json, extract::State};
 use orbital_contact_plan::{BookingStatus, Notice, NoticeSummary};
 use orbital_protocol::{Entry, Hash, MissionTime, NodeId, SignedSubmission};
 use serde::{Deserialize, Serialize};
@@ -51,14 +50,8 @@ pub(super) async fn list_bookings(
     Ok(Json(BookingList { time_ms: now, base_plan: plan.get_base_digest(), items }))
 }
 
-pub(super) async fn request_bookings(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Path(center): Path<NodeId>,
-    JsonBody(body): JsonBody<SubmissionBody>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    let signed = body.verify_submission(&state, caller, center)?;
-    relay_submission(&state, &signed, check_notices(&state, &signed).await).await
+pub(super) async fn request_bookings(request: SubmissionRequest) -> SubmissionResponse {
+    request.relay_submission(check_notices(&request.state, &request.signed)).await
 }
 
 /// Validators log any plan change, and nodes ignore an invalid one, so only this check tells the caller.

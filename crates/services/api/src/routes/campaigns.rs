@@ -1,12 +1,11 @@
 //! Campaigns: list, review, and log their commands together.
 
 use super::{
-    Caller, JsonBody, Path, SharedState,
+    Caller, Path, SharedState,
     actions::CampaignActions,
     command_lists::READ_TIMEOUT,
-    commands::{CommandBody, authorize_command, describe_commands},
-    entries::ProvenEntryBody,
-    submissions::{SubmissionBody, relay_submission},
+    commands::{CommandBody, describe_commands},
+    submissions::{IdParameter, SubmissionRequest, SubmissionResponse},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -90,47 +89,40 @@ async fn read_reports(state: &ServerState, id: CommandId) -> ApiResult<Vec<Comma
 }
 
 pub(super) async fn approve_campaign(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Path((center, id)): Path<(NodeId, CommandId)>,
-    JsonBody(body): JsonBody<SubmissionBody>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    let signed = body.verify_submission(&state, caller, center)?;
-    let reports = read_reports(&state, id).await?;
-    let check = || {
-        caller.create_signer_context(&state).check_campaign_approval(&reports)?;
-        check_members(&state, &signed, &reports, |order| Some(order.compute_id()))
+    Path(IdParameter { id }): Path<IdParameter>,
+    request: SubmissionRequest,
+) -> SubmissionResponse {
+    let check = async {
+        let reports = read_reports(&request.state, id).await?;
+        request.create_signer_context().check_campaign_approval(&reports)?;
+        check_members(&request, &reports, |order| Some(order.compute_id()))
     };
-    relay_submission(&state, &signed, check()).await
+    request.relay_submission(check).await
 }
 
 pub(super) async fn cancel_campaign(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Path((center, id)): Path<(NodeId, CommandId)>,
-    JsonBody(body): JsonBody<SubmissionBody>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    let signed = body.verify_submission(&state, caller, center)?;
-    let reports = read_reports(&state, id).await?;
-    let check = || {
-        caller.create_signer_context(&state).check_campaign_cancellation(&reports)?;
-        check_members(&state, &signed, &reports, CommandOrder::compute_cancelled_id)
+    Path(IdParameter { id }): Path<IdParameter>,
+    request: SubmissionRequest,
+) -> SubmissionResponse {
+    let check = async {
+        let reports = read_reports(&request.state, id).await?;
+        request.create_signer_context().check_campaign_cancellation(&reports)?;
+        check_members(&request, &reports, CommandOrder::compute_cancelled_id)
     };
-    relay_submission(&state, &signed, check()).await
+    request.relay_submission(check).await
 }
 
 /// Checks that each entry is an authorized order that `get_member` maps to one of `reports`.
 fn check_members(
-    state: &ServerState,
-    signed: &SignedSubmission,
+    request: &SubmissionRequest,
     reports: &[CommandReport],
     get_member: impl Fn(&CommandOrder) -> Option<CommandId>,
 ) -> ApiResult<()> {
     let is_member = |id| reports.iter().any(|report| report.id == id);
-    for (position, entry) in signed.submission.entries.iter().enumerate() {
+    for (position, entry) in request.signed.submission.entries.iter().enumerate() {
         match entry {
             Entry::Command(command) if get_member(&command.order).is_some_and(is_member) => {
-                authorize_command(state, command).map_err(ApiError::from_forbidden)?
+                request.authorize_command(command).map_err(ApiError::from_forbidden)?
             }
             _ => {
                 return Err(ApiError::from_invalid_request(format!(

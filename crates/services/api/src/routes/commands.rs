@@ -1,10 +1,10 @@
 //! Commands: issue, approve, cancel and follow.
 
 use super::{
-    Caller, JsonBody, Path, SharedState,
-    actions::{CommandActions, check_commands},
-    entries::{CONCURRENT_READ_COUNT, ProvenEntryBody},
-    submissions::{SubmissionBody, relay_submission},
+    Caller, Path, SharedState,
+    actions::CommandActions,
+    entries::CONCURRENT_READ_COUNT,
+    submissions::{IdParameter, SubmissionRequest, SubmissionResponse, submit_entries},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -133,61 +133,41 @@ pub(super) async fn get_command(
     Ok(Json(describe_command(&state, caller, report).await))
 }
 
-pub(super) async fn issue_command(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Path(center): Path<NodeId>,
-    JsonBody(body): JsonBody<SubmissionBody>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    let signed = body.verify_submission(&state, caller, center)?;
-    for entry in &signed.submission.entries {
+pub(super) async fn issue_command(request: SubmissionRequest) -> SubmissionResponse {
+    for entry in &request.signed.submission.entries {
         let Entry::Command(command) = entry else {
             return Err(ApiError::from_invalid_request("the submission must hold only commands"));
         };
-        match authorize_command(&state, command) {
-            Ok(_) | Err(CommandError::MissingApprover) => {}
-            Err(error) => return Err(ApiError::from_invalid_request(error)),
-        }
+        request.authorize_order(command).map_err(ApiError::from_invalid_request)?;
     }
-    relay_submission(&state, &signed, check_commands(&state, caller, &signed).await).await
+    submit_entries(request).await
 }
 
 pub(super) async fn approve_command(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Path((center, id)): Path<(NodeId, CommandId)>,
-    JsonBody(body): JsonBody<SubmissionBody>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    let signed = body.verify_submission(&state, caller, center)?;
-    let command = get_only_command(&signed)?;
+    Path(IdParameter { id }): Path<IdParameter>,
+    request: SubmissionRequest,
+) -> SubmissionResponse {
+    let command = get_only_command(&request.signed)?;
     if command.order.compute_id() != id {
         return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
     }
-    let mut unapproved = command.clone();
-    unapproved.signatures.retain(|(principal, _)| *principal != caller.0);
     let check = async {
-        state.client.check_approval(center, &caller.create_signer_context(&state), &unapproved).await?;
-        authorize_command(&state, command).map(drop).map_err(ApiError::from_forbidden)
+        request.state.client.check_approval(request.get_center(), &request.create_signer_context(), id).await?;
+        request.authorize_command(command).map_err(ApiError::from_forbidden)
     };
-    relay_submission(&state, &signed, check.await).await
+    request.relay_submission(check).await
 }
 
 pub(super) async fn cancel_command(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Path((center, id)): Path<(NodeId, CommandId)>,
-    JsonBody(body): JsonBody<SubmissionBody>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    let signed = body.verify_submission(&state, caller, center)?;
-    let cancellation = get_only_command(&signed)?;
+    Path(IdParameter { id }): Path<IdParameter>,
+    request: SubmissionRequest,
+) -> SubmissionResponse {
+    let cancellation = get_only_command(&request.signed)?;
     if cancellation.order.compute_cancelled_id() != Some(id) {
         return Err(ApiError::from_invalid_request(format!("the submission does not cancel command {id}")));
     }
-    match authorize_command(&state, cancellation) {
-        Ok(_) | Err(CommandError::MissingApprover) => {}
-        Err(error) => return Err(ApiError::from_forbidden(error)),
-    }
-    relay_submission(&state, &signed, check_commands(&state, caller, &signed).await).await
+    request.authorize_order(cancellation).map_err(ApiError::from_forbidden)?;
+    submit_entries(request).await
 }
 
 fn get_only_command(signed: &SignedSubmission) -> ApiResult<&SignedCommand> {
@@ -195,9 +175,4 @@ fn get_only_command(signed: &SignedSubmission) -> ApiResult<&SignedCommand> {
         [Entry::Command(command)] => Ok(command),
         _ => Err(ApiError::from_invalid_request("the submission must hold exactly one command")),
     }
-}
-
-pub(super) fn authorize_command(state: &ServerState, command: &SignedCommand) -> Result<CommandClass, CommandError> {
-    let session = state.client.get_session();
-    command.authorize(session.get_context(), &session.get_head().state.registry)
 }

@@ -1,91 +1,103 @@
 //! Writes: signed submissions and blobs.
 
-use super::{Caller, JsonBody, Path, SharedState, actions::check_commands, entries::ProvenEntryBody};
+use super::{Caller, JsonBody, Path, SharedState, entries::ProvenEntryBody};
 use crate::{
     error::{ApiError, ApiResult},
     state::ServerState,
 };
 use axum::{
-    Extension, Json,
+    Extension, Json, RequestExt,
     body::Bytes,
-    extract::{State, rejection::BytesRejection},
+    extract::{FromRequest, Request, State, rejection::BytesRejection},
 };
-use orbital_client::{ClientError, EntryLocation};
+use orbital_client::{ClientError, EntryLocation, SubmissionLookup};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct SubmissionBody {
+struct SubmissionBody {
     #[serde(with = "hex")]
     submission_hex: Vec<u8>,
 }
 
-impl SubmissionBody {
-    /// Decodes the submission, and checks that `caller` signed it for `center` and has the roles that it needs.
-    pub fn verify_submission(
-        &self,
-        state: &ServerState,
-        caller: Caller,
-        center: NodeId,
-    ) -> ApiResult<SignedSubmission> {
-        let signed: SignedSubmission = codec::decode(&self.submission_hex).map_err(ApiError::from_invalid_request)?;
+#[derive(Deserialize)]
+struct CenterParameter {
+    center: NodeId,
+}
+
+/// The command or campaign in the path of a [`SubmissionRequest`].
+#[derive(Deserialize)]
+pub(super) struct IdParameter {
+    pub id: CommandId,
+}
+
+/// A submission that `caller` has signed for the center in the request's path, and has the roles for.
+pub(super) struct SubmissionRequest {
+    pub state: Arc<ServerState>,
+    pub caller: Caller,
+    pub signed: SignedSubmission,
+}
+
+impl FromRequest<Arc<ServerState>> for SubmissionRequest {
+    type Rejection = ApiError;
+
+    async fn from_request(mut request: Request, state: &Arc<ServerState>) -> ApiResult<Self> {
+        let caller = *request.extensions().get::<Caller>().expect("the route requires a token");
+        let Path(CenterParameter { center }) = request.extract_parts().await?;
+        let JsonBody(SubmissionBody { submission_hex }) = request.extract().await?;
+        let signed: SignedSubmission = codec::decode(&submission_hex).map_err(ApiError::from_invalid_request)?;
         let Submission { log, client, .. } = signed.submission;
         if client != caller.0 {
-            return Err(ApiError::from_forbidden(format!(
-                "submission is of client {client}, but the token of {}",
-                caller.0
-            )));
+            let message = format!("submission is of client {client}, but the token of {}", caller.0);
+            return Err(ApiError::from_forbidden(message));
         }
         if log.center != center {
-            return Err(ApiError::from_invalid_request(format!(
-                "submission is for center {}, expected {center}",
-                log.center
-            )));
+            let message = format!("submission is for center {}, expected {center}", log.center);
+            return Err(ApiError::from_invalid_request(message));
         }
         let session = state.client.get_session();
-        let claim =
-            signed.authorize(session.get_context(), &session.get_head().state.registry).map_err(
-                |error| match error {
-                    SubmissionError::MissingRole { .. } => ApiError::from_forbidden(error),
-                    _ => ApiError::from_invalid_request(error),
-                },
-            )?;
+        let claim = match signed.authorize(session.get_context(), &session.get_head().state.registry) {
+            Ok(claim) => claim,
+            Err(error @ SubmissionError::MissingRole { .. }) => return Err(ApiError::from_forbidden(error)),
+            Err(error) => return Err(ApiError::from_invalid_request(error)),
+        };
         if !session.get_context().scheme.verify_ed25519(&[claim]) {
             return Err(ApiError::from_invalid_request("the submission's signature is invalid"));
         }
-        Ok(signed)
+        Ok(Self { state: Arc::clone(state), caller, signed })
     }
 }
 
-/// Logs a verified submission if its `check` has passed, and returns its last entry.
-///
-/// A submission can fail the check because of its own effect, so the repeat of a logged one succeeds regardless.
-pub(super) async fn relay_submission(
-    state: &ServerState,
-    signed: &SignedSubmission,
-    check: ApiResult<()>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    if let Err(error) = check {
-        let Submission { log, client, sequence, ref entries, .. } = signed.submission;
-        let logged = state.client.find_submission(log, client, Some(sequence)).await?;
-        if logged.is_none_or(|(_, leaf)| Some(&leaf.entry) != entries.first()) {
+impl SubmissionRequest {
+    pub fn get_center(&self) -> NodeId {
+        self.signed.submission.log.center
+    }
+
+    /// Logs the submission if its `check` passes, and returns its last entry.
+    ///
+    /// A submission can fail the check because of its own effect, so the repeat of a logged one succeeds regardless.
+    pub async fn relay_submission(&self, check: impl Future<Output = ApiResult<()>>) -> SubmissionResponse {
+        let client = &self.state.client;
+        let submission = &self.signed.submission;
+        if let Err(error) = check.await
+            && !matches!(client.look_up_submission(submission).await?, SubmissionLookup::Logged(_))
+        {
             return Err(error);
         }
+        let first = client.relay_submission(&self.signed).await?;
+        let last = EntryLocation { index: first.index + submission.entries.len() as u64 - 1, ..first };
+        // The submission is logged, so no failure of this read may look like a refusal.
+        let proven = client.get_entry(last, None).await.map_err(ApiError::from_temporary_failure)?;
+        Ok(Json(ProvenEntryBody::new(proven)))
     }
-    let first = state.client.relay_submission(signed).await?;
-    let last = EntryLocation { index: first.index + signed.submission.entries.len() as u64 - 1, ..first };
-    Ok(Json(ProvenEntryBody::new(state.client.get_entry(last, None).await?)))
 }
 
-pub(super) async fn submit_entries(
-    State(state): SharedState,
-    Extension(caller): Extension<Caller>,
-    Path(center): Path<NodeId>,
-    JsonBody(body): JsonBody<SubmissionBody>,
-) -> ApiResult<Json<ProvenEntryBody>> {
-    let signed = body.verify_submission(&state, caller, center)?;
-    relay_submission(&state, &signed, check_commands(&state, caller, &signed).await).await
+pub(super) type SubmissionResponse = ApiResult<Json<ProvenEntryBody>>;
+
+pub(super) async fn submit_entries(request: SubmissionRequest) -> SubmissionResponse {
+    request.relay_submission(request.check_commands()).await
 }
 
 #[derive(Serialize)]
