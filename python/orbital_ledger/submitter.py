@@ -11,11 +11,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
 
+import httpx
+
 from . import _native
 from .entries import Entry, Position, VerifiedEntry
 from .errors import ApiError, require
 from .reader import LogReader
-from .transport import RETRY_DELAY_S, Transport
+from .transport import RETRY_DELAY_S, Transport, is_temporary
 
 # Processes that share a key wait a random part of this time, so that no one of them loses every conflict.
 MAX_CONFLICT_DELAY_S = 0.02
@@ -58,11 +60,21 @@ class Submitter:
         entries_json = _native.normalize_entries(json.dumps(entries))
         deadline = time.monotonic() + self._transport.timeout_s
         submission = self._create_submission(entries_json)
+        # Whether an earlier request may have logged `submission`. A later refusal then says nothing about it.
+        may_be_logged = False
         while True:
             try:
                 return self._post_submission(path, submission)
-            except ApiError as error:
+            except (httpx.TransportError, ApiError) as error:
+                if not isinstance(error, ApiError) or is_temporary(error):
+                    if time.monotonic() >= deadline:
+                        raise
+                    may_be_logged = True
+                    time.sleep(RETRY_DELAY_S)
+                    continue
                 if error.code not in ("sequence-conflict", "sequence-gap", "epoch-closed"):
+                    if may_be_logged and error.code != "forked":
+                        raise _create_unknown_result_error(submission, error) from error
                     raise
                 result = self._look_up_submission(submission)
                 if isinstance(result, VerifiedEntry):
@@ -70,13 +82,13 @@ class Submitter:
                 if time.monotonic() >= deadline:
                     if result is Absence.PERMANENT:
                         raise
-                    name = f"submission {submission.sequence} of epoch {submission.min_position.epoch}"
-                    raise ApiError("retry", f"the result of {name} is unknown: {error}") from error
+                    raise _create_unknown_result_error(submission, error) from error
             if result is Absence.UNDECIDED:
                 time.sleep(RETRY_DELAY_S)
             else:
                 time.sleep(random.uniform(0, MAX_CONFLICT_DELAY_S))
                 submission = self._create_submission(entries_json)
+                may_be_logged = False
 
     def _create_submission(self, entries_json: str) -> Submission:
         epoch, sequence, tree_size = self._take_next_sequence()
@@ -97,7 +109,7 @@ class Submitter:
 
     def _post_submission(self, path: str, submission: Submission) -> VerifiedEntry:
         body = {"submission_hex": submission.signed_bytes.hex()}
-        answer = self._transport.send_request("POST", f"{self._reader.path}/{path}", json=body)
+        answer = self._transport.send_request_once("POST", f"{self._reader.path}/{path}", json=body)
         last = self._reader.verify_proof(answer["proof"])
         is_expected = self._has_sequence(last, submission) and last.entry == submission.entries[-1]
         require(last.stream_tag == submission.stream_tag, "proof is for another submission")
@@ -127,3 +139,8 @@ class Submitter:
                 return Absence.UNDECIDED
         is_equal = [entry.entry for entry in found] == submission.entries
         return found[-1] if is_equal and found[0].stream_tag == submission.stream_tag else Absence.PERMANENT
+
+
+def _create_unknown_result_error(submission: Submission, cause: ApiError) -> ApiError:
+    name = f"submission {submission.sequence} of epoch {submission.min_position.epoch}"
+    return ApiError("retry", f"the result of {name} is unknown: {cause}")

@@ -25,14 +25,17 @@ class Transport:
         deadline = time.monotonic() + self.timeout_s
         while True:
             try:
-                response = self._http.request(method, path, **self._create_options(parameters or {}), **body)
-                _check_response(response)
-                answer: Json = response.json()
-                return answer
+                return self.send_request_once(method, path, parameters, **body)
             except (httpx.TransportError, ApiError) as error:
                 if not is_temporary(error) or time.monotonic() >= deadline:
                     raise
             time.sleep(RETRY_DELAY_S)
+
+    def send_request_once(self, method: str, path: str, parameters: Json | None = None, **body: Any) -> Json:
+        response = self._http.request(method, path, **self._create_options(parameters or {}), **body)
+        _check_response(response)
+        answer: Json = response.json()
+        return answer
 
     def read_events(self, path: str, parameters: Json) -> Iterator[tuple[str, Any]]:
         """Yield the name and the data of each server-sent event."""

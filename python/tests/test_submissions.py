@@ -84,3 +84,18 @@ def test_never_sign_again_while_server_withholds_end_of_log(deployment, operator
     with pytest.raises(ApiError, match="result .* is unknown"):
         client.submit_entries(entries[1:])
     assert list_logged_actions(operator, start) == entries
+
+
+def test_report_no_refusal_of_submission_whose_answer_was_lost(operator):
+    entries = [create_operator_action(secrets.token_hex()) for _ in range(2)]
+    start = operator.submit_entries(entries[:1]).position
+    errors = iter([httpx.ReadError("the connection was reset"), ApiError("unauthorized", "the key was revoked")])
+
+    def replace_answer(response):
+        if response.request.method == "POST":
+            raise next(errors)
+
+    operator._http.event_hooks["response"].append(replace_answer)
+    with pytest.raises(ApiError, match="retry: the result .* is unknown: unauthorized"):
+        operator.submit_entries(entries[1:])
+    assert list_logged_actions(operator, start) == entries

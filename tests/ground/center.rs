@@ -122,12 +122,21 @@ impl TestCenter {
 
     /// Returns `None` if the validator does not accept the connection.
     pub async fn try_connect(&self, client: PrincipalId, number: u8) -> Option<RawConnection> {
+        self.try_connect_service(client, number, Service::Ledger).await
+    }
+
+    pub async fn try_connect_service(
+        &self,
+        client: PrincipalId,
+        number: u8,
+        service: Service,
+    ) -> Option<RawConnection> {
         let endpoint =
             Endpoint::new(&self.get_secret_keys(KeyOwner::Principal(client)), self.fleet.context.genesis_hash);
         let config = self.read_config(number);
         let peer =
             RemotePeer { address: config.listen, key: config.node.read_secret_keys().unwrap().get_ed25519_key() };
-        endpoint.connect_peer(&peer, Service::Ledger).await.ok().map(RawConnection)
+        endpoint.connect_peer(&peer, service).await.ok().map(RawConnection)
     }
 
     pub async fn connect_client(&self, client: PrincipalId, number: u8) -> RawConnection {

@@ -15,4 +15,5 @@ mod mirror_faults;
 mod mirrors;
 mod old_disks;
 mod processes;
+mod revocations;
 mod submissions;

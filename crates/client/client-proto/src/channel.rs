@@ -38,6 +38,8 @@ pub struct Connection {
     pub validator: ValidatorAddress,
     /// A server that holds this key presents it. The client checks whichever key the server proves.
     pub preferred_key: Option<Ed25519PublicKey>,
+    /// If the validator refuses the client's key, the driver asks it for a connection that only answers submissions.
+    pub awaits_receipts: bool,
     handshake: Option<oneshot::Sender<Ed25519PublicKey>>,
     state: Arc<Mutex<ConnectionState>>,
 }
@@ -171,10 +173,16 @@ impl Channel {
         client: &Client,
         validator: ValidatorAddress,
         preferred_key: Option<Ed25519PublicKey>,
+        awaits_receipts: bool,
     ) -> Result<Self, ClientError> {
-        let (handshake, key) = oneshot::channel();
-        let state = Arc::new(CloseGuard(Arc::default()));
-        let connection = Connection { validator, preferred_key, handshake: Some(handshake), state: state.0.clone() };
+        let ((handshake, key), state) = (oneshot::channel(), Arc::new(CloseGuard(Arc::default())));
+        let connection = Connection {
+            validator,
+            preferred_key,
+            awaits_receipts,
+            handshake: Some(handshake),
+            state: state.0.clone(),
+        };
         client.add_effect(|effects| effects.connections.push(connection));
         let key = key.await.map_err(|_| state.0.lock().get_failure())?;
         let clock = client.get_session().0.clock.clone();

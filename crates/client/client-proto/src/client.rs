@@ -87,7 +87,7 @@ impl Client {
             return Ok(channel.clone());
         }
         *pooled = None;
-        let channel = Arc::new(self.dial_validator(slot.address).await?);
+        let channel = Arc::new(self.dial_validator(slot.address, false).await?);
         Ok(pooled.insert((current_key, channel)).1.clone())
     }
 
@@ -97,8 +97,13 @@ impl Client {
     }
 
     /// Opens a new connection to a validator of any epoch. A replaced one can still serve what carries a proof.
-    pub(crate) async fn dial_validator(&self, validator: ValidatorAddress) -> Result<Channel, ClientError> {
-        let channel = Channel::open_channel(self, validator, self.get_current_key(&validator)).await?;
+    /// See [`crate::Connection::awaits_receipts`].
+    pub(crate) async fn dial_validator(
+        &self,
+        validator: ValidatorAddress,
+        awaits_receipts: bool,
+    ) -> Result<Channel, ClientError> {
+        let channel = Channel::open_channel(self, validator, self.get_current_key(&validator), awaits_receipts).await?;
         if self.is_validator_key(validator.center, &channel.key) {
             return Ok(channel);
         }

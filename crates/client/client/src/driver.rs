@@ -47,7 +47,16 @@ async fn run_connection(endpoint: Endpoint, mut connection: Connection) {
 
 /// Returns `Ok` once the client has closed the connection.
 async fn exchange_messages(endpoint: &Endpoint, connection: &mut Connection) -> Result<(), NetError> {
-    let dial = endpoint.connect_address(connection.validator.address, connection.preferred_key, Service::Ledger);
+    let Connection { validator, preferred_key, awaits_receipts, .. } = *connection;
+    let dial_service = |service| endpoint.connect_address(validator.address, preferred_key, service);
+    let dial = async {
+        match dial_service(Service::Ledger).await {
+            Err(refusal @ NetError::Refused { .. }) if awaits_receipts => {
+                dial_service(Service::Receipts).await.or(Err(refusal))
+            }
+            result => result,
+        }
+    };
     let orbital_net::Connection { peer_key, mut reader, mut writer, .. } = tokio::select! {
         () = poll_fn(|context| connection.poll_closed(context.waker())) => return Ok(()),
         result = dial => result?,

@@ -38,13 +38,15 @@ pub enum Service {
     Wan,
     /// Client to gateway.
     GatewayClient,
+    /// Client to validator, while the revocation of the client's key is pending: only the results of its submissions.
+    Receipts,
 }
 
 impl Service {
     /// Returns the largest frame that a listener accepts by default.
     pub fn get_max_request_bytes(self) -> usize {
         match self {
-            Self::Ledger => 2 * orbital_protocol::MAX_SUBMISSION_BYTES,
+            Self::Ledger | Self::Receipts => 2 * orbital_protocol::MAX_SUBMISSION_BYTES,
             Self::Consensus | Self::CatchUp | Self::Anchoring | Self::Wan | Self::GatewayClient => MAX_FRAME_BYTES,
         }
     }

@@ -155,11 +155,12 @@ impl<Reader> NodeView<Reader> {
 
     /// Returns the client that may connect with `key`.
     pub fn find_client(&self, key: &Ed25519PublicKey) -> Option<PrincipalId> {
-        let registry = &self.client_registry;
-        let gateways =
-            registry.centers.iter().map(|(id, center)| (PrincipalId::from_gateway(*id), &center.gateway.ed25519));
-        let principals = registry.principals.iter().map(|(id, principal)| (*id, &principal.key));
-        principals.chain(gateways).find(|(_, client_key)| *client_key == key).map(|(id, _)| id)
+        find_client(&self.client_registry, key)
+    }
+
+    /// Like [`Self::find_client`], and also while the revocation of `key` is pending.
+    pub fn find_registered_client(&self, key: &Ed25519PublicKey) -> Option<PrincipalId> {
+        find_client(&self.snapshot.state.registry, key)
     }
 
     /// Returns the newest epoch of `center` in which `key` is a validator's.
@@ -167,4 +168,11 @@ impl<Reader> NodeView<Reader> {
         let epochs = &self.snapshot.state.registry.centers.get(&center)?.epochs;
         epochs.iter().rposition(|validators| validators.find_validator(key).is_some())?.try_into().ok()
     }
+}
+
+fn find_client(registry: &Registry, key: &Ed25519PublicKey) -> Option<PrincipalId> {
+    let gateways =
+        registry.centers.iter().map(|(id, center)| (PrincipalId::from_gateway(*id), &center.gateway.ed25519));
+    let principals = registry.principals.iter().map(|(id, principal)| (*id, &principal.key));
+    principals.chain(gateways).find(|(_, client_key)| *client_key == key).map(|(id, _)| id)
 }

@@ -1,12 +1,12 @@
-//! Serves [`orbital_net::Service::Ledger`]. One task per connection reads requests and another writes the answers.
+//! Serves [`Service::Ledger`] and [`Service::Receipts`]. One task per connection reads requests and writes the answers.
 
 use crate::node::{Node, run_blocking};
 use orbital_ledger::SharedSubmission;
 use orbital_net::{
-    Connection, Frame, FrameReader, FrameWriter, PeerKey,
+    Connection, Frame, FrameReader, FrameWriter, PeerKey, Service,
     ledger::{ClientMessage, Refusal, Request, Response, ServerMessage},
 };
-use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId};
+use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId, Registry};
 use orbital_validator_proto::{AnswerEncoder, ClientRead, ReadEffects, SubmissionReply};
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -25,8 +25,8 @@ const MAX_INPUT_WEIGHT: usize = 128 << 10;
 const MAX_ANSWERS_PER_WRITE: usize = 256;
 /// A client that does not read for this long is disconnected.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Lets a client that has revoked itself get the receipt. The ledger refuses its submissions at once.
-const REVOCATION_DRAIN_DELAY: std::time::Duration = std::time::Duration::from_millis(500);
+/// How long the connection of a revoked key stays open for the answers to its earlier submissions.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 enum Answer {
     Submission(SubmissionReply),
@@ -51,18 +51,20 @@ impl ReplyAddress {
 struct Session {
     node: Arc<Node>,
     client: PrincipalId,
+    service: Service,
     reply_address: ReplyAddress,
     request_permits: Arc<Semaphore>,
     submission_permits: Semaphore,
 }
 
 pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client: PrincipalId) -> anyhow::Result<()> {
-    let Connection { peer_key, mut reader, writer, .. } = connection;
+    let Connection { peer_key, service, mut reader, writer } = connection;
     reader.set_max_frame_bytes(MAX_FRAME_BYTES);
     let (sender, answers) = mpsc::unbounded_channel();
     let session = Session {
         node,
         client,
+        service,
         reply_address: ReplyAddress(sender),
         request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
         submission_permits: Semaphore::new(MAX_SUBMISSION_COUNT),
@@ -70,23 +72,31 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
     tokio::select! {
         biased;
         result = session.write_answers(writer, answers) => result,
-        result = session.read_messages(reader) => result,
-        result = session.watch_key(peer_key) => result,
+        result = session.read_until_revoked(reader, peer_key) => result,
     }
 }
 
 impl Session {
-    /// Ends the connection when governance revokes or rotates the client's key.
-    async fn watch_key(&self, key: PeerKey) -> anyhow::Result<()> {
-        let mut registries = self.node.client_registry.subscribe();
-        loop {
-            let registered_key = registries.borrow_and_update().get_client(self.client).map(|(key, _)| *key);
-            if registered_key != Some(key) {
-                tokio::time::sleep(REVOCATION_DRAIN_DELAY).await;
-                anyhow::bail!("the key of client {} was revoked", self.client);
-            }
-            registries.changed().await?;
+    async fn read_until_revoked(&self, reader: FrameReader, key: PeerKey) -> anyhow::Result<()> {
+        tokio::select! {
+            biased;
+            result = self.wait_for_revocation(key) => result?,
+            result = self.read_messages(reader) => return result,
         }
+        let all_answers = self.submission_permits.acquire_many(MAX_SUBMISSION_COUNT as u32);
+        let _has_timed_out = tokio::time::timeout(DRAIN_TIMEOUT, all_answers).await;
+        anyhow::bail!("the key of client {} was revoked", self.client)
+    }
+
+    /// Completes when governance has revoked or rotated `key`. For [`Service::Receipts`], that must be root-final.
+    async fn wait_for_revocation(&self, key: PeerKey) -> anyhow::Result<()> {
+        let lacks_key = |registry: &Registry| registry.get_client(self.client).is_none_or(|(known, _)| *known != key);
+        if self.service == Service::Receipts {
+            self.node.snapshot.subscribe().wait_for(|head| lacks_key(&head.state.registry)).await?;
+        } else {
+            self.node.client_registry.subscribe().wait_for(|registry| lacks_key(registry)).await?;
+        }
+        Ok(())
     }
 
     async fn read_messages(&self, mut reader: FrameReader) -> anyhow::Result<()> {
@@ -114,6 +124,11 @@ impl Session {
     }
 
     async fn start_request(&self, id: u64, mirrored_log: Option<LogId>, request: Request) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.service == Service::Ledger || is_needed_for_receipt(&request),
+            "client {} has sent a read on a connection for receipts",
+            self.client
+        );
         let permit = self.request_permits.clone().acquire_owned().await?;
         let node = self.node.clone();
         let reply_address = self.reply_address.clone();
@@ -177,6 +192,10 @@ impl Session {
             self.submission_permits.add_permits(answer_count - request_permits.len());
         }
     }
+}
+
+fn is_needed_for_receipt(request: &Request) -> bool {
+    matches!(request, Request::GetStatus | Request::GetHead { .. } | Request::GetWitnessedAnchors { .. })
 }
 
 async fn answer_read(node: &Node, mut read: ClientRead) -> Result<Response, Refusal> {

@@ -22,12 +22,11 @@ pub(crate) async fn accept_connections(node: Arc<Node>, listener: TcpListener) {
 }
 
 fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Caller, String> {
-    let view = node.get_view();
-    let center = node.config.center;
+    let (view, center) = (node.get_view(), node.config.center);
+    let describe_refusal = || format!("key {key} is not registered or was revoked");
     match service {
-        Service::Ledger => {
-            view.find_client(key).map(Caller::Client).ok_or(format!("key {key} is not registered or was revoked"))
-        }
+        Service::Ledger => view.find_client(key).map(Caller::Client).ok_or_else(describe_refusal),
+        Service::Receipts => view.find_registered_client(key).map(Caller::Client).ok_or_else(describe_refusal),
         Service::CatchUp => {
             let is_member =
                 view.client_registry.centers.keys().any(|center| view.identify_validator(*center, key).is_some());

@@ -5,17 +5,23 @@ use orbital_history::SignerContext;
 use orbital_protocol::*;
 
 impl Client {
-    /// Returns the context in which this client signs at `now`. It accounts for the pending revocations that the
-    /// validators of `center` report in time.
+    /// Returns the context in which this client signs at `now`.
     pub async fn fetch_signer_context(&self, center: NodeId, now: MissionTime) -> Result<SignerContext, ClientError> {
-        let revocations = self.limit_optional_read(center, self.fetch_revocations(center)).await.unwrap_or_default();
-        let mut state = self.get_session().get_head().state.clone();
-        if !revocations.is_empty() {
-            let mut registry = Registry::clone(&state.registry);
-            revocations.iter().for_each(|signed| registry.remove_revoked_principals(&signed.operation));
-            state.registry = Hashed::new(registry);
-        }
+        let registry = self.fetch_client_registry(center).await;
+        let state = RootState { registry, chain: self.get_session().get_head().state.chain.clone() };
         Ok(SignerContext { principal: self.get_principal()?, state, now })
+    }
+
+    /// Returns the head's registry after the pending revocations that the validators of `center` report in time.
+    pub(crate) async fn fetch_client_registry(&self, center: NodeId) -> Hashed<Registry> {
+        let revocations = self.limit_optional_read(center, self.fetch_revocations(center)).await.unwrap_or_default();
+        let head = self.get_session().get_head();
+        if revocations.is_empty() {
+            return head.state.registry.clone();
+        }
+        let mut registry = Registry::clone(&head.state.registry);
+        revocations.iter().for_each(|signed| registry.remove_revoked_principals(&signed.operation));
+        Hashed::new(registry)
     }
 
     /// Applies [`SignerContext::check_approval`] to what the centers have logged about command `id` by now. It fails

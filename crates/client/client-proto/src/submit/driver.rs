@@ -199,13 +199,14 @@ impl<'a> Driver<'a> {
         let slots = client.get_session().get_slots(shared.center)?;
         let is_slow = |index: &usize| client.get_session().is_slow(shared.center, *index);
         candidates.make_contiguous().sort_by_cached_key(is_slow);
+        let awaits_receipts = !shared.is_relay && shared.pipeline.lock().get_first_signed().is_some();
         let mut dials = FuturesUnordered::new();
         let mut errors = Vec::new();
         while errors.len() < slots.len() {
             if dials.len() + errors.len() < slots.len() {
                 let index = candidates[0];
                 candidates.rotate_left(1);
-                dials.push(async move { (index, client.dial_validator(slots[index].address).await) });
+                dials.push(async move { (index, client.dial_validator(slots[index].address, awaits_receipts).await) });
             }
             let timeout = if dials.len() + errors.len() < slots.len() { hedge_delay } else { Duration::MAX };
             match client.limit_time(timeout, dials.next()).await.flatten() {
@@ -258,10 +259,32 @@ impl<'a> Driver<'a> {
         if refusal == Refusal::Forked {
             return Err(ClientError::Forked(log));
         }
-        let error = ClientError::from(refusal);
-        self.shared.complete_submission(sequence, Err(error.clone()));
+        let error = ClientError::from(refusal.clone());
+        if matches!(refusal, Refusal::Invalid(_)) {
+            self.settle_invalid_submission(sequence, &error).await?;
+        } else {
+            self.shared.complete_submission(sequence, Err(error.clone()));
+        }
         // Later submissions are already signed, and would be valid again once another one takes the sequence number.
         self.shared.fail_signed(&error);
+        Ok(())
+    }
+
+    /// Completes submission `sequence`, if its result can be known. An honest validator has refused it with `error` under
+    /// the current registry, but an earlier copy may have been admitted under another one.
+    async fn settle_invalid_submission(&self, sequence: u64, error: &ClientError) -> Result<(), ClientError> {
+        let client = &self.shared.client;
+        let Some((submission, _)) = self.shared.pipeline.lock().list_signed(sequence..=sequence).pop() else {
+            return Ok(());
+        };
+        if let SubmissionLookup::Logged(acknowledgement) = client.look_up_submission(&submission).await? {
+            self.shared.complete_submission(sequence, Ok(acknowledgement));
+            return Ok(());
+        }
+        // A block that got its votes before a revocation can still commit.
+        if client.fetch_client_registry(submission.log.center).await.get_client(submission.client).is_some() {
+            self.shared.complete_submission(sequence, Err(error.clone()));
+        }
         Ok(())
     }
 

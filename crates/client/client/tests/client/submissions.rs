@@ -416,3 +416,22 @@ async fn relay_submissions_on_one_connection_and_return_agreed_refusals() {
         assert_eq!(relay_entry(sequence, 0).await.unwrap(), create_location(sequence));
     }
 }
+
+#[tokio::test]
+async fn acknowledge_logged_submission_that_validators_now_refuse() {
+    let fleet = MockFleet::start_fleet();
+    let refuse_submission = refuse_submissions(Refusal::Invalid("the role was removed".into()));
+    fleet.set_behavior(
+        1..=7,
+        Arc::new(move |message, answer_honestly| {
+            answer_honestly();
+            refuse_submission(message, answer_honestly)
+        }),
+    );
+    let client = fleet.create_client(OPERATOR);
+    assert_eq!(submit_each(&client, [0]).await.unwrap(), [0]);
+    let entries = create_entries([1]);
+    let submission = Submission { log: LOG, client: OPERATOR, sequence: 1, stream: Default::default(), entries };
+    let signed = submission.sign(&FLEET.context, &create_keys(KeyOwner::Principal(OPERATOR)));
+    assert_eq!(client.relay_submission(&signed).await.unwrap(), create_location(1));
+}

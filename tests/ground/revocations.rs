@@ -1,0 +1,86 @@
+//! What a key can still do while its revocation is pending.
+
+use super::center::*;
+use orbital_client::{ClientError, Refusal, Session, SessionOptions};
+use orbital_config::ValidatorAddress;
+use orbital_net::ledger::{ClientMessage, Request};
+use orbital_net::{Service, bind_listener};
+use orbital_protocol::*;
+use std::net::SocketAddr;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+fn create_revocation(center: &TestCenter, id: PrincipalId) -> Vec<Entry> {
+    vec![Entry::Governance(Box::new(center.fleet.sign_governance(0, vec![GovernanceAction::RevokePrincipal { id }])))]
+}
+
+async fn wait_until_refused(center: &TestCenter, client: PrincipalId) {
+    for number in NUMBERS {
+        wait_until("the validator refuses the key", async || center.try_connect(client, number).await.is_none()).await;
+    }
+}
+
+/// While `is_blocking` is set, the proxy accepts no connection, and those that are open lose all further answers.
+async fn run_proxy(listener: TcpListener, validator: SocketAddr, mut is_blocking: watch::Receiver<bool>) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        if is_blocking.wait_for(|value| !value).await.is_err() {
+            return;
+        }
+        let mut is_blocking = is_blocking.clone();
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(validator).await?;
+            tokio::select! {
+                biased;
+                _ = is_blocking.wait_for(|value| *value) => {}
+                result = tokio::io::copy_bidirectional(&mut client, &mut server) => return result.map(drop),
+            }
+            tokio::io::copy(&mut client, &mut server).await.map(drop)
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn return_lost_receipt_to_key_that_has_revoked_itself() {
+    let center = TestCenter::start_processes().await;
+    let is_blocking = watch::Sender::new(false);
+    let mut addresses = Vec::new();
+    for number in NUMBERS {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        addresses.push(ValidatorAddress { center: CENTER, number: ValidatorId(number), address });
+        tokio::spawn(run_proxy(listener, center.read_config(number).listen, is_blocking.subscribe()));
+    }
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(addresses, Vec::new()));
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::FIRST_OPERATOR)));
+    let submitter = client.open_submitter(CENTER);
+    timeout(TIMEOUT, submitter.wait_until_connected()).await.unwrap();
+
+    is_blocking.send_replace(true);
+    let revocation = submitter.submit_entries(create_revocation(&center, FleetSpec::FIRST_OPERATOR));
+    wait_until_refused(&center, FleetSpec::FIRST_OPERATOR).await;
+    is_blocking.send_replace(false);
+    assert_eq!(timeout(TIMEOUT, revocation).await.unwrap().unwrap().first_index, 0);
+    let action = vec![Entry::OperatorAction { bytes: vec![1] }];
+    let error = timeout(TIMEOUT, submitter.submit_entries(action)).await.unwrap().unwrap_err();
+    assert!(matches!(error, ClientError::UnknownResult { .. } | ClientError::Refused(_)), "{error}");
+    assert!(error.to_string().contains("revoked"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn let_revoked_key_neither_read_nor_log() {
+    let center = TestCenter::start_processes().await;
+    let logged = center.sign_submission(LOG, CLIENTS[0], 0, 1, 0);
+    assert_eq!(center.connect_client(CLIENTS[0], 1).await.submit_signed(&logged).await, Ok(0));
+    let submitter = center.create_client(FleetSpec::FIRST_OPERATOR, NUMBERS).open_submitter(CENTER);
+    submitter.submit_entries(create_revocation(&center, CLIENTS[0])).await.unwrap();
+    wait_until_refused(&center, CLIENTS[0]).await;
+
+    let mut connection = center.try_connect_service(CLIENTS[0], 2, Service::Receipts).await.unwrap();
+    assert_eq!(connection.submit_signed(&logged).await, Ok(0));
+    let result = connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 1, 1, 0)).await;
+    assert!(matches!(result, Err(Refusal::Invalid(_))), "{result:?}");
+    let request = Request::GetEntry { log: LOG, index: 0, leaf_hash: None };
+    connection.send_message(ClientMessage::Request { id: 1, request }).await;
+    assert!(timeout(TIMEOUT, connection.0.reader.read_frame()).await.unwrap().is_err());
+}
