@@ -148,9 +148,12 @@ class Client:
         return list(self.search_entries(packet_digest=hashlib.sha256(packet).hexdigest()))
 
     def subscribe_entries(
-        self, cursor: Position | None = None, **filters: str | int | datetime
+        self, cursor: Position | str | None = None, **filters: str | int | datetime
     ) -> Iterator[VerifiedEntry]:
-        """Yield each entry after `cursor` that matches, forever, resuming after a lost connection."""
+        """Yield each entry after `cursor` that matches, forever, resuming after a lost connection.
+
+        To resume in another process, save the `cursor` of the last entry.
+        """
         return self._reader.subscribe_entries(cursor, self._convert_period(filters))
 
     def issue_command(

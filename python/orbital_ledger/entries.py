@@ -47,6 +47,12 @@ class VerifiedEntry:
     stream_tag: int = 0
     # Whether `head` is a witnessed header, not a final head. The status is final, but the block may be abandoned.
     is_witnessed: bool = False
+    _cursor_suffix: str = field(default="", repr=False, compare=False)
+
+    @property
+    def cursor(self) -> str:
+        """Resumes the subscription that yielded this entry. Unlike `position`, it also names the branches that it read."""
+        return f"{self.position}{self._cursor_suffix}"
 
     if not TYPE_CHECKING:
 

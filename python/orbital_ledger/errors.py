@@ -23,11 +23,15 @@ class ApiError(Exception):
 
 
 class OrphanedError(Exception):
-    """The entries from `position` to the end of its epoch may have lost a fork. Those that won are delivered again."""
+    """The entries from `position` on may have lost a fork, or a ruling has made earlier ones final.
 
-    def __init__(self, position: Position) -> None:
+    Discard them, and subscribe again with `cursor`. Those that are still final are delivered again.
+    """
+
+    def __init__(self, position: Position, cursor: str) -> None:
         super().__init__(f"entries from position {position} may be orphaned")
         self.position = position
+        self.cursor = cursor
 
 
 def require(condition: bool, reason: str) -> None:

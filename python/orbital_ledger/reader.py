@@ -86,51 +86,34 @@ class LogReader:
             message = f"the server cannot search the log of center {self.center} from position {incomplete_from}"
             raise ApiError("unavailable", message)
 
-    def subscribe_entries(self, cursor: Position | None, filters: Json) -> Iterator[VerifiedEntry]:
-        last: VerifiedEntry | None = None
-        # The first entry that was yielded from the epoch of `last`.
-        first_position = Position(0, 0)
+    def subscribe_entries(self, start: Position | str | None, filters: Json) -> Iterator[VerifiedEntry]:
+        cursor = str(Position(0, -1) if start is None else start)
         while True:
             try:
-                # A new stream starts from a position alone, so it cannot tell which branch the last one followed.
-                if last and last.status not in RULED_STATUSES and self._may_be_orphaned(last):
-                    raise OrphanedError(last.position)
-                for entry in self._follow_stream(last.position if last else cursor, filters):
-                    if last is None or last.position.epoch != entry.position.epoch:
-                        first_position = entry.position
-                    last = entry
+                for entry in self._follow_stream(cursor, filters):
+                    cursor = entry.cursor
                     yield entry
-            except OrphanedError as error:
-                if last is None or last.status in RULED_STATUSES or last.position.epoch != error.position.epoch:
-                    raise
-                anchor_end = Position(last.position.epoch, last.proof["root_record"]["record"]["checkpoint"]["size"])
-                raise OrphanedError(min(error.position, max(first_position, anchor_end))) from None
             except (httpx.TransportError, ApiError) as error:
                 if not is_temporary(error):
                     raise
             time.sleep(RETRY_DELAY_S)
 
-    def _may_be_orphaned(self, entry: VerifiedEntry) -> bool:
-        try:
-            return self.get_entry(entry.position, entry.leaf_hash).status in ("orphaned", "contested")
-        except ApiError as error:
-            if error.code in ("orphaned", "not-found", "unavailable"):
-                return True
-            raise
-
-    def _follow_stream(self, cursor: Position | None, filters: Json) -> Iterator[VerifiedEntry]:
+    def _follow_stream(self, cursor: str, filters: Json) -> Iterator[VerifiedEntry]:
         """Yield the entries of one connection."""
         min_progress, is_filtered = self._progress, bool(_select_filters(filters))
-        previous = Position(0, -1) if cursor is None else Position.parse_text(str(cursor))
-        for name, data in self._transport.read_events(f"{self.path}/batch-events", filters | {"cursor": cursor}):
+        previous = Position.parse_text(cursor.partition("~")[0])
+        events = self._transport.read_events(f"{self.path}/batch-events", filters | {"cursor": cursor})
+        for name, event_id, data in events:
             if name == "orphaned":
-                raise OrphanedError(Position.parse_text(data))
+                raise OrphanedError(Position.parse_text(data), event_id)
             if name == "batch":
+                cursor_suffix = "".join(event_id.partition("~")[1:])
                 for entry in self._verify_batches([data], filters, min_progress):
                     epoch, index = entry.position
                     is_next = index == (previous.entry_index + 1 if epoch == previous.epoch else 0)
                     require(entry.position > previous and (is_filtered or is_next), "entries are not consecutive")
                     previous = entry.position
+                    vars(entry)["_cursor_suffix"] = cursor_suffix
                     yield entry
             # The next connection has a new token.
             elif data["code"] != "unauthorized":

@@ -37,17 +37,18 @@ class Transport:
         answer: Json = response.json()
         return answer
 
-    def read_events(self, path: str, parameters: Json) -> Iterator[tuple[str, Any]]:
-        """Yield the name and the data of each server-sent event."""
+    def read_events(self, path: str, parameters: Json) -> Iterator[tuple[str, str, Any]]:
+        """Yield the name, the identifier and the data of each server-sent event."""
         with self._http.stream("GET", path, **self._create_options(parameters)) as response:
             _check_response(response)
-            name = ""
+            fields: dict[str, str] = {}
             for line in response.iter_lines():
                 field, _, value = line.partition(": ")
-                if field == "event":
-                    name = value
-                elif field == "data":
-                    yield name, json.loads(value)
+                fields[field] = value
+                if not line:
+                    if "data" in fields:
+                        yield fields.get("event", ""), fields.get("id", ""), json.loads(fields["data"])
+                    fields = {}
 
     def _create_options(self, parameters: Json) -> Json:
         return {

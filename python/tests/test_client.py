@@ -9,7 +9,7 @@ import subprocess
 import pytest
 from conftest import BINARY, BURN, CENTER, HOUSEKEEPING, wait_until
 
-from orbital_ledger import ApiError, ProofError, Verifier, create_operator_action, create_telemetry
+from orbital_ledger import ApiError, OrphanedError, ProofError, Verifier, create_operator_action, create_telemetry
 
 
 def list_mutations(value):
@@ -135,6 +135,29 @@ def test_resume_subscription_after_server_restart(deployment, operator):
     finally:
         server.kill()
         server.communicate()
+
+
+def test_resume_subscription_from_cursor_only_on_its_branch(private_deployment):
+    private_deployment.kill_nodes("satellite")
+    operator = private_deployment.create_client("operator-1")
+    entries = [create_telemetry(89, bytes([index])) for index in range(3)]
+    operator.submit_entries(entries)
+    first = next(operator.subscribe_entries(satellite=89))
+    assert next(operator.subscribe_entries(first.cursor, satellite=89)).entry == entries[1]
+    cursor_of_other_branch = first.cursor[:-64] + "0" * 64
+    with pytest.raises(OrphanedError) as rewind:
+        next(operator.subscribe_entries(cursor_of_other_branch, satellite=89))
+    assert rewind.value.position == (0, 0)
+    assert next(operator.subscribe_entries(rewind.value.cursor, satellite=89)).entry == entries[0]
+
+    def follow_log(*arguments):
+        result = private_deployment.run_orbital("log", "--follow", "--json", "--count", 1, *arguments)
+        return json.loads(result.stdout), "may have lost a fork" in result.stderr
+
+    line, has_warning = follow_log("--cursor", follow_log()[0]["cursor"])
+    assert (line["index"], has_warning) == (1, False)
+    line, has_warning = follow_log("--cursor", cursor_of_other_branch)
+    assert (line["index"], has_warning) == (0, True)
 
 
 def test_verify_old_and_new_proofs_across_committee_change(deployment, operator):

@@ -2,7 +2,7 @@
 
 use super::client_session::{ClientArguments, ClientSession};
 use super::entry_text::{format_content, format_submitter};
-use orbital_client::{Client, ClientError, EntryLocation, Refusal};
+use orbital_client::{Client, ClientError, EntryLocation, Refusal, SubscriptionCursor, VerifiedBatch};
 use orbital_protocol::{EpochStatus, Leaf};
 use std::io::{BufWriter, Write};
 use std::time::Duration;
@@ -10,6 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 /// The size needs a quorum, and reading does not. After this time, reading starts while the query continues.
 const SIZE_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Print a center's entries in order, one per line, each verified. With --json, each line is a JSON object.
 #[derive(clap::Args)]
@@ -26,62 +27,108 @@ pub struct Arguments {
     /// Wait for new entries at the end of the log, and continue into later epochs.
     #[arg(long)]
     follow: bool,
+    /// Continue after the line with this `cursor`, which --follow --json prints. Unlike --from, it also prints what a
+    /// ruling has made final before that line.
+    #[arg(long, requires = "follow", conflicts_with_all = ["from", "epoch"])]
+    cursor: Option<String>,
     #[command(flatten)]
     client: ClientArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
-        let mut location = EntryLocation { log: session.select_log(arguments.epoch)?, index: arguments.from };
-        let mut subscription = arguments.follow.then(|| session.client.subscribe_entries(location));
-        let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
-        let mut size_query = (!arguments.follow).then(|| tokio::spawn(find_active_size(session.client.clone(), location)));
-        let size_deadline = Instant::now() + SIZE_TIMEOUT;
-        loop {
-            if let Some(query) = &mut size_query
-                && let Ok(size) = timeout_at(size_deadline, query).await
-            {
-                remaining_count = remaining_count.min(size?.unwrap_or(u64::MAX).saturating_sub(location.index));
-                size_query = None;
+        let start = EntryLocation { log: session.select_log(arguments.epoch)?, index: arguments.from };
+        let max_count = arguments.count.unwrap_or(u64::MAX);
+        if !arguments.follow {
+            return print_log(session, start, max_count).await;
+        }
+        let cursor = match &arguments.cursor {
+            Some(text) => SubscriptionCursor::parse_text(session.center, text)?,
+            None => SubscriptionCursor::from_location(start),
+        };
+        follow_log(session, cursor, max_count).await
+    })
+}
+
+async fn follow_log(
+    session: &ClientSession,
+    cursor: SubscriptionCursor,
+    mut remaining_count: u64,
+) -> anyhow::Result<()> {
+    let mut subscription = session.client.resume_subscription(cursor);
+    let mut last_warning = None;
+    while remaining_count > 0 {
+        match subscription.receive_batch().await {
+            Ok(batch) => {
+                last_warning = None;
+                remaining_count -=
+                    print_batch(session, batch, remaining_count, Some(subscription.get_cursor())).await?;
             }
-            if remaining_count == 0 {
+            Err(error @ ClientError::SubscriptionRewound(_)) => eprintln!("warning: {error}"),
+            Err(error) if error.is_retryable() || matches!(error, ClientError::Forked(_)) => {
+                let warning = error.to_string();
+                if last_warning.as_ref() != Some(&warning) {
+                    eprintln!("warning: {warning}");
+                }
+                last_warning = Some(warning);
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+async fn print_log(session: &ClientSession, start: EntryLocation, mut remaining_count: u64) -> anyhow::Result<()> {
+    let mut location = start;
+    let mut size_query = Some(tokio::spawn(find_active_size(session.client.clone(), location)));
+    let size_deadline = Instant::now() + SIZE_TIMEOUT;
+    loop {
+        if let Some(query) = &mut size_query
+            && let Ok(size) = timeout_at(size_deadline, query).await
+        {
+            remaining_count = remaining_count.min(size?.unwrap_or(u64::MAX).saturating_sub(location.index));
+            size_query = None;
+        }
+        if remaining_count == 0 {
+            break;
+        }
+        let batch = match session.client.read_entries(location, remaining_count.try_into().unwrap_or(u32::MAX)).await {
+            Err(ClientError::EntryNotFound(_) | ClientError::Forked(_) | ClientError::Orphaned(_)) => break,
+            Err(error @ ClientError::MirrorEnded(_)) => {
+                eprintln!("warning: {error}");
                 break;
             }
-            let result = match &mut subscription {
-                Some(subscription) => subscription.receive_batch().await,
-                None => session.client.read_entries(location, remaining_count.try_into().unwrap_or(u32::MAX)).await,
-            };
-            let mut batch = match result {
-                Err(ClientError::EntryNotFound(_)) => break,
-                Err(ClientError::Forked(_) | ClientError::Orphaned(_)) if !arguments.follow => break,
-                Err(error @ ClientError::MirrorEnded(_)) if !arguments.follow => {
-                    eprintln!("warning: {error}");
-                    break;
-                }
-                Err(ClientError::Refused(Refusal::Unavailable))
-                    if let Some(anchor_size) = find_closing_size(session, location).filter(|_| !arguments.follow) =>
-                {
-                    eprintln!("warning: entries {}..{anchor_size} of {} are root-final, but are lost or can no longer be proven", location.index, location.log);
-                    break;
-                }
-                Err(error)
-                    if arguments.follow
-                        && (error.is_retryable() || matches!(error, ClientError::SubscriptionRewound(_))) =>
-                {
-                    eprintln!("warning: {error}");
-                    continue;
-                }
-                result => result?,
-            };
-            batch.leaves.truncate(remaining_count.try_into().unwrap_or(usize::MAX));
-            let get_status = |index| if index < batch.root_final_size { "root-final" } else { "ground-final" };
-            print_leaves(batch.start, &batch.leaves, get_status, session).await?;
-            remaining_count -= batch.leaves.len() as u64;
-            location.index += batch.leaves.len() as u64;
-        }
-        print_unproven_entries(session, location, &mut remaining_count).await?;
-        print_branches(session, EntryLocation { index: arguments.from, ..location }, remaining_count).await
-    })
+            Err(ClientError::Refused(Refusal::Unavailable))
+                if let Some(anchor_size) = find_closing_size(session, location) =>
+            {
+                eprintln!(
+                    "warning: entries {}..{anchor_size} of {} are root-final, but are lost or can no longer be proven",
+                    location.index, location.log
+                );
+                break;
+            }
+            result => result?,
+        };
+        let entry_count = print_batch(session, batch, remaining_count, None).await?;
+        remaining_count -= entry_count;
+        location.index += entry_count;
+    }
+    print_unproven_entries(session, location, &mut remaining_count).await?;
+    print_branches(session, start, remaining_count).await
+}
+
+/// Returns the number of printed entries.
+async fn print_batch(
+    session: &ClientSession,
+    mut batch: VerifiedBatch,
+    max_count: u64,
+    cursor: Option<&SubscriptionCursor>,
+) -> anyhow::Result<u64> {
+    batch.leaves.truncate(max_count.try_into().unwrap_or(usize::MAX));
+    let get_status = |index| if index < batch.root_final_size { "root-final" } else { "ground-final" };
+    print_leaves(batch.start, &batch.leaves, get_status, cursor, session).await?;
+    Ok(batch.leaves.len() as u64)
 }
 
 /// Returns the size of a log that is growing, but at least `location.index`.
@@ -122,7 +169,7 @@ async fn print_unproven_entries(
             }
             result => result?,
         };
-        print_leaves(location, &leaves, |_| "unproven", session).await?;
+        print_leaves(location, &leaves, |_| "unproven", None, session).await?;
         *remaining_count -= leaves.len() as u64;
         location.index += leaves.len() as u64;
     }
@@ -147,7 +194,7 @@ async fn print_branches(session: &ClientSession, start: EntryLocation, mut remai
         while remaining_count > 0 && index < branch.tree.size {
             let batch =
                 client.read_branch_entries(branch.tree, index, remaining_count.try_into().unwrap_or(u32::MAX)).await?;
-            print_leaves(batch.start, &batch.leaves, get_status, session).await?;
+            print_leaves(batch.start, &batch.leaves, get_status, None, session).await?;
             remaining_count -= batch.leaves.len() as u64;
             index += batch.leaves.len() as u64;
         }
@@ -159,6 +206,7 @@ async fn print_leaves(
     start: EntryLocation,
     leaves: &[Leaf],
     get_status: impl Fn(u64) -> &'static str,
+    cursor: Option<&SubscriptionCursor>,
     session: &ClientSession,
 ) -> anyhow::Result<()> {
     let context = session
@@ -169,11 +217,13 @@ async fn print_leaves(
         let status = get_status(index);
         let time = session.utc.format_time(leaf.time);
         if session.is_json {
-            writeln!(
-                output,
-                "{}",
-                serde_json::json!({"log": start.log, "index": index, "status": status, "time_utc": time, "text": leaf.entry.get_text(), "leaf": leaf})
-            )?;
+            let mut line = serde_json::json!({
+                "log": start.log, "index": index, "status": status, "time_utc": time, "text": leaf.entry.get_text(), "leaf": leaf,
+            });
+            if let Some(cursor) = cursor {
+                line["cursor"] = cursor.rewind_to_entry(EntryLocation { index, ..start }).to_string().into();
+            }
+            writeln!(output, "{line}")?;
         } else {
             writeln!(
                 output,

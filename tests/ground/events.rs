@@ -21,13 +21,13 @@ async fn open_event_stream(center: &TestCenter) -> Lines<BufReader<TcpStream>> {
     BufReader::new(stream).lines()
 }
 
-/// Returns the `event` and `id` fields of the next event.
+/// Returns the `event` field of the next event, and the position in its `id`.
 async fn read_event(lines: &mut Lines<BufReader<TcpStream>>) -> String {
     let mut fields = Vec::new();
     loop {
         let line = tokio::time::timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
         if line.starts_with("event:") || line.starts_with("id:") {
-            fields.push(line);
+            fields.extend(line.split('~').next().map(str::to_owned));
         } else if line.is_empty() && !fields.is_empty() {
             return fields.join(", ");
         }

@@ -191,7 +191,7 @@ paths:
         - *from_utc
         - *to_utc
         - &packet_digest { name: packet_digest, in: query, description: The SHA-256 of a packet or image., schema: { $ref: "#/components/schemas/Hash" } }
-        - &cursor { name: cursor, in: query, description: Results come after this position., schema: { $ref: "#/components/schemas/Position" } }
+        - &cursor { name: cursor, in: query, description: "Results come after this Position. A stream also takes the id of an event.", schema: { type: string } }
         - &order { name: order, in: query, schema: { enum: [ascending, descending], default: descending } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
       responses:
@@ -288,9 +288,10 @@ paths:
       summary: Follow the matching entries in log order, from the cursor or the beginning.
       description: >-
         Server-sent events. An `entry` event holds an Entry, and its id resumes the stream without a gap through the
-        header Last-Event-ID or the parameter `cursor`. An `orphaned` event holds the Position from which entries of
-        that epoch may have lost a fork, and the stream continues there. A stream that resumes after the root's ruling
-        reports only the entries beyond the epoch's end, so read earlier ground-final entries again by `leaf_hash`.
+        header Last-Event-ID or the parameter `cursor`, also across a ruling of the root. The id is the entry's
+        Position, followed by `~` and further text while a ruling can change what precedes it. An `orphaned` event holds
+        the Position from which all entries must be discarded, because they may have lost a fork or because a ruling has
+        made earlier ones final. The stream continues there.
         An `error` event holds an Error and ends the stream. `order` and `limit` have no effect.
       parameters: *search
       responses:

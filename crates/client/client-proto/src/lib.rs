@@ -60,5 +60,5 @@ pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
 pub use session::{MissionTimeSource, Session, SessionOptions, SessionStatistics, Timeouts};
 pub use submit::{Acknowledgement, SubmissionLookup, SubmitLimits, Submitter};
-pub use subscription::Subscription;
+pub use subscription::{CursorError, Subscription, SubscriptionCursor};
 pub use trust::SavedState;

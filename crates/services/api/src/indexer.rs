@@ -4,7 +4,7 @@ use crate::branch_indexer::BranchIndexer;
 use crate::error::{ApiError, ApiResult};
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{EpochStatus, LogId, LogState};
+use orbital_protocol::LogId;
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use std::{
     fs,
@@ -133,17 +133,12 @@ impl Indexer {
 
     /// Returns the number of indexed entries, without those that may belong to a branch that lost.
     fn get_valid_size(&self, client: &Client) -> u64 {
-        match client.get_session().get_root_log(self.log) {
-            Some(state) if !self.may_hold_lost_branch(client, &state) => self.index.get_size(),
-            _ => self.index.get_final_size(),
-        }
+        if self.may_hold_lost_branch(client) { self.index.get_final_size() } else { self.index.get_size() }
     }
 
-    fn may_hold_lost_branch(&self, client: &Client, state: &LogState) -> bool {
-        let has_forked =
-            matches!(state.status, EpochStatus::Forked { .. }) || client.get_session().get_evidence(self.log).is_some();
-        let exceeds_closed_log = !state.status.is_active() && self.index.get_size() > state.get_size();
-        (has_forked || exceeds_closed_log) && !self.fork_marker_path.exists()
+    /// An epoch can be cut off, and be ruled to end on another branch, without any evidence of a fork.
+    fn may_hold_lost_branch(&self, client: &Client) -> bool {
+        client.get_session().may_have_branches(self.log) && !self.fork_marker_path.exists()
     }
 
     async fn follow_log(self: Arc<Self>, client: Client) {
@@ -161,7 +156,7 @@ impl Indexer {
     /// Returns how long to wait before the next batch.
     async fn index_next_batch(&self, client: &Client) -> Result<Duration, IndexerError> {
         let state = client.get_session().get_root_log(self.log).ok_or(ClientError::UnknownCenter(self.log.center))?;
-        if !state.status.is_active() && self.may_hold_lost_branch(client, &state) {
+        if !state.status.is_active() && self.may_hold_lost_branch(client) {
             self.index.truncate_entries(self.index.get_final_size())?;
             let path = self.fork_marker_path.clone();
             fs::write(&path, []).map_err(|cause| SearchError::Io { path, cause })?;

@@ -1,6 +1,9 @@
 //! Centers whose validators share in-memory logs, and whose answers a test can delay, drop or change.
 
-use orbital_client::{Client, EntryLocation, Refusal, Session, SessionOptions, Timeouts, ValidatorStatus};
+use orbital_client::{
+    Client, ClientError, EntryLocation, Refusal, Session, SessionOptions, Subscription, SubscriptionCursor, Timeouts,
+    ValidatorStatus,
+};
 use orbital_config::ValidatorAddress;
 use orbital_finality::{Prover, ReadError, RootKnowledge};
 use orbital_fixtures::{FillerLog, TestFleet};
@@ -150,6 +153,13 @@ impl MockFleet {
         Session::new(&FLEET.genesis, options).create_client(create_keys(KeyOwner::Principal(principal)))
     }
 
+    /// Resumes from the text of `cursor` in a new session, as another process would.
+    pub async fn resume_subscription(&self, cursor: &SubscriptionCursor) -> Subscription {
+        let client = self.create_client(OPERATOR);
+        client.refresh_head(CENTER).await.unwrap();
+        client.resume_subscription(SubscriptionCursor::parse_text(CENTER, &cursor.to_string()).unwrap())
+    }
+
     /// The failover timeout is long enough that a busy machine does not change which validator answers.
     pub fn get_timeouts() -> Timeouts {
         Timeouts { failover: Duration::from_millis(400), request: Duration::from_secs(60), ..Timeouts::default() }
@@ -186,6 +196,14 @@ impl MockFleet {
     /// Returns a child of genesis that anchors the whole of a branch of `LOG`.
     pub fn finalize_branch(&self, branch: u8) -> RootSnapshot {
         FLEET.finalize_log(&FLEET.genesis.create_snapshot(), &self.lock_world().logs[&(LOG, branch)], LOG)
+    }
+}
+
+/// Returns the entries of the next batch, or the location to which the subscription has rewound.
+pub async fn receive_entries(subscription: &mut Subscription) -> Result<Vec<Entry>, EntryLocation> {
+    match subscription.receive_batch().await {
+        Err(ClientError::SubscriptionRewound(location)) => Err(location),
+        result => Ok(result.unwrap().leaves.into_iter().map(|leaf| leaf.entry).collect()),
     }
 }
 

@@ -236,3 +236,41 @@ async fn repair_saved_state_after_a_bit_flip_without_forgetting_the_head() {
     assert_eq!(load_height(&unprotected, Some(5)), 1);
     assert_eq!(load_height(&unprotected, Some(100)), 0);
 }
+
+#[tokio::test]
+async fn rewind_resumed_subscription_only_if_its_branch_has_lost() {
+    for (last_index, winning_branch) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        let fleet = MockFleet::start_fleet();
+        fleet.append_entries(LOG, 0, create_entries([0, 1, 2]));
+        fleet.append_entries(LOG, 1, create_entries([7, 1, 2, 3]));
+        let mut subscription = fleet.create_client(OPERATOR).subscribe_entries(create_location(0));
+        assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries(0..3)));
+        let cursor = subscription.get_cursor().rewind_to_entry(create_location(last_index.into()));
+
+        fleet.append_entries(LOG, 0, create_entries([3]));
+        fleet.set_head(CENTER, &fleet.finalize_branch(winning_branch));
+        fleet.update_validators(CENTER, 1..=7, |validator| validator.branch = winning_branch);
+        let expected =
+            if winning_branch == 0 { Ok(create_entries(last_index + 1..4)) } else { Err(create_location(0)) };
+        assert_eq!(receive_entries(&mut fleet.resume_subscription(&cursor).await).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn rewind_subscription_into_epoch_whose_closing_entry_is_orphaned() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries([0]));
+    let head = finalize_governance(&fleet.finalize_branch(0), vec![create_replacement()]);
+    fleet.set_head(CENTER, &head);
+    fleet.append_entries(LOG, 0, [create_entries([1]), vec![Entry::Closing]].concat());
+    fleet.append_entries(NEXT_LOG, 0, create_entries([2]));
+    let client = fleet.create_client(OPERATOR);
+    let mut subscription = client.subscribe_entries(create_location(0));
+    assert_eq!(receive_entries(&mut subscription).await, Ok(fleet.list_entries(LOG)));
+    let mut subscription = client.resume_subscription(subscription.get_cursor().rewind_to_entry(create_location(2)));
+    assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([2])));
+    let head = finalize_governance(&head, vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    client.get_session().accept_head(head).unwrap();
+    assert_eq!(receive_entries(&mut subscription).await, Err(create_location(1)));
+    assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([2])));
+}

@@ -111,3 +111,25 @@ async fn rewind_subscription_into_skipped_tail_that_is_root_final() {
     assert_eq!(subscription.receive_batch().await.unwrap().start, create_location(1));
     assert_eq!(subscription.receive_batch().await.unwrap().start, next_start);
 }
+
+#[tokio::test]
+async fn rewind_subscription_that_resumes_after_its_skipped_tail_became_root_final() {
+    let (fleet, head) = create_undecided_tail();
+    fleet.set_head(CENTER, &finalize_governance(&head, vec![create_replacement()]));
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.epoch = 1);
+    fleet.append_entries(NEXT_LOG, 0, create_entries([2]));
+    let mut subscription = fleet.create_client(OPERATOR).subscribe_entries(create_location(0));
+    assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([0])));
+    assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([2])));
+
+    witness_branch(&fleet, CENTER);
+    fleet.append_entries(NEXT_LOG, 0, create_entries([3]));
+    let mut subscription = fleet.resume_subscription(subscription.get_cursor()).await;
+    assert_eq!(receive_entries(&mut subscription).await, Err(create_location(1)));
+    assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([1])));
+    assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([2, 3])));
+
+    fleet.append_entries(NEXT_LOG, 0, create_entries([4]));
+    let mut subscription = fleet.resume_subscription(subscription.get_cursor()).await;
+    assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([4])));
+}

@@ -1,7 +1,7 @@
 //! Booked passes, and the operators' requests to the planner service.
 
 use super::{
-    Path, Query, SharedState,
+    Query, SharedState,
     fleet::MAX_PASS_COUNT,
     submissions::{SubmissionRequest, SubmissionResponse},
 };

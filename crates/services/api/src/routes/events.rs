@@ -18,13 +18,14 @@ use axum::{
     response::sse::{Event, KeepAlive, Sse},
 };
 use futures::Stream;
-use orbital_client::{ClientError, EntryLocation, Subscription, VerifiedBatch};
+use orbital_client::{ClientError, EntryLocation, Subscription, SubscriptionCursor, VerifiedBatch};
 use orbital_protocol::{AccessToken, BatchProof, NodeId};
 use orbital_search::Filter;
 use serde::Serialize;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
+const FIRST_CURSOR: &str = "0:-1";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An idle subscription ends within this time after its token has become invalid.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,21 +42,17 @@ pub(super) async fn subscribe_entries(
     Extension(token): Extension<AccessToken>,
     Extension(format): Extension<EventFormat>,
     Path(center): Path<NodeId>,
-    Query(parameters): Query<SearchParameters>,
+    Query(parameters): Query<SearchParameters<String>>,
     headers: HeaderMap,
 ) -> ApiResult<Sse<impl Stream<Item = Result<Event, Infallible>>>> {
     state.get_current_log(center)?;
     let last_event_id =
         headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
-    let cursor = last_event_id
-        .map(Position::try_from)
-        .transpose()
-        .map_err(ApiError::from_invalid_request)?
-        .or(parameters.cursor);
-    let start = cursor.map_or(Position { epoch: 0, index: 0 }, |cursor| Position { index: cursor.index + 1, ..cursor });
+    let cursor = last_event_id.as_deref().or(parameters.cursor.as_deref()).unwrap_or(FIRST_CURSOR);
+    let cursor = SubscriptionCursor::parse_text(center, cursor).map_err(ApiError::from_invalid_request)?;
     let permit = Arc::clone(&state.subscription_permits).try_acquire_owned();
     let permit = permit.map_err(|_| ApiError::from_temporary_failure("too many subscriptions"))?;
-    let subscription = state.client.subscribe_entries(start.to_location(center));
+    let subscription = state.client.resume_subscription(cursor);
     let mut source = EventSource { state, token, format, filter: parameters.create_filter(), subscription };
     let events = async_stream::stream! {
         let _permit = permit;
@@ -90,7 +87,8 @@ impl EventSource {
                 self.create_events(batch).await
             }
             Err(ClientError::SubscriptionRewound(first)) => {
-                Ok(vec![create_orphaned_event(Position::from_location(first))])
+                let event = create_event("orphaned", Position::from_location(first));
+                Ok(vec![event.id(self.subscription.get_cursor().to_string())])
             }
             Err(error) if error.is_retryable() || matches!(error, ClientError::Forked(_)) => {
                 sleep(RETRY_DELAY).await;
@@ -103,7 +101,8 @@ impl EventSource {
 
     async fn create_events(&self, batch: VerifiedBatch) -> ApiResult<Vec<Event>> {
         let start = batch.start;
-        let format_id = |index| Position { epoch: start.log.epoch, index }.to_string();
+        let cursor = self.subscription.get_cursor();
+        let format_id = |index| cursor.rewind_to_entry(EntryLocation { index, ..start }).to_string();
         Ok(match self.format {
             EventFormat::Entries => {
                 let leaves = batch.leaves.into_iter().zip(start.index..);
@@ -138,13 +137,4 @@ async fn wait_until_invalid(state: &ServerState, token: &AccessToken) -> ApiErro
 
 fn create_event(name: &str, data: impl Serialize) -> Event {
     Event::default().event(name).json_data(data).expect("all map keys are numbers or strings")
-}
-
-/// The identifier rewinds the subscriber's cursor. No cursor precedes index 0.
-fn create_orphaned_event(first: Position) -> Event {
-    let event = create_event("orphaned", first);
-    match first.index.checked_sub(1) {
-        Some(index) => event.id(Position { index, ..first }.to_string()),
-        None => event,
-    }
 }

@@ -22,21 +22,21 @@ const MAX_BATCH_PAGE_SIZE: usize = 32_768;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct SearchParameters {
+pub(super) struct SearchParameters<Cursor = Position> {
     kind: Option<EntryKind>,
     satellite: Option<NodeId>,
     client: Option<PrincipalId>,
     from_ms: Option<MissionTime>,
     to_ms: Option<MissionTime>,
     packet_digest: Option<Hash>,
-    /// The results come after this position.
-    pub cursor: Option<Position>,
+    /// The results come after it.
+    pub cursor: Option<Cursor>,
     #[serde(default)]
     order: Order,
     limit: Option<usize>,
 }
 
-impl SearchParameters {
+impl<Cursor> SearchParameters<Cursor> {
     pub fn create_filter(&self) -> Filter {
         let Self { kind, satellite, client, from_ms: from_time, to_ms: to_time, packet_digest, .. } = *self;
         Filter { kind, satellite, client, from_time, to_time, packet_digest }
