@@ -2,8 +2,9 @@
 
 from .bookings import Booking
 from .client import Client, CommandStatus
+from .durable import DurableEvent, DurableSubmitter, OutboxStatus
 from .entries import Entry, Position, VerifiedEntry, create_command_record, create_operator_action, create_telemetry
-from .errors import ApiError, OrphanedError, ProofError, ReplacedKeyError
+from .errors import ApiError, OrphanedError, OutboxError, OutboxFullError, ProofError, ReplacedKeyError
 from .genesis import Genesis
 from .keys import SecretKey
 from .orders import Campaign, OrderReview
@@ -15,10 +16,15 @@ __all__ = [
     "Campaign",
     "Client",
     "CommandStatus",
+    "DurableEvent",
+    "DurableSubmitter",
     "Entry",
     "Genesis",
     "OrderReview",
     "OrphanedError",
+    "OutboxError",
+    "OutboxFullError",
+    "OutboxStatus",
     "Position",
     "ProofError",
     "ReplacedKeyError",

@@ -1,10 +1,11 @@
-"""The Rust verifier and encoders, from crates/client/python. Structured arguments and results are JSON text."""
+"""The Rust code in crates/client/python. Structured arguments and results are JSON text."""
 
 from collections.abc import Callable
 from typing import Self, final
 
 __all__ = [
     "Batch",
+    "DurableSubmitter",
     "Genesis",
     "OrderCodec",
     "SigningKey",
@@ -60,6 +61,22 @@ class OrderCodec:
     def draft_campaign(
         self, file_name: str, text: str, owner: int, now_ms: int, read_image: Callable[[str], bytes]
     ) -> str: ...
+
+@final
+class DurableSubmitter:
+    def __new__(
+        cls,
+        profile_path: str,
+        outbox_directory: str,
+        center: int | None,
+        max_disk_bytes: int | None,
+        failover_timeout_s: float | None,
+    ) -> Self: ...
+    def store_entries(self, entries_json: str) -> None: ...
+    def wait_for_entries(self, needs_root: bool, timeout_s: float | None) -> bool: ...
+    def receive_event(self, timeout_s: float | None) -> str | None: ...
+    def get_status(self) -> tuple[int, int, int]: ...
+    def close_submitter(self) -> None: ...
 
 def verify_campaign(campaign_id: str, orders_json: str) -> str: ...
 def split_submissions(entries_json: str) -> str: ...

@@ -34,6 +34,14 @@ class OrphanedError(Exception):
         self.cursor = cursor
 
 
+class OutboxError(Exception):
+    """The outbox of a durable submitter is locked by another one, or its disk has failed."""
+
+
+class OutboxFullError(OutboxError):
+    """Nothing was stored. The outbox has capacity again once earlier entries have receipts."""
+
+
 def require(condition: bool, reason: str) -> None:
     if not condition:
         raise ProofError(reason)

@@ -4,6 +4,7 @@
 //! a new entry kind or registry field needs no change here.
 
 mod batch;
+mod durable;
 mod orders;
 mod signing;
 mod verifier;
@@ -16,6 +17,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         batch::Batch,
+        durable::DurableSubmitter,
         orders::{OrderCodec, split_submissions, verify_campaign},
         signing::{SigningKey, compute_command_id, create_cancellation, create_confirmation, normalize_entries},
         verifier::{Genesis, Verifier},

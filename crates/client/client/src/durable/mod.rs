@@ -171,7 +171,12 @@ impl Client {
 impl DurableSubmitter {
     /// Appends `entry` at once, and returns a future for its sync. Call this repeatedly before awaiting to share syncs.
     pub fn store_entry(&self, entry: Entry) -> impl Future<Output = Result<(), OutboxError>> {
-        let (result, change) = self.shared.outbox.update_contents(|contents| contents.append_entry(entry));
+        self.store_entries(vec![entry])
+    }
+
+    /// Like [`Self::store_entry`], for all of `entries` or none.
+    pub fn store_entries(&self, entries: Vec<Entry>) -> impl Future<Output = Result<(), OutboxError>> {
+        let (result, change) = self.shared.outbox.update_contents(|contents| contents.append_entries(entries));
         async move {
             result?;
             self.shared.outbox.wait_until_durable(change).await

@@ -128,24 +128,44 @@ pub struct OutboxContents {
 impl OutboxContents {
     /// Returns the entry's number.
     pub fn append_entry(&mut self, entry: Entry) -> Result<u64, OutboxError> {
-        let size = codec::get_encoded_size(&entry);
-        if entry.is_control() {
-            return Err(OutboxError::ControlEntry);
-        } else if size > MAX_ENTRY_BYTES {
-            return Err(OutboxError::EntryTooLarge(size));
-        } else if self.exceeds_disk_limit || self.recent_bytes + size > MAX_RECENT_BYTES {
-            return Err(OutboxError::Full);
+        self.check_entries(std::slice::from_ref(&entry))?;
+        Ok(self.push_entry(entry))
+    }
+
+    /// Appends all of `entries` or none.
+    pub fn append_entries(&mut self, entries: Vec<Entry>) -> Result<(), OutboxError> {
+        self.check_entries(&entries)?;
+        for entry in entries {
+            self.push_entry(entry);
         }
+        Ok(())
+    }
+
+    fn check_entries(&self, entries: &[Entry]) -> Result<(), OutboxError> {
+        let mut recent_bytes = self.recent_bytes;
+        for entry in entries {
+            let size = codec::get_encoded_size(entry);
+            if entry.is_control() {
+                return Err(OutboxError::ControlEntry);
+            } else if size > MAX_ENTRY_BYTES {
+                return Err(OutboxError::EntryTooLarge(size));
+            }
+            recent_bytes += size;
+        }
+        if self.exceeds_disk_limit || recent_bytes > MAX_RECENT_BYTES { Err(OutboxError::Full) } else { Ok(()) }
+    }
+
+    fn push_entry(&mut self, entry: Entry) -> u64 {
         let number = self.state.next_number;
         self.state.next_number += 1;
         self.state.stages.insert(number..number + 1, Stage::Pending);
-        self.recent_bytes += size;
+        self.recent_bytes += codec::get_encoded_size(&entry);
         self.recent_entries.push_back(entry.clone());
         match self.uncommitted_records.last_mut() {
             Some(Record::Entries { entries, .. }) => entries.push(entry),
             _ => self.uncommitted_records.push(Record::Entries { first_number: number, entries: vec![entry] }),
         }
-        Ok(number)
+        number
     }
 
     /// Stores or removes a small value of the caller, such as its position in the source of the entries.
