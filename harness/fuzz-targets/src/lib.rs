@@ -80,7 +80,10 @@ pub const TARGETS: &[Target] = &[
     define_borsh_target::<orbital_command::courier::OutcomeChainState>("outcome-chain"),
     define_borsh_target::<orbital_sequencer::DurableState>("sequencer-state"),
     define_target("blob", |bytes| {
-        drop(decode_canonical::<orbital_command::Blob>(bytes).map(|blob| blob.verify_chunks()))
+        drop(
+            decode_canonical::<orbital_command::Blob>(bytes)
+                .map(|blob| orbital_command::Blob::from_copies(blob.get_id(), &[blob])),
+        )
     }),
 ];
 

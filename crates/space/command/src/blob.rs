@@ -63,10 +63,15 @@ impl Blob {
         Some(Self { id, chunks })
     }
 
-    /// Returns the longest suffix of a decoded blob that matches its digest.
-    pub fn verify_chunks(self) -> Self {
-        let mut verified = Self::create_empty(self.id);
-        let _ = self.chunks.into_iter().try_for_each(|chunk| verified.prepend_chunk(chunk));
+    /// Returns the longest suffix of the blob `id` for which some of the decoded `copies` has each chunk intact.
+    pub fn from_copies(id: BlobId, copies: &[Self]) -> Self {
+        let mut verified = Self::create_empty(id);
+        for index in (0..Self::count_chunks(id)).rev() {
+            let mut chunks = copies.iter().filter_map(|copy| copy.get_chunk(index));
+            if !chunks.any(|chunk| verified.prepend_chunk(chunk.clone()).is_ok()) {
+                break;
+            }
+        }
         verified
     }
 
@@ -173,6 +178,6 @@ mod tests {
         let mut stored = Blob::from_bytes(&create_bytes(20_000)).unwrap();
         Arc::make_mut(&mut stored.chunks[2]).bytes[0] ^= 0x10;
         assert_eq!(stored.assemble_bytes(), None);
-        assert_eq!(stored.verify_chunks().get_missing_count(), 3);
+        assert_eq!(Blob::from_copies(stored.id, &[stored]).get_missing_count(), 3);
     }
 }

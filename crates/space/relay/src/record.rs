@@ -22,7 +22,7 @@ pub enum RecordName {
     PlanChanges,
     /// The results of a gateway's recent passes.
     Passes,
-    /// A software image or contact plan, by digest.
+    /// A software image or contact plan, by digest, or a satellite's backup of one.
     Blob(Hash),
 }
 

@@ -284,8 +284,7 @@ impl Relay {
         self.last_courier_write = Some(now);
         let courier = &mut self.protocols.courier;
         let blobs = courier.take_blob_changes().into_iter();
-        let blobs =
-            blobs.map(|(id, blob)| Write { name: RecordName::Blob(id.digest), value: blob.map(RecordValue::new) });
+        let blobs = blobs.map(|(name, blob)| Write { name: RecordName::Blob(name), value: blob.map(RecordValue::new) });
         let plan_changes = self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state));
         blobs
             .chain(plan_changes)

@@ -177,6 +177,7 @@ impl SatelliteNode {
             is_suspended,
             has_returned_outcomes,
             read_image,
+            list_void_copies: &|command| courier.list_void_copies(command),
         })
     }
 

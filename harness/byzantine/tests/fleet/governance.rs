@@ -45,6 +45,23 @@ fn refuse_waiting_command_after_approver_is_revoked() {
 }
 
 #[test]
+fn execute_burn_whose_second_copy_outlasts_revocation_of_first_approver() {
+    let mut other_approver = PrincipalId(0);
+    let mut fleet = VirtualFleet::start_with(create_plan(30, |_| true), |spec| {
+        other_approver = spec.add_principal("approver".into(), vec![Role::Approver]);
+    });
+    let order = CommandOrder { execute_at: Some(MissionTime(20 * HOUR_MS)), ..fleet.create_order(TARGET, BURN_APID) };
+    let burn = fleet.submit_order(&order);
+    fleet.wait_for_outcome(TARGET, burn, Accepted);
+    fleet.log_order(&order, &[FleetSpec::FIRST_OPERATOR, other_approver]);
+    fleet.run_for(4 * HOUR_MS);
+    fleet.start_node(TARGET);
+    fleet.apply_governance(vec![GovernanceAction::RevokePrincipal { id: FleetSpec::SECOND_OPERATOR }]);
+    assert!(fleet.now.0 < 18 * HOUR_MS, "the revocation became final only at {}", fleet.now);
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+}
+
+#[test]
 fn command_added_satellite_and_cut_off_retired_one() {
     let added = NodeId(SATELLITE_COUNT + 1);
     let retired = NodeId(4);

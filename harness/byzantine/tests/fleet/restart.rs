@@ -382,6 +382,30 @@ fn let_no_cancellation_without_authority_delay_burn_after_restart() {
 }
 
 #[test]
+fn judge_cancellation_of_overdue_burn_that_no_peer_holds() {
+    for (has_authority, expected) in [(false, Executed), (true, Cancelled)] {
+        let mut unrelated_operator = PrincipalId(0);
+        let mut fleet = VirtualFleet::start_with(create_plan(24, |_| true), |spec| {
+            unrelated_operator = spec.add_principal("operator-3".into(), vec![Role::Operator]);
+        });
+        let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS - MINUTE_MS, Some(20 * MINUTE_MS));
+        let burn = submit_until_accepted(&mut fleet, &order);
+        run_to_time(&mut fleet, 8 * HOUR_MS);
+        fleet.stop_node(TARGET);
+        for gateway in CENTERS {
+            fleet.disks.insert(gateway, Disk::new());
+            fleet.start_node(gateway);
+        }
+        let signer = if has_authority { BOTH_OPERATORS[1] } else { unrelated_operator };
+        let copy = fleet.log_order(&order.create_cancellation([1; 16]), &[signer]);
+        fleet.ground.release_bundle(copy);
+        run_to_time(&mut fleet, BETWEEN_PASSES_MS);
+        fleet.start_node(TARGET);
+        fleet.wait_for_outcome(TARGET, burn, expected);
+    }
+}
+
+#[test]
 fn load_image_while_clock_is_a_year_ahead() {
     let mut fleet = VirtualFleet::start();
     run_to_time(&mut fleet, 2 * HOUR_MS);

@@ -1,9 +1,9 @@
 //! The blobs that a node holds or is collecting.
 
-use super::{RETENTION_MS, Share, ShareUsage};
+use super::{Limits, RETENTION_MS, Share, ShareUsage};
 use crate::{Blob, Chunk, ChunkError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{BlobId, MissionTime, PrincipalId};
+use orbital_protocol::{BlobId, Hash, MissionTime, PrincipalId, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ pub struct Upload {
 
 pub struct BlobStore {
     max_bytes: u64,
+    has_backups: bool,
     blobs: BTreeMap<BlobId, Blob>,
     /// The registry's blobs, then the images of held commands, most important first, as far as they fit in `max_bytes`.
     needed: Vec<BlobId>,
@@ -27,9 +28,20 @@ pub struct BlobStore {
 }
 
 impl BlobStore {
-    pub fn new(max_bytes: u64, stored: Vec<Blob>, uploads: BTreeMap<BlobId, Upload>) -> Self {
-        let blobs = stored.into_iter().map(|blob| (blob.get_id(), blob.verify_chunks())).collect();
-        Self { max_bytes, blobs, needed: Vec::new(), uploads, changed: BTreeSet::new() }
+    /// `stored` may hold several copies of a blob. Damaged or missing ones are written again.
+    pub fn new(limits: &Limits, mut stored: Vec<Blob>, uploads: BTreeMap<BlobId, Upload>) -> Self {
+        let has_backups = limits.has_blob_backups;
+        let mut blobs = BTreeMap::new();
+        let mut changed = BTreeSet::new();
+        stored.sort_by_key(Blob::get_id);
+        for copies in stored.chunk_by(|left, right| left.get_id() == right.get_id()) {
+            let blob = Blob::from_copies(copies[0].get_id(), copies);
+            if has_backups && copies.iter().filter(|copy| **copy == blob).count() < 2 {
+                changed.insert(blob.get_id());
+            }
+            blobs.insert(blob.get_id(), blob);
+        }
+        Self { max_bytes: limits.blob_bytes, has_backups, blobs, needed: Vec::new(), uploads, changed }
     }
 
     pub fn get_blob(&self, id: BlobId) -> Option<&Blob> {
@@ -102,8 +114,18 @@ impl BlobStore {
         ShareUsage::new(capacity, charges).has_capacity(share)
     }
 
-    /// Returns the blobs to write, and with `None` those to delete.
-    pub fn take_changes(&mut self) -> Vec<(BlobId, Option<Blob>)> {
-        std::mem::take(&mut self.changed).into_iter().map(|id| (id, self.blobs.get(&id).cloned())).collect()
+    /// Returns the names of the records to write, and with `None` those to delete.
+    pub fn take_changes(&mut self) -> Vec<(Hash, Option<Blob>)> {
+        let mut changes = Vec::new();
+        for id in std::mem::take(&mut self.changed) {
+            let blob = self.blobs.get(&id);
+            changes.push((id.digest, blob.cloned()));
+            if self.has_backups && blob.is_none_or(Blob::is_complete) {
+                changes.push((codec::hash_value("orbital/1/blob-backup", &id.digest), blob.cloned()));
+            }
+        }
+        // A copy with a damaged size is obsolete, and has the names of the intact blob.
+        changes.sort_by_key(|(_, blob)| blob.is_some());
+        changes
     }
 }

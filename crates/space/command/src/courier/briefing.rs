@@ -27,17 +27,21 @@ pub struct Briefing {
 /// Commands of a briefing's recipient.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CommandList {
-    /// All of which the sender knows a cancellation.
+    /// All of which the sender knows a cancellation. If it lacks a command, and so cannot judge a copy of its
+    /// cancellation, it lists the command once per copy, each time followed by the tag of that copy.
     Cancelled(Vec<Tag>),
     /// Some of which it knows none, because the others are too many to list.
     Uncancelled(Vec<Tag>),
 }
 
 impl Briefing {
-    /// Returns whether the sender knows no cancellation of the command with `tag`.
-    pub fn excludes_cancellation(&self, tag: Tag) -> bool {
+    /// Returns whether the sender knows no cancellation of the command with `tag`, except `void_copies`.
+    pub fn excludes_cancellation(&self, tag: Tag, void_copies: &[Tag]) -> bool {
         match &self.commands {
-            CommandList::Cancelled(tags) => !tags.contains(&tag),
+            CommandList::Cancelled(tags) => {
+                let mut suffixes = tags.split(|listed| *listed == tag).skip(1);
+                suffixes.all(|suffix| suffix.first().is_some_and(|copy| void_copies.contains(copy)))
+            }
             CommandList::Uncancelled(tags) => tags.contains(&tag),
         }
     }
@@ -73,29 +77,45 @@ impl Courier {
         }
         let cancelled = self.list_cancelled_commands(peer);
         self.list_open_commands(peer)
-            .any(|command| !cancelled.contains(&command) && tags.contains(&Tag::from_command(peer, command)))
+            .any(|command| !cancelled.contains_key(&command) && tags.contains(&Tag::from_command(peer, command)))
     }
 
     fn create_command_list(&self, peer: NodeId) -> CommandList {
         let cancelled = self.list_cancelled_commands(peer);
         let create_tag = |command| Tag::from_command(peer, command);
-        if cancelled.len() <= MAX_TAG_COUNT {
-            CommandList::Cancelled(cancelled.into_iter().map(create_tag).collect())
+        let mut tags = Vec::new();
+        for (command, copies) in &cancelled {
+            for copy in copies {
+                tags.push(create_tag(*command));
+                tags.extend(copy);
+            }
+        }
+        if tags.len() <= MAX_TAG_COUNT {
+            CommandList::Cancelled(tags)
         } else {
-            let uncancelled = self.list_open_commands(peer).filter(|command| !cancelled.contains(command));
+            let uncancelled = self.list_open_commands(peer).filter(|command| !cancelled.contains_key(command));
             CommandList::Uncancelled(uncancelled.take(MAX_TAG_COUNT).map(create_tag).collect())
         }
     }
 
-    /// A cancellation counts unless its command is here and shows that its signers have no authority.
-    fn list_cancelled_commands(&self, target: NodeId) -> BTreeSet<CommandId> {
-        let bundles = self.bundles.list_bundles().filter(|held| held.get_order().satellite == target);
-        let requested = bundles
-            .filter(|held| !self.lacks_authority(held))
-            .filter_map(|held| held.get_order().compute_cancelled_id());
+    /// Maps each command to its cancellations: `None` for a valid one, and the tag of each copy that only the command can
+    /// show to be valid.
+    fn list_cancelled_commands(&self, target: NodeId) -> BTreeMap<CommandId, BTreeSet<Option<Tag>>> {
+        let mut cancelled: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for held in self.bundles.list_bundles().filter(|held| held.get_order().satellite == target) {
+            if let Some(command) = held.get_order().compute_cancelled_id()
+                && !self.lacks_authority(held)
+            {
+                let is_owner_copy = held.copy_tag == held.tag;
+                let is_valid = is_owner_copy || self.bundles.find_bundle(command).is_some();
+                cancelled.entry(command).or_default().insert((!is_valid).then_some(held.copy_tag));
+            }
+        }
         // The target's disk may be older than a cancellation that it has applied.
-        let applied = self.list_outcomes(target).filter(|outcome| outcome.kind == OutcomeKind::Cancelled);
-        requested.chain(applied.map(|outcome| outcome.command)).collect()
+        for outcome in self.list_outcomes(target).filter(|outcome| outcome.kind == OutcomeKind::Cancelled) {
+            cancelled.entry(outcome.command).or_default().insert(None);
+        }
+        cancelled
     }
 
     /// Lists the held commands of `target` round-robin by share, and then those that a carrier knows only as accepted.
@@ -127,7 +147,7 @@ impl Courier {
             let order = held.get_order();
             let command = order.compute_cancelled_id()?;
             let is_unconditional = order.execute_at.is_none() && order.predecessor.is_none();
-            let is_on_board = has_target_received(order.satellite, held.tag)
+            let is_on_board = has_target_received(order.satellite, held.copy_tag)
                 || self.find_copy_kind(*id, get_command(&held.bundle)).is_some();
             (is_unconditional && !is_on_board && !self.lacks_authority(held)).then_some(command)
         });

@@ -24,7 +24,11 @@ pub enum Priority {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldBundle {
     pub bundle: Arc<CommandBundle>,
+    /// The tag of the order.
     pub tag: Tag,
+    /// The tag of the order with its valid signers.
+    #[borsh(skip)]
+    pub copy_tag: Tag,
     pub operator: PrincipalId,
     pub priority: Priority,
     pub size: usize,
@@ -59,7 +63,7 @@ type Group = (PrincipalId, Priority, bool);
 pub struct BundleStore {
     node: NodeId,
     max_bytes: usize,
-    /// Only a cancellation or confirmation can have several copies, each with its own tag.
+    /// By [`HeldBundle::copy_tag`].
     bundles: BTreeMap<(CommandId, Tag), HeldBundle>,
 }
 
@@ -93,9 +97,25 @@ impl BundleStore {
         self.bundles.range((command, Tag(0))..=(command, Tag(u64::MAX))).map(|(_, held)| held)
     }
 
-    /// Returns any copy of `command`.
+    /// Returns the copy of `command` that arrived first, which is the one that a gate keeps.
     pub fn find_bundle(&self, command: CommandId) -> Option<&HeldBundle> {
-        self.list_copies(command).next()
+        self.list_copies(command).min_by_key(|held| (held.received_at, held.bundle.leaf.time, held.bundle.index))
+    }
+
+    /// Returns the tag by which a peer declines `held`, a copy of `command`. Release 10e8ad4 lists only the tags of orders,
+    /// so the only copy of a command goes by that of its order.
+    pub fn get_exchange_tag(&self, command: CommandId, held: &HeldBundle) -> Tag {
+        let has_own_tag = held.get_order().action.is_control() || self.list_copies(command).nth(1).is_some();
+        if has_own_tag { held.copy_tag } else { held.tag }
+    }
+
+    /// Lists the tags that decline the held bundles. A command also declines the only copy that a peer has of it.
+    pub fn list_inventory_tags(&self) -> impl Iterator<Item = Tag> {
+        self.list_entries().flat_map(|(command, held)| {
+            let tag = self.get_exchange_tag(*command, held);
+            let needs_order_tag = tag != held.tag && !held.get_order().action.is_control();
+            [tag].into_iter().chain(needs_order_tag.then_some(held.tag))
+        })
     }
 
     /// Returns whether `held` was stored. A full store evicts from its largest group, unless that is the group of `held`.
@@ -110,7 +130,7 @@ impl BundleStore {
                 return false;
             }
             if group_sizes.values().sum::<usize>() <= self.max_bytes {
-                self.bundles.insert((command, held.tag), held);
+                self.bundles.insert((command, held.copy_tag), held);
                 return true;
             }
             let largest_group = group_sizes.into_iter().max_by_key(|(_, size)| *size).map(|(group, _)| group);
@@ -121,8 +141,8 @@ impl BundleStore {
         }
     }
 
-    pub fn remove_bundle(&mut self, command: CommandId, tag: Tag) {
-        self.bundles.remove(&(command, tag));
+    pub fn remove_bundle(&mut self, command: CommandId, copy_tag: Tag) {
+        self.bundles.remove(&(command, copy_tag));
     }
 
     /// Returns whether anything was removed.

@@ -1,7 +1,8 @@
-//! Keeps the copies of a cancellation or confirmation apart.
+//! Keeps the copies of an order apart.
 //!
-//! Any operator can sign such an order, and only its target shows whose signature counts. Each set of signers therefore
-//! has its own tag, so that no copy displaces another in a store or an inventory.
+//! Any operator can sign a cancellation or confirmation, and only its target shows whose signature counts. A revocation
+//! can void one copy of a command and leave another valid. Each set of signers therefore has its own tag, so that no
+//! copy displaces another in a store or an inventory.
 
 use super::bundles::HeldBundle;
 use super::{Courier, Tag};
@@ -10,15 +11,12 @@ use orbital_protocol::*;
 use std::collections::BTreeSet;
 
 impl Courier {
-    /// The owner's copy has the tag of the order itself, as do all copies of any other kind of order.
+    /// The owner's copy of a cancellation or confirmation has the tag of the order itself.
     pub(super) fn compute_copy_tag(&self, signed: &SignedCommand) -> Tag {
         let order = &signed.order;
-        if !order.action.is_control() {
-            return Tag::from_order(order);
-        }
         let signers = signed.list_valid_signers(self.config.verifier.get_context(), &self.root.registry);
         let signers: BTreeSet<_> = signers.map(|(principal, _)| principal).collect();
-        if signers.iter().eq(&order.extensions.owner) {
+        if order.action.is_control() && signers.iter().eq(&order.extensions.owner) {
             Tag::from_order(order)
         } else {
             Tag::from_signers(order, &signers)
@@ -27,9 +25,14 @@ impl Courier {
 
     /// Returns the held copy that makes `signed`, whose identifier is `command`, redundant. It verifies no signature.
     pub(super) fn find_equivalent_copy(&self, command: CommandId, signed: &SignedCommand) -> Option<&HeldBundle> {
-        let is_equivalent =
-            |held: &&HeldBundle| !signed.order.action.is_control() || get_command(&held.bundle) == signed;
-        self.bundles.list_copies(command).find(is_equivalent)
+        self.bundles.list_copies(command).find(|held| get_command(&held.bundle) == signed)
+    }
+
+    /// Lists the tags of the held cancellations of `command` whose signers have no authority over it.
+    pub fn list_void_copies(&self, command: CommandId) -> Vec<Tag> {
+        let copies =
+            self.bundles.list_bundles().filter(|held| held.get_order().compute_cancelled_id() == Some(command));
+        copies.filter(|held| self.lacks_authority(held)).map(|held| held.copy_tag).collect()
     }
 
     /// Returns whether `held` names a command that is here and shows that the signers of `held` have no authority.

@@ -2,7 +2,7 @@
 
 use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority};
 use super::retention::is_past_grace;
-use super::{BundleError, Courier, Event, Source};
+use super::{BundleError, Courier, Event, Source, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -41,14 +41,16 @@ impl Courier {
             }
         };
         let operator = signed.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
-        let tag = self.compute_copy_tag(signed);
-        if self.bundles.list_copies(command).any(|held| held.tag == tag) {
+        let tag = Tag::from_order(order);
+        let copy_tag = self.compute_copy_tag(signed);
+        if self.bundles.list_copies(command).any(|held| held.copy_tag == copy_tag) {
             return Ok(());
         }
         if let CommandFinality::GroundFinal(receipt) = &bundle.finality {
             self.events.push_back(Event::Receipt(receipt.clone()));
         }
-        let held = HeldBundle { bundle, tag, operator, priority, size, received_at: now, is_expiry_reported: false };
+        let held =
+            HeldBundle { bundle, tag, copy_tag, operator, priority, size, received_at: now, is_expiry_reported: false };
         let previous_count = self.bundles.count_bundles();
         let is_stored = self.bundles.insert_bundle(command, held);
         if self.bundles.count_bundles() <= previous_count {
@@ -70,8 +72,9 @@ impl Courier {
         match self.insert_bundle(now, Source::Peer(peer), bundle.clone()) {
             Ok(()) => {
                 let signed = get_command(&bundle);
-                if let Some(held) = self.find_equivalent_copy(signed.order.compute_id(), signed) {
-                    self.mark_known(peer, held.tag);
+                let command = signed.order.compute_id();
+                if let Some(held) = self.find_equivalent_copy(command, signed) {
+                    self.mark_known(peer, self.bundles.get_exchange_tag(command, held));
                 }
             }
             Err(BundleError::QuotaExceeded) => {}

@@ -62,10 +62,12 @@ const REQUEST_WINDOW_SIZE: usize = 32;
 struct Limits {
     bundle_bytes: usize,
     blob_bytes: u64,
+    /// A satellite cannot replace a damaged image before its next pass, so it stores each complete blob twice.
+    has_blob_backups: bool,
 }
 
-const SATELLITE_LIMITS: Limits = Limits { bundle_bytes: 2 << 20, blob_bytes: 16 << 20 };
-const GATEWAY_LIMITS: Limits = Limits { bundle_bytes: 8 << 20, blob_bytes: 256 << 20 };
+const SATELLITE_LIMITS: Limits = Limits { bundle_bytes: 2 << 20, blob_bytes: 16 << 20, has_blob_backups: true };
+const GATEWAY_LIMITS: Limits = Limits { bundle_bytes: 8 << 20, blob_bytes: 256 << 20, has_blob_backups: false };
 
 pub struct CourierConfig {
     pub node: NodeId,
@@ -166,7 +168,7 @@ impl Courier {
             chain: None,
             chain_statuses: OnceLock::new(),
             commands_at_overflow: None,
-            blobs: BlobStore::new(limits.blob_bytes, blobs, stored.uploads),
+            blobs: BlobStore::new(&limits, blobs, stored.uploads),
             load_signers: BTreeMap::new(),
             router: Router::new(config.plan.clone()),
             sessions: BTreeMap::new(),
@@ -185,8 +187,9 @@ impl Courier {
         };
         for held in stored.bundles {
             if let Ok(command) = held.bundle.get_command() {
-                let tag = courier.compute_copy_tag(command);
-                courier.bundles.insert_bundle(command.order.compute_id(), HeldBundle { tag, ..held });
+                let tag = Tag::from_order(&command.order);
+                let copy_tag = courier.compute_copy_tag(command);
+                courier.bundles.insert_bundle(command.order.compute_id(), HeldBundle { tag, copy_tag, ..held });
             }
         }
         courier.verify_bundles();
@@ -333,8 +336,8 @@ impl Courier {
         })
     }
 
-    /// Returns the blobs that have changed, and with `None` those to delete.
-    pub fn take_blob_changes(&mut self) -> Vec<(BlobId, Option<Blob>)> {
+    /// Returns the names of the blob records to write, and with `None` those to delete.
+    pub fn take_blob_changes(&mut self) -> Vec<(Hash, Option<Blob>)> {
         self.blobs.take_changes()
     }
 

@@ -156,7 +156,7 @@ impl Courier {
         if let Some(command) = command {
             let retired =
                 self.bundles.list_copies(command).filter(|held| self.is_retired(command, get_command(&held.bundle)));
-            for tag in Vec::from_iter(retired.map(|held| held.tag)) {
+            for tag in Vec::from_iter(retired.map(|held| held.copy_tag)) {
                 self.bundles.remove_bundle(command, tag);
                 self.update_needed_blobs(now);
             }

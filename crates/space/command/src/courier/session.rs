@@ -289,8 +289,7 @@ impl Courier {
     }
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> Message {
-        let bundle_tags = self.bundles.list_bundles().map(|held| held.tag);
-        let tags = bundle_tags.chain(self.list_report_tags(now, peer));
+        let tags = self.bundles.list_inventory_tags().chain(self.list_report_tags(now, peer));
         Message::Inventory {
             tags: tags.take(kind.get_max_tag_count()).collect(),
             is_starting: !self.has_returned_outcomes,
@@ -305,7 +304,8 @@ impl Courier {
             SessionKind::OneWayPass => false,
         });
         let mut candidates: Vec<_> = (self.bundles.list_entries())
-            .filter(|(command, held)| !session.known.contains(&held.tag) && !cancelled.contains(command))
+            .filter(|(command, held)| !session.known.contains(&self.bundles.get_exchange_tag(**command, held)))
+            .filter(|(command, _)| !cancelled.contains(command))
             .filter(|(_, held)| self.is_repetition_due(peer, session, held.received_at))
             .map(|(command, held)| (*command, held.clone()))
             .collect();
@@ -321,7 +321,8 @@ impl Courier {
                 (priority, true) => Rank::DirectBundle(priority),
                 (priority, false) => Rank::CarriedBundle(priority),
             };
-            items.push((rank, Item::Bundle { command, tag: held.tag, operator: held.operator, bundle: held.bundle }));
+            let tag = self.bundles.get_exchange_tag(command, &held);
+            items.push((rank, Item::Bundle { command, tag, operator: held.operator, bundle: held.bundle }));
         }
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
         items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));

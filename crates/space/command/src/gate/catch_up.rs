@@ -23,9 +23,10 @@ impl CatchUp {
         self.complete.extend(self.incomplete.extract_if(.., |_, briefing| briefing.head_position <= head_position));
     }
 
-    /// Returns whether a quorum of peers has no cancellation of the command with `tag` to deliver.
-    pub fn is_complete_for(&self, tag: Tag) -> bool {
-        let briefings = self.complete.iter().filter(|(_, briefing)| briefing.excludes_cancellation(tag));
+    /// Returns whether a quorum of peers has no cancellation of the command with `tag` to deliver, except
+    /// `void_copies`.
+    pub fn is_complete_for(&self, tag: Tag, void_copies: &[Tag]) -> bool {
+        let briefings = self.complete.iter().filter(|(_, briefing)| briefing.excludes_cancellation(tag, void_copies));
         is_peer_quorum(briefings.map(|(peer, _)| *peer))
     }
 }

@@ -144,14 +144,14 @@ impl GateClock {
         TimeBounds { earliest: own.min(peer), latest: own.max(peer) }
     }
 
+    /// Satellites can share a faulty time source, so they decide only if equally many gateways confirm each time.
     fn is_correction(&self, stepped_ms: i128) -> bool {
-        // Satellites can share a faulty time source, so they cannot move a time on which all gateways agree.
-        let mut gateway_reports =
-            self.reports.iter().filter(|(peer, report)| peer.is_center() && report.is_fresh).peekable();
-        if gateway_reports.peek().is_some()
-            && gateway_reports.all(|(_, report)| self.is_within_margin(report.boot_time_ms, self.boot_time_ms))
-        {
-            return false;
+        let gateway_reports = self.reports.iter().filter(|(peer, report)| peer.is_center() && report.is_fresh);
+        let [kept_count, stepped_count] = [self.boot_time_ms, stepped_ms].map(|time_ms| {
+            gateway_reports.clone().filter(|(_, report)| self.is_within_margin(report.boot_time_ms, time_ms)).count()
+        });
+        if stepped_count != kept_count {
+            return stepped_count > kept_count;
         }
         match self.peer_boot_time_ms {
             Some(peer_ms) => peer_ms.abs_diff(stepped_ms) < peer_ms.abs_diff(self.boot_time_ms),

@@ -12,7 +12,7 @@ use orbital_protocol::*;
 /// A valid cancellation waits this long for a command whose record an old disk may have lost.
 pub(super) const TARGET_TIMEOUT_MS: u64 = HOUR_MS;
 
-/// Whether the signers of one copy of a cancellation or confirmation may decide about its target.
+/// Whether the signers of one copy of an order suffice. For a cancellation or confirmation, that depends on its target.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Authority {
     Insufficient,
@@ -27,8 +27,8 @@ impl Gate {
             return Authority::Insufficient;
         }
         let signed = get_command(bundle);
-        let target = signed.order.compute_target_id().and_then(|target| self.state.get_pending_bundle(&target));
-        let target = target.map(|bundle| get_command(bundle));
+        let Some(target) = signed.order.compute_target_id() else { return Authority::Sufficient };
+        let target = self.state.get_pending_bundle(&target).map(|bundle| get_command(bundle));
         match (signed.has_authority_over(target, self.config.verifier.get_context(), &root.registry), target) {
             (true, _) => Authority::Sufficient,
             (false, None) => Authority::Unknown,
@@ -125,6 +125,7 @@ impl Gate {
         };
         if self.check_authority(inputs.root, confirmation) != Authority::Sufficient
             || self.awaits_root_block(inputs, target, target_bundle)
+            || (inputs.is_suspended && !self.holds.contains_key(&target))
         {
             return None;
         }

@@ -1,7 +1,7 @@
 //! The rules for when a command starts, waits, is held or is refused. Nothing here changes the gate.
 
 use super::disk::DiskStatus;
-use super::state::{Stage, get_creation_time, get_issue_time, get_order};
+use super::state::{Stage, get_command, get_creation_time, get_issue_time, get_order};
 use super::{Gate, GateInputs, Hold};
 use crate::courier::Tag;
 use orbital_protocol::*;
@@ -51,9 +51,6 @@ impl Gate {
             }
             _ => None,
         };
-        if !self.is_still_authorized(inputs.root, bundle) {
-            return Decision::Refuse(OutcomeKind::Unauthorized);
-        }
         // The block's governance may never become final, so it causes no refusal.
         if !self.is_authorized_by_witnessed_state(inputs, bundle) {
             return Decision::Wait;
@@ -71,14 +68,13 @@ impl Gate {
         }
     }
 
-    /// Keys, classes, epochs and the fleet may have changed since the bundle was accepted.
+    /// Keys, classes and the fleet may have changed since `bundle` verified. The end of its epoch voids nothing: the
+    /// outcome chain logs the command again, and its operator's signature does not depend on any validator.
     pub(super) fn is_still_authorized(&self, root: &RootState, bundle: &CommandBundle) -> bool {
-        match bundle.verify(&self.config.verifier, root) {
-            // The receipt verified at acceptance, and a planned change of validators keeps every entry.
-            Err(CommandError::EpochNotOpen(log)) => (root.chain.logs.get(&log))
-                .is_some_and(|state| state.status == EpochStatus::Closed && bundle.index < state.get_size()),
-            result => result.is_ok(),
-        }
+        let class = get_command(bundle).authorize(self.config.verifier.get_context(), &root.registry);
+        class.is_ok_and(|class| {
+            class == CommandClass::Routine || matches!(bundle.finality, CommandFinality::RootFinal(_))
+        })
     }
 
     fn is_authorized_by_witnessed_state(&self, inputs: &GateInputs<'_>, bundle: &CommandBundle) -> bool {
@@ -162,7 +158,8 @@ impl Gate {
         if let Some(kind) = refusal {
             return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
         }
-        if inputs.is_suspended || (is_overdue && awaits_outcomes) {
+        let is_accepted = self.state.records[&command].get_acceptance_time().is_some();
+        if (inputs.is_suspended && !is_accepted) || (is_overdue && awaits_outcomes) {
             return Some(Decision::Defer);
         }
         if needs_confirmation {
@@ -172,8 +169,8 @@ impl Gate {
             && bounds.earliest >= order.get_start_time().max(get_issue_time(bundle))
             && bounds.latest <= order.get_start_deadline();
         // While the gate could start nothing, operators may have cancelled an overdue command or revoked its signers.
-        let needs_catch_up =
-            is_overdue && !self.catch_up.is_complete_for(Tag::from_command(self.config.satellite, command));
+        let tag = Tag::from_command(self.config.satellite, command);
+        let needs_catch_up = is_overdue && !self.catch_up.is_complete_for(tag, &(inputs.list_void_copies)(command));
         (!is_due || needs_catch_up).then_some(Decision::Wait)
     }
 

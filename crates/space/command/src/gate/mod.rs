@@ -17,7 +17,7 @@ mod state;
 pub use state::{GateState, GateStateV1};
 pub(crate) use state::{get_command, get_order};
 
-use crate::courier::Briefing;
+use crate::courier::{Briefing, Tag};
 use crate::{Execution, ExecutionRequest, ExecutionResult};
 use catch_up::CatchUp;
 use clock::GateClock;
@@ -45,7 +45,7 @@ pub enum GateError {
     TooEarly(MissionTime),
     #[error("the gate holds too many pending or unexpired commands of this class or operator")]
     Full,
-    #[error("the signers of this copy are not known to have authority over the command that it names")]
+    #[error("the signers of this copy have no authority, or no more than those of the pending copy")]
     NoAuthority,
     #[error(transparent)]
     Command(#[from] CommandError),
@@ -78,12 +78,14 @@ pub struct GateInputs<'a> {
     pub head_position: (u32, u64),
     /// The state of the newest witnessed block above that head.
     pub witnessed_state: Option<&'a RootState>,
-    /// The satellite is rejoining or lacks its registered key. Only recovery commands start.
+    /// The satellite is rejoining or lacks its registered key. Only accepted and recovery commands start.
     pub is_suspended: bool,
     /// A live peer has returned this satellite's own outcomes since the boot.
     pub has_returned_outcomes: bool,
     /// Returns the bytes of a software image once they are all on board.
     pub read_image: &'a dyn Fn(BlobId) -> Option<Vec<u8>>,
+    /// See [`crate::courier::Courier::list_void_copies`].
+    pub list_void_copies: &'a dyn Fn(CommandId) -> Vec<Tag>,
 }
 
 /// A state to make durable.
@@ -180,12 +182,12 @@ impl Gate {
 
     /// Returns whether [`Self::handle_bundle`] could admit `bundle`, which holds `command`.
     pub fn is_new_bundle(&self, command: &CommandId, bundle: &Arc<CommandBundle>) -> bool {
-        let Ok(SignedCommand { order, .. }) = bundle.get_command() else { return false };
+        let Ok(signed) = bundle.get_command() else { return false };
         match self.state.get_stage(command) {
             None => true,
-            Some(Stage::Pending { bundle: known, .. }) => order.action.is_control() && known != bundle,
+            Some(Stage::Pending { bundle: known, .. }) => get_command(known) != signed,
             Some(Stage::Started) => false,
-            Some(Stage::Finished { kind, .. }) => !order.is_ended_by(*kind),
+            Some(Stage::Finished { kind, .. }) => !signed.order.is_ended_by(*kind),
         }
     }
 
@@ -209,6 +211,7 @@ impl Gate {
 
     /// `is_fresh`: the message cannot be a recording from before this boot.
     pub fn handle_briefing(&mut self, peer: NodeId, briefing: Briefing, is_fresh: bool) {
+        tracing::debug!(satellite = %self.config.satellite, now = %self.get_time(), %peer, ?briefing, is_fresh);
         self.clock.handle_report(peer, briefing.time, is_fresh);
         self.has_had_one_way_pass |= !is_fresh;
         if is_fresh || briefing.time >= self.clock.get_boot_bounds().latest {
@@ -245,24 +248,24 @@ impl Gate {
         let class = bundle.verify(&self.config.verifier, root)?;
         let operator = Some(signed.find_operator(self.config.verifier.get_context(), &root.registry)?);
         let category = if order.action.is_control() { Category::Control } else { Category::Command(class) };
-        if category == Category::Control {
-            let known_authority =
-                self.state.get_pending_bundle(&command).map(|known| self.check_authority(root, known));
-            if self.check_authority(root, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {
-                return Err(GateError::NoAuthority);
-            }
+        let known = self.state.records.get(&command);
+        let known_authority = known.and_then(Record::get_pending_bundle).map(|known| self.check_authority(root, known));
+        if self.check_authority(root, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {
+            return Err(GateError::NoAuthority);
         }
         let record = Record {
             center: bundle.get_checkpoint().log.center,
             category,
             operator,
             not_after: order.not_after,
-            stage: Stage::Pending { bundle: bundle.clone(), accepted_at: None },
-            runnable_from: compute_runnable_time(bundle),
+            stage: Stage::Pending { bundle: bundle.clone(), accepted_at: known.and_then(Record::get_acceptance_time) },
+            runnable_from: known
+                .map_or(MissionTime::MAX, |known| known.runnable_from)
+                .min(compute_runnable_time(bundle)),
         };
         // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
         let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
-        if !self.has_record(&command) && !self.state.reserve_capacity(agreed_time, &record) {
+        if known.is_none() && !self.state.reserve_capacity(agreed_time, &record) {
             return Err(GateError::Full);
         }
         self.insert_record(command, record);

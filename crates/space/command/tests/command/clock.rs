@@ -49,6 +49,28 @@ fn refuse_nothing_when_clocks_of_all_satellites_step_against_gateway() {
 }
 
 #[test]
+fn follow_correction_that_gateway_confirms_against_older_reports_of_neighbors() {
+    for neighbors in [&[NodeId(1)][..], &[NodeId(1), NodeId(2)]] {
+        let mut satellite = TestSatellite::new();
+        let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(5), None));
+        satellite.run_gate_until(from_hours(2));
+        satellite.clock_offset_ms = -HOUR_MS;
+        for peer in neighbors.iter().chain([&GATEWAY]) {
+            satellite.receive_briefing(*peer, Briefing { time: from_hours(1), ..satellite.create_briefing() }, true);
+        }
+        assert_eq!(satellite.gate.get_time(), from_hours(1));
+        satellite.clock_offset_ms = 0;
+        satellite.open_ground_pass();
+        // Two neighbors still dispute the time, which costs the burn and never starts it late.
+        let expected = Vec::from_iter((neighbors.len() == 1).then_some(burn));
+        for hour in [5, 7] {
+            satellite.run_gate_until(from_hours(hour));
+            assert_eq!(satellite.executed, expected, "hour {hour}, neighbors {neighbors:?}");
+        }
+    }
+}
+
+#[test]
 fn recover_from_start_with_wrong_clock() {
     for offset_ms in [YEAR_MS, 4 * HOUR_MS, -4 * HOUR_MS] {
         for has_second_restart in [false, true] {

@@ -5,6 +5,7 @@ use orbital_command::courier::*;
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const GATEWAY: NodeId = NodeId::FIRST_CENTER;
@@ -15,11 +16,13 @@ pub fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Couri
 }
 
 fn restore_courier(ledger: &Ledger, now: MissionTime, node: NodeId, plan: ContactPlan, state: CourierState) -> Courier {
+    Courier::new(now, create_config(ledger, node, plan), Arc::new(ledger.head.state.clone()), state, Vec::new())
+}
+
+fn create_config(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> CourierConfig {
     let verifier = ledger.keys.create_verifier();
     verifier.verify_snapshot(&ledger.head).unwrap();
-    let config =
-        CourierConfig { node, verifier, plan: Arc::new(plan), plan_id: ledger.keys.genesis.registry.contact_plan };
-    Courier::new(now, config, Arc::new(ledger.head.state.clone()), state, Vec::new())
+    CourierConfig { node, verifier, plan: Arc::new(plan), plan_id: ledger.keys.genesis.registry.contact_plan }
 }
 
 /// Returns what `courier` sends in a pass with a peer that holds nothing.
@@ -351,7 +354,7 @@ fn exclude_cancellation_of_burn_while_other_operator_floods_commands_and_cancell
     }
     let briefing = gateway.create_briefing(START, TARGET, (0, 1)).limit_size();
     for (index, burn) in burns.iter().enumerate() {
-        assert_eq!(briefing.excludes_cancellation(Tag::from_order(burn)), index > 0, "burn {index}");
+        assert_eq!(briefing.excludes_cancellation(Tag::from_order(burn), &[]), index > 0, "burn {index}");
     }
     assert!(codec::get_encoded_size(&briefing) < 4200);
 }
@@ -375,7 +378,9 @@ fn brief_no_cancellation_without_authority_over_its_burn() {
     for bundle in [bundle, ledger.log_order(&create_burn(1).create_cancellation([0; 16]), &[THIRD_OPERATOR])] {
         gateway.insert_bundle(START, Source::Local, bundle).unwrap();
     }
-    assert!(gateway.create_briefing(START, TARGET, (0, 1)).excludes_cancellation(Tag::from_order(&create_burn(1))));
+    assert!(
+        gateway.create_briefing(START, TARGET, (0, 1)).excludes_cancellation(Tag::from_order(&create_burn(1)), &[])
+    );
 }
 
 #[test]
@@ -386,5 +391,78 @@ fn leave_minimum_share_after_ten_satellites_fill_theirs_in_turn() {
     for (size, is_exhausted) in [(65_535, false), (65_536, true)] {
         let usage = ShareUsage::new(capacity, floods.clone().chain([(honest, size)]));
         assert_eq!(usage.list_exhausted_shares().any(|share| share == honest), is_exhausted, "size {size}");
+    }
+}
+
+#[test]
+fn exclude_only_received_cancellations_without_authority_from_briefing_of_peer_that_lacks_burn() {
+    let mut ledger = Ledger::new();
+    ledger.add_third_operator();
+    let burn = create_burn(1);
+    let bundle = ledger.finalize_order(&burn);
+    for peer in [GATEWAY, NodeId(1)] {
+        let [mut sender, mut target] = [peer, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
+        send_bundle(&mut target, peer, &bundle);
+        for (nonce, signer, expected) in
+            [(0, THIRD_OPERATOR, true), (1, THIRD_OPERATOR, true), (0, BOTH_OPERATORS[1], false)]
+        {
+            let copy = ledger.log_order(&burn.create_cancellation([nonce; 16]), &[signer]);
+            sender.insert_bundle(START, Source::Local, copy.clone()).unwrap();
+            let briefing = sender.create_briefing(START, TARGET, (0, 1));
+            let is_excluded = |target: &Courier| {
+                briefing.excludes_cancellation(Tag::from_order(&burn), &target.list_void_copies(burn.compute_id()))
+            };
+            assert!(!is_excluded(&target), "nonce {nonce}, signer {signer:?}");
+            send_bundle(&mut target, peer, &copy);
+            assert_eq!(is_excluded(&target), expected, "nonce {nonce}, signer {signer:?}");
+        }
+    }
+}
+
+#[test]
+fn send_each_copy_of_command_until_target_lists_it() {
+    let mut ledger = Ledger::new();
+    let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
+    for (signer, expected) in [(BOTH_OPERATORS[0], vec![0]), (BOTH_OPERATORS[1], vec![0, 1])] {
+        gateway.insert_bundle(START, Source::Local, ledger.log_order(&create_routine(1), &[signer])).unwrap();
+        for expected in [expected, Vec::new()] {
+            gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
+            gateway.handle_message(START, TARGET, run_pass(&mut target, START, GATEWAY).remove(0), true);
+            let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Normal)));
+            assert_eq!(list_sent_indexes(&messages).concat(), expected);
+            messages.into_iter().for_each(|message| target.handle_message(START, GATEWAY, message, true));
+        }
+    }
+}
+
+#[test]
+fn restore_image_and_its_records_after_flip_of_any_stored_bit() {
+    let mut ledger = Ledger::new();
+    let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
+    let image = gateway.upload_blob(START, BOTH_OPERATORS[0], b"image").unwrap();
+    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) };
+    gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
+    gateway.open_session(START, TARGET, SessionKind::OneWayPass);
+    while let Some(message) = gateway.poll_message(START, TARGET, Urgency::Normal) {
+        target.handle_message(START, GATEWAY, message, false);
+    }
+    let state = target.take_state().unwrap();
+    let expected = BTreeMap::from_iter(
+        target.take_blob_changes().into_iter().map(|(name, blob)| (name, codec::encode(&blob.unwrap()))),
+    );
+    for (name, bytes) in &expected {
+        for bit_index in 0..bytes.len() * 8 {
+            let mut disk = expected.clone();
+            disk.get_mut(name).unwrap()[bit_index / 8] ^= 1 << (bit_index % 8);
+            let blobs = disk.values().filter_map(|bytes| codec::decode(bytes).ok()).collect();
+            let config = create_config(&ledger, TARGET, ContactPlan::default());
+            let mut target = Courier::new(START, config, Arc::new(ledger.head.state.clone()), state.clone(), blobs);
+            assert_eq!(target.read_blob(image).as_deref(), Some(&b"image"[..]), "bit_index {bit_index}");
+            for (name, blob) in target.take_blob_changes() {
+                disk.remove(&name);
+                disk.extend(blob.map(|blob| (name, codec::encode(&blob))));
+            }
+            assert_eq!(disk, expected, "bit_index {bit_index}");
+        }
     }
 }

@@ -104,9 +104,9 @@ fn reject_burn_from_losing_branch() {
 }
 
 #[test]
-fn reject_receipt_of_forked_epoch_and_keep_that_of_closed_epoch() {
+fn reject_new_receipt_of_ended_epoch_and_run_accepted_command() {
     let forked = EpochStatus::Forked { culprits: Vec::new() };
-    for (status, expected) in [(forked, Unauthorized), (EpochStatus::Closed, Executed)] {
+    for status in [forked, EpochStatus::Closed] {
         let mut satellite = TestSatellite::new();
         let timed = CommandOrder { execute_at: Some(from_hours(2)), ..create_routine(1) };
         let [waiting, late] =
@@ -116,7 +116,7 @@ fn reject_receipt_of_forked_epoch_and_keep_that_of_closed_epoch() {
         satellite.ledger.change_state(|state| state.chain.logs.get_mut(&TestFleet::LOG).unwrap().status = status);
         satellite.assert_ignored(&late, CommandError::EpochNotOpen(TestFleet::LOG));
         satellite.run_gate_at(from_hours(2));
-        assert_eq!(satellite.list_outcomes(timed.compute_id()), [Accepted, expected]);
+        assert_eq!(satellite.list_outcomes(timed.compute_id()), [Accepted, Executed]);
     }
 }
 
@@ -301,4 +301,18 @@ fn serve_others_while_one_operator_fills_gate() {
     satellite.uplink_bundle(&other).unwrap();
     assert_eq!(satellite.executed, [burn, create_routine(500).compute_id()]);
     assert_eq!(satellite.list_outcomes(create_order(0).compute_id()), [Accepted, Cancelled]);
+}
+
+#[test]
+fn replace_copy_of_revoked_signer_with_valid_copy() {
+    let mut satellite = TestSatellite::new();
+    satellite.ledger.add_third_operator();
+    let order = CommandOrder { execute_at: Some(from_hours(2)), ..create_routine(1) };
+    let command = satellite.uplink_signed_order(&order, &[THIRD_OPERATOR]);
+    let valid_copy = satellite.ledger.log_order(&order, &BOTH_OPERATORS[..1]);
+    satellite.assert_ignored(&valid_copy, GateError::NoAuthority);
+    satellite.ledger.apply_governance(GovernanceAction::RevokePrincipal { id: THIRD_OPERATOR });
+    satellite.uplink_bundle(&valid_copy).unwrap();
+    satellite.run_gate_until(from_hours(3));
+    assert_eq!(satellite.list_outcomes(command), [Accepted, Executed]);
 }

@@ -123,6 +123,22 @@ fn release_held_command_only_for_its_boot_and_signers_of_its_class() {
 }
 
 #[test]
+fn release_burn_during_rejoin_only_if_it_was_held_before() {
+    let mut satellite = TestSatellite::with_counter(None);
+    satellite.restart_gate_at(from_hours(2));
+    satellite.open_ground_pass();
+    let orders = [1, 2].map(|nonce| create_timed_burn(nonce, from_hours(3), None));
+    let held = satellite.uplink_order(&orders[0]);
+    satellite.is_suspended = true;
+    for order in &orders {
+        satellite.uplink_order(order);
+        satellite.uplink_order(&order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous));
+    }
+    satellite.run_gate_until(from_hours(4));
+    assert_eq!(satellite.executed, [held]);
+}
+
+#[test]
 fn ignore_replayed_confirmation_after_second_rollback() {
     let mut satellite = TestSatellite::with_counter(None);
     let order = create_burn(1);

@@ -85,6 +85,7 @@ impl TestSatellite {
             is_suspended: self.is_suspended,
             has_returned_outcomes: self.has_returned_outcomes,
             read_image: &|_| self.image.clone(),
+            list_void_copies: &|_| Vec::new(),
         });
         self.write_state();
         self.outcomes.extend(self.gate.take_outcomes());

@@ -293,6 +293,7 @@ impl World {
                 is_suspended: false,
                 has_returned_outcomes: self.has_live_peer,
                 read_image: &|_| None,
+                list_void_copies: &|_| Vec::new(),
             };
             let request = if gate.is_poll_due() { gate.poll_request(&inputs) } else { None };
             if let Some(write) = gate.take_write(false) {
