@@ -23,6 +23,8 @@ pub(crate) struct ReplicaScan<'a> {
     /// Entry counts of the load's stored submissions that no receipt names, by client.
     unacknowledged: HashMap<PrincipalId, Vec<u32>>,
     repeated_count: u64,
+    /// The validator stopped serving its log, so it may hold the submissions that the scan has not reached.
+    pub is_interrupted: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +39,8 @@ enum Finding {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LogVerdict {
     pub lost_count: u64,
+    /// In too few scans, and possibly in enough of the replicas whose scans were interrupted.
+    pub unverified_count: u64,
     pub duplicate_count: u64,
     pub reordered_count: u64,
     /// The fewest replicas that hold any one acknowledged entry.
@@ -76,6 +80,7 @@ impl ExpectedLog {
             covered_ranges: Vec::new(),
             unacknowledged: HashMap::new(),
             repeated_count: 0,
+            is_interrupted: false,
         }
     }
 
@@ -88,13 +93,17 @@ impl ExpectedLog {
         };
         for (index, submission) in self.submissions.iter().enumerate() {
             let replica_count = scans.iter().filter(|scan| scan.findings[index] == Finding::Held).count();
+            let possible_count =
+                scans.iter().filter(|scan| scan.is_interrupted || scan.findings[index] == Finding::Held).count();
             let is_contradicted = |scan: &ReplicaScan<'_>| {
                 scan.findings[index] != Finding::Held && scan.covers_index(submission.first_index)
             };
             if scans.iter().any(|scan| scan.findings[index] == Finding::Moved) {
                 verdict.reordered_count += u64::from(submission.entry_count);
-            } else if replica_count < required_replica_count || scans.iter().any(is_contradicted) {
+            } else if possible_count < required_replica_count || scans.iter().any(is_contradicted) {
                 verdict.lost_count += u64::from(submission.entry_count);
+            } else if replica_count < required_replica_count {
+                verdict.unverified_count += u64::from(submission.entry_count);
             }
             verdict.min_replica_count =
                 Some(verdict.min_replica_count.map_or(replica_count, |count| count.min(replica_count)));
@@ -221,6 +230,22 @@ mod tests {
     #[test]
     fn detect_entry_on_too_few_replicas() {
         assert_eq!(evaluate_replicas(2, &vec![create_log(&[0, 1]); 5], 0), [10, 0, 0]);
+    }
+
+    #[test]
+    fn count_entries_of_interrupted_scans_as_unverified() {
+        let expected = ExpectedLog::new(create_log(&[0, 1, 2]), HashMap::new());
+        let evaluate_partial_scans = |interrupted_count| {
+            let scan_first_submission = |replica_index| {
+                let mut scan = expected.start_scan();
+                scan.add_submission(&create_log(&[0])[0]);
+                scan.is_interrupted = replica_index < interrupted_count;
+                scan
+            };
+            let verdict = expected.evaluate_scans(&Vec::from_iter((0..7).map(scan_first_submission)), 3);
+            [verdict.lost_count, verdict.unverified_count]
+        };
+        assert_eq!([7, 3, 2].map(evaluate_partial_scans), [[0, 20], [0, 20], [20, 0]]);
     }
 
     #[test]

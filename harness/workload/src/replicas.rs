@@ -4,6 +4,7 @@ use crate::checker::{ExpectedLog, ReplicaScan};
 use crate::entries::compute_checksum;
 use crate::record::LoggedSubmission;
 use anyhow::Context;
+use futures::StreamExt;
 use orbital_client::{Client, EntryLocation};
 use orbital_cluster::{Cluster, ProcessId};
 use orbital_config::ValidatorConfig;
@@ -11,11 +12,14 @@ use orbital_net::ledger::{MAX_BATCH_ENTRY_COUNT, ValidatorStatus};
 use orbital_protocol::{Leaf, LogId, NodeId, ValidatorId};
 use orbital_storage::{Directory, LogReader};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 const READ_BYTES: usize = 1 << 20;
+/// Concurrent requests to a validator whose log is read over the network.
+const CONCURRENT_READ_COUNT: usize = 4;
 /// A replica that lacks acknowledged entries is awaited until it has not grown for this long.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
 const RESCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -67,6 +71,7 @@ impl Replica<'_> {
             }
             Ok(size)
         });
+        scan.is_interrupted = size.is_err() && self.data_directory.is_none();
         (scan, size)
     }
 
@@ -130,12 +135,16 @@ impl Replica<'_> {
     }
 
     fn scan_served_log(&self, start_index: u64, size: u64, scan: &mut ReplicaScan<'_>) -> anyhow::Result<()> {
+        let start_read = |first_index| {
+            let indexes = first_index..size.min(first_index + u64::from(MAX_BATCH_ENTRY_COUNT));
+            self.runtime.spawn(fetch_leaves(self.client.clone(), self.number, self.log, indexes))
+        };
+        let first_indexes = (start_index..size).step_by(MAX_BATCH_ENTRY_COUNT as usize);
+        let mut reads = futures::stream::iter(first_indexes).map(start_read).buffered(CONCURRENT_READ_COUNT);
         let mut index = start_index;
-        let mut leaves = Vec::<Leaf>::new();
-        while index < size {
-            let start = EntryLocation { log: self.log, index };
-            let max_count = (size - index).min(MAX_BATCH_ENTRY_COUNT.into()) as u32;
-            for leaf in self.runtime.block_on(self.client.read_entries_from(self.number, start, max_count))?.leaves {
+        let mut leaves = Vec::new();
+        while let Some(read) = self.runtime.block_on(reads.next()) {
+            for leaf in read?? {
                 if leaf.position == 0 {
                     add_leaves(scan, index, &mut leaves);
                 }
@@ -146,6 +155,22 @@ impl Replica<'_> {
         add_leaves(scan, index, &mut leaves);
         Ok(())
     }
+}
+
+async fn fetch_leaves(
+    client: Client,
+    number: ValidatorId,
+    log: LogId,
+    mut indexes: Range<u64>,
+) -> anyhow::Result<Vec<Leaf>> {
+    let mut leaves = Vec::new();
+    while !indexes.is_empty() {
+        let start = EntryLocation { log, index: indexes.start };
+        let batch = client.read_entries_from(number, start, (indexes.end - indexes.start) as u32).await?;
+        indexes.start += batch.leaves.len() as u64;
+        leaves.extend(batch.leaves);
+    }
+    Ok(leaves)
 }
 
 /// Adds the submission that consists of `leaves` and ends at `end_index`.

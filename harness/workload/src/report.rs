@@ -243,6 +243,13 @@ impl LoadRecord {
         }
         // Of the quorum that signed a receipt, all but the tolerated number of faulty validators must keep the entry.
         let verdict = expected.evaluate_scans(&scans, 2 * validators.get_quorum_size() - validators.members.len());
+        if verdict.unverified_count > 0 {
+            report.violations.push(format!(
+                "{} acknowledged entries of {log} are unverified, because validators stopped serving their logs before \
+                 the comparison had finished",
+                verdict.unverified_count
+            ));
+        }
         report.lost_count += verdict.lost_count;
         report.duplicate_count += verdict.duplicate_count;
         report.reordered_count += verdict.reordered_count;
