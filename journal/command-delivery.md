@@ -29,7 +29,7 @@ satellite only if its crosslinks beat the target's second ground pass:
 
 Wrong guess: I expected flooding to break the byte budget on `reference`. It does not, but its cost grows with the command
 rate (`short` has 300 commands in two days). Planned routing is the default; it loses only where ground passes fail in
-runs. `Routing::Flooding` remains for plans that say little about crosslinks.
+runs. `Routing::Flooding` remained for plans that say little about crosslinks, and was later [removed](witness-votes.md).
 
 Bundles with the same finality proof share it in one message. I did not measure that gain; it should be small here, since
 few commands share both a log and a head.
