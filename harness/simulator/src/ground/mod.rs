@@ -309,7 +309,8 @@ impl Ground {
 
     fn deliver_input(&mut self, context: &mut Context, id: InstanceId, input: Input) -> anyhow::Result<()> {
         let validator = self.validators.get_mut(&id).expect("a validator is never removed");
-        let outputs = validator.handle_input(context, &self.options, input);
+        let span = tracing::debug_span!("input", now = %context.now, ?id);
+        let outputs = span.in_scope(|| validator.handle_input(context, &self.options, input));
         let outputs = outputs.with_context(|| format!("{id:?} failed at {}", context.now))?;
         let deadline = validator.get_deadline(context);
         let start_count = validator.start_count;

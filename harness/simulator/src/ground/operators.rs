@@ -30,6 +30,7 @@ impl Ground {
         let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
         let incarnation = self.client_heads[&center].state.get_incarnation(command.satellite);
         let (order, image) = context.scenario.create_order(index, incarnation);
+        tracing::debug!(now = %context.now, index, command = ?order.compute_id(), "operators issue a command");
         let [request, approval] = [1, 2].map(|count| context.keys.sign_command(order.clone(), &OPERATORS[..count]));
         if let Some((cancel_time, cancellation)) = context.scenario.create_cancellation(index, &order) {
             let item = Box::new(create_control_item(context, cancellation));

@@ -339,6 +339,12 @@ impl Ground {
             }
             self.record_fork_receipt(validator, receipt);
         }
+        if let Some(outcome) = leaf.entry.get_outcome() {
+            tracing::debug!(now = %context.now, %log, ?outcome, "an outcome has a receipt");
+        }
+        if let Entry::Delivery(delivery) = &leaf.entry {
+            tracing::debug!(now = %context.now, %log, ?delivery, "a delivery has a receipt");
+        }
         self.operators.record_leaf(&self.client_verifier, leaf);
         context.observer.observe_logged_outcome(context.now, log, &leaf.entry);
         match item.origin {

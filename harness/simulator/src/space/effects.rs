@@ -15,6 +15,7 @@ impl Space {
     pub fn poll_hosts(&mut self, context: &mut Context) {
         while let Some(id) = self.unpolled.pop_first() {
             let Some(host) = self.hosts.get_mut(&id) else { continue };
+            let _span = tracing::debug_span!("poll", now = %context.now, node = %id.node).entered();
             let now = context.get_local_time(id.node);
             let uptime_ms = context.now.get_ms_since(host.start_time);
             if let Some(satellite) = host.get_satellite() {
@@ -122,7 +123,7 @@ impl Space {
             }
         }
         for event in events {
-            tracing::debug!(now = %context.now, node = %id.node, ?event);
+            tracing::debug!(?event);
             match event {
                 NodeEvent::Witnessed { .. } => {}
                 NodeEvent::Head { .. } => {
