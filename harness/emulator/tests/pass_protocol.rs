@@ -372,6 +372,21 @@ fn continue_pass_after_peer_has_replaced_secret_in_use() {
 }
 
 #[test]
+fn switch_idle_peer_to_new_secret_before_its_next_message() {
+    let new = LinkSecret { shared_secret: [2; 32], ..SECRET };
+    let mut pair = Pair::new(TWO_WAY_PLAN, 0.0, 1);
+    pair.nodes[0].endpoint.set_peer_secrets(NodeId(1), &[SECRET, new]);
+    pair.run_until(60_000);
+    pair.nodes[1].endpoint.set_peer_secrets(NodeId(0), &[new]);
+    pair.run_until(61_000);
+    let sent = pair.queue_messages(0, 8);
+    let frame_count = pair.nodes[0].sent_frames.len();
+    pair.run_to_end();
+    assert!(pair.nodes[1].received == sent);
+    assert_eq!(pair.nodes[0].sent_frames.len(), frame_count + 1);
+}
+
+#[test]
 fn answer_other_endpoint_of_peer_with_its_secret() {
     let new = LinkSecret { shared_secret: [2; 32], ..SECRET };
     let mut pair = Pair::new(TWO_WAY_PLAN, 0.0, 1);

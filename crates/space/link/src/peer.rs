@@ -116,7 +116,9 @@ impl PeerLink {
     pub fn set_keys(&mut self, keys: Vec<KeyPair>, events: &mut VecDeque<Event>) {
         self.keys = keys;
         if let Some(transmitter) = &mut self.transmitter {
+            // The peer goes on with the replaced key until it gets a frame under the new one.
             transmitter.key_index = None;
+            transmitter.is_probe_due = true;
             if self.keys.is_empty() {
                 self.restart_stream(events);
             }
@@ -295,7 +297,9 @@ impl PeerLink {
 
     fn get_probe_deadline(&self) -> Option<MissionTime> {
         let transmitter = self.transmitter.as_ref()?;
-        let needs_answer = transmitter.mode != Mode::TwoWay || transmitter.sender.has_unacknowledged_segments();
+        let needs_answer = transmitter.mode != Mode::TwoWay
+            || transmitter.key_index.is_none()
+            || transmitter.sender.has_unacknowledged_segments();
         let start = transmitter.probe_timer_start.filter(|_| needs_answer)?;
         Some(start.add_ms(self.round_trip.get_timeout_ms(transmitter.timeout_count)))
     }
