@@ -223,11 +223,18 @@ impl Replica {
         }
     }
 
+    /// The first invalid message drops the others. They may be from an earlier pass, and must not cost the peer this one.
     fn retry_deferred(&mut self, peer: NodeId) {
         let Some(mut deferred) = self.sessions.get_mut(&peer).map(|session| session.take_deferred()) else { return };
         loop {
             let count = deferred.len();
-            deferred.retain(|(message, _)| self.process_message(peer, message) == Verdict::Deferred);
+            for (message, byte_count) in std::mem::take(&mut deferred) {
+                match self.process_message(peer, &message) {
+                    Verdict::Deferred => deferred.push_back((message, byte_count)),
+                    Verdict::Invalid(_) => return,
+                    Verdict::Accepted | Verdict::Ignored => {}
+                }
+            }
             if deferred.len() == count {
                 break;
             }

@@ -87,6 +87,17 @@ fn ignore_a_peer_that_sends_invalid_signatures_and_no_other() {
 }
 
 #[test]
+fn count_invalid_deferred_messages_of_a_peer_only_once() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    let blocks = forge.build_chain(&forge.get_genesis_block(), 1, 2);
+    (0..100).for_each(|_| deliver(&mut replica, forge.sign_block_as(NodeId(2), blocks[1].block.clone().unwrap())));
+    blocks.iter().for_each(|block| deliver(&mut replica, forge.sign_block(block, None)));
+    assert_eq!(replica.get_status().invalid_message_count, 1);
+    assert_eq!(replica.get_status().tip_height, 2);
+}
+
+#[test]
 fn survive_corrupted_messages_without_false_finality() {
     let mut network = Network::start(&create_spec(4, 2, LockRule::Reports), 72, 2);
     let messages = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
