@@ -65,7 +65,7 @@ impl Accounting {
             return self.outbox.record_failure(id, center);
         }
         self.backup_messages.extend(self.outbox.get_own_delivery(id).cloned().map(WanMessage::DeliveryLogged));
-        self.outbox.record_receipt(id);
+        self.outbox.record_receipt(id, center);
     }
 
     /// Returns the messages for the backups: the connected gateways that follow this one in the registry.

@@ -35,8 +35,8 @@ enum Progress {
     Due,
     /// `has_epoch_closed`: the receipt that ends this submission may be of a closed epoch.
     Submitted { has_epoch_closed: bool, attempts: LogAttempts },
-    /// `root_progress_ms` is that of the outbox when the receipt arrived.
-    GroundFinal { root_progress_ms: u64 },
+    /// `root_progress_ms` is that of the outbox when the receipt of `center` arrived.
+    GroundFinal { center: NodeId, root_progress_ms: u64 },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -167,7 +167,7 @@ impl Outbox {
         }
     }
 
-    pub fn record_receipt(&mut self, id: u64) {
+    pub fn record_receipt(&mut self, id: u64, center: NodeId) {
         let Some(queued) = self.entries.get_mut(&id) else { return };
         match queued.progress {
             // The next head supersedes this one.
@@ -176,7 +176,7 @@ impl Outbox {
                 queued.progress = Progress::Due;
                 self.has_due_entries = true;
             }
-            _ => queued.progress = Progress::GroundFinal { root_progress_ms: self.root_progress_ms },
+            _ => queued.progress = Progress::GroundFinal { center, root_progress_ms: self.root_progress_ms },
         }
     }
 
@@ -186,13 +186,18 @@ impl Outbox {
     }
 
     /// Records a verified proof that `entry` is root-final at `center`. The entry leaves if that is the center that it was
-    /// queued for or `own_center`, or if it is root-final at two others, since one other center could withhold it.
+    /// queued for or `own_center`, or if it is root-final at two others, since one other center could withhold it. If its
+    /// only receipt is of that one center, it is due again.
     pub fn record_finality(&mut self, entry: &Entry, center: NodeId, own_center: NodeId) {
         let Some(&id) = self.ids_by_hash.get(&hash_entry(entry)) else { return };
         let queued = self.entries.get_mut(&id).expect("ids_by_hash names only queued entries");
         queued.final_centers.insert(center);
         if center == queued.center || center == own_center || queued.final_centers.len() >= 2 {
             self.remove_entry(id);
+        } else if matches!(queued.progress, Progress::GroundFinal { center: receipt_center, .. } if receipt_center == center)
+        {
+            queued.progress = Progress::Due;
+            self.has_due_entries = true;
         }
     }
 
@@ -206,7 +211,7 @@ impl Outbox {
             match &mut queued.progress {
                 Progress::Due => {}
                 Progress::Submitted { has_epoch_closed: is_affected, .. } => *is_affected |= has_epoch_closed,
-                Progress::GroundFinal { root_progress_ms } => {
+                Progress::GroundFinal { root_progress_ms, .. } => {
                     let timeout_ms = FINALITY_TIMEOUT_MS << queued.timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT);
                     let has_timed_out = self.root_progress_ms - *root_progress_ms >= timeout_ms;
                     queued.timeout_count += u32::from(has_timed_out);
@@ -242,7 +247,8 @@ impl Outbox {
             let position = root.registry.centers.range(..queued.center).count() + queued.timeout_count as usize;
             let preferred_center =
                 *root.registry.centers.keys().cycle().nth(position).expect("a registry has a center");
-            let centers = rank_centers(root, setup, preferred_center);
+            let mut centers = rank_centers(root, setup, preferred_center);
+            centers.retain(|center| !queued.final_centers.contains(center));
             if let Some(center) = attempts.poll_center(now, &centers, setup.clock_speed) {
                 requests.push(LogRequest { id, center, entry: (*queued.entry).clone() });
             }
@@ -321,10 +327,22 @@ mod tests {
         let mut outbox = Outbox::default();
         let entry = create_entry(0, 4);
         outbox.queue_entry(CENTERS[0], entry.clone(), Share::Superseded);
-        outbox.record_receipt(0);
+        outbox.record_receipt(0, CENTERS[0]);
         for (center, expected_count) in [(CENTERS[1], 1), (CENTERS[1], 1), (CENTERS[2], 0)] {
             outbox.record_finality(&entry, center, CENTERS[0]);
             assert_eq!(outbox.get_entry_count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn submit_entry_again_that_is_logged_at_only_one_other_center() {
+        for (receipt_center, is_due) in [(CENTERS[0], false), (CENTERS[1], true)] {
+            let mut outbox = Outbox::default();
+            let entry = create_entry(0, 4);
+            outbox.queue_entry(CENTERS[0], entry.clone(), Share::Superseded);
+            outbox.record_receipt(0, receipt_center);
+            outbox.record_finality(&entry, CENTERS[1], CENTERS[0]);
+            assert_eq!(matches!(outbox.entries[&0].progress, Progress::Due), is_due);
         }
     }
 
