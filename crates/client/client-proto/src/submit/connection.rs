@@ -71,6 +71,8 @@ impl AdaptiveTimeout {
 pub(super) enum ConnectionEnd {
     /// A relayed submission has its result, and the connection can carry the next one.
     Idle,
+    /// Nothing is pending, and the next submission must not be signed for this log.
+    LogClosed,
     /// Another validator may give receipts sooner.
     Slow,
     Failed(ClientError),
@@ -140,12 +142,19 @@ impl<'a> SubmitConnection<'a> {
             if shared.is_relay && !has_work() {
                 break ConnectionEnd::Idle;
             }
+            let is_log_closed = || !shared.client.get_session().is_log_open(log);
+            if connection.deadline.is_none() && is_log_closed() && !has_work() {
+                break ConnectionEnd::LogClosed;
+            }
             let deadline = connection.deadline;
             let resend_time = connection.resend_time;
             let wait_for_timer = async {
                 match deadline {
                     Some(deadline) => shared.client.sleep_until(deadline.min(resend_time.unwrap_or(deadline))).await,
-                    None => wait_until(&shared.work_added, has_work).await,
+                    None => select_biased! {
+                        () = wait_until(&shared.work_added, has_work).fuse() => {}
+                        () = wait_until(&shared.client.get_trust().change, is_log_closed).fuse() => {}
+                    },
                 }
             };
             let answer = select_biased! {

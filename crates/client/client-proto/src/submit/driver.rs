@@ -3,6 +3,7 @@
 use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection, ValidatorLink};
 use super::pipeline::Position;
 use super::{SharedState, SubmissionLookup};
+use crate::machine::wait_until;
 use crate::query::Agreement;
 use crate::{Client, ClientError};
 use futures::stream::FuturesUnordered;
@@ -56,10 +57,15 @@ pub(super) async fn run_driver(shared: Arc<SharedState>) {
     loop {
         let start_time = client.get_time();
         if let Err(error) = driver.run_attempt().await {
+            *shared.last_failure.lock() = Some(error.clone());
             if !error.is_retryable() {
                 shared.fail_submissions(&error);
+                // Only governance ends such an error, hours later.
+                let has_work = || shared.pipeline.lock().get_pending_count() > 0;
+                client
+                    .limit_time(client.get_timeouts().monitor_interval, wait_until(&shared.work_added, has_work))
+                    .await;
             }
-            *shared.last_failure.lock() = Some(error);
         }
         // The first few validators are tried at once. If all of them fail quickly, the center is down or starting.
         quick_failure_count =
@@ -114,6 +120,7 @@ impl<'a> Driver<'a> {
                 self.route.idle_link = Some(link);
                 return Ok(());
             }
+            ConnectionEnd::LogClosed => return Ok(()),
             ConnectionEnd::Slow => {
                 tracing::debug!(%log, number = %slot.address.number, "leaving a validator for a faster one");
                 return Ok(());
@@ -127,7 +134,7 @@ impl<'a> Driver<'a> {
         match end {
             ConnectionEnd::Failed(error @ ClientError::ConflictingHeads { .. }) => Err(error),
             ConnectionEnd::Failed(error) if self.shared.is_relay && error.is_ruling() => Err(error),
-            ConnectionEnd::Idle | ConnectionEnd::Slow | ConnectionEnd::Failed(_) => Ok(()),
+            ConnectionEnd::Idle | ConnectionEnd::LogClosed | ConnectionEnd::Slow | ConnectionEnd::Failed(_) => Ok(()),
             ConnectionEnd::Refused { sequence, refusal } => self.resolve_refusal(key, log, sequence, refusal).await,
         }
     }
@@ -183,10 +190,7 @@ impl<'a> Driver<'a> {
     }
 
     fn check_open(&self, log: LogId) -> Result<(), ClientError> {
-        let session = self.shared.client.get_session();
-        let is_open =
-            session.get_head().state.get_active_validators(log).is_some() && session.get_evidence(log).is_none();
-        if is_open { Ok(()) } else { Err(ClientError::Forked(log)) }
+        if self.shared.client.get_session().is_log_open(log) { Ok(()) } else { Err(ClientError::Forked(log)) }
     }
 
     /// Dials the next validator, and further ones while none has answered.

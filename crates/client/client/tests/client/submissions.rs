@@ -346,6 +346,21 @@ async fn never_replay_a_submission_from_an_epoch_that_was_cut_off() {
 }
 
 #[tokio::test]
+async fn sign_nothing_for_an_epoch_that_was_cut_off_while_the_submitter_was_idle() {
+    let fleet = MockFleet::start_fleet();
+    let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
+    submitter.submit_entries(create_entries([0])).await.unwrap();
+    let actions = vec![GovernanceAction::CloseEpoch { log: LOG }, create_replacement()];
+    fleet.set_head(CENTER, &finalize_governance(&fleet.finalize_branch(0), actions));
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.epoch = 1);
+    // The second round trip follows the driver's reaction to the head.
+    for _ in 0..2 {
+        submitter.get_client().refresh_head(CENTER).await.unwrap();
+    }
+    assert_eq!(submitter.submit_entries(create_entries([1])).await.unwrap().log, NEXT_LOG);
+}
+
+#[tokio::test]
 async fn reach_replaced_validators_from_genesis() {
     let fleet = MockFleet::start_fleet();
     fleet.set_head(CENTER, &finalize_governance(&FLEET.genesis.create_snapshot(), vec![create_replacement()]));
