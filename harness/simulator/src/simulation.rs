@@ -69,7 +69,7 @@ impl Simulation {
                     Event::Space(event) => space.handle_event(context, event),
                 }
             }
-            space.deliver_channel_events(context);
+            space.deliver_channel_events(context, ground);
             space.poll_hosts(context);
             let next_time = context.get_next_event_time().into_iter().chain(space.get_channel_deadline()).min();
             match next_time.filter(|&time| time <= end) {
@@ -243,9 +243,9 @@ impl Simulation {
         self.ground.restart_validators(&mut self.context, center, numbers, disk_state)
     }
 
-    /// Uses the key of every gateway to lock each satellite on one of `variant_count` forged children of its tip.
+    /// Uses the key of every gateway to lock each satellite, at its next uplink, on one of `variant_count` forged blocks.
     pub fn equivocate_as_sequencer(&mut self, variant_count: u8) {
-        self.space.equivocate_as_sequencer(&mut self.context, &self.ground, variant_count);
+        self.space.equivocate_as_sequencer(&mut self.context, variant_count);
     }
 
     /// Cuts a validator of the center's current epoch off from everything but clients.

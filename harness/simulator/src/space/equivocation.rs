@@ -10,9 +10,23 @@ use orbital_root::{Item, Replica};
 use rand::RngExt;
 
 impl Space {
-    /// Gives each running satellite one of `variant_count` children of its own tip. Each holds an anchor of a branch
-    /// of a fork, or else one that is in flight, so the satellites lock on conflicting blocks and checkpoints.
-    pub fn equivocate_as_sequencer(&mut self, context: &mut Context, ground: &Ground, variant_count: u8) {
+    /// Assigns each satellite one of `variant_count` forged blocks, which it gets at its next uplink.
+    pub fn equivocate_as_sequencer(&mut self, context: &mut Context, variant_count: u8) {
+        for satellite in context.scenario.fleet.get_satellites() {
+            self.forged_variants.insert(satellite, context.random.random_range(0..variant_count));
+        }
+    }
+
+    /// Gives `satellite` its variant of a child of its own tip. Each holds an anchor of a branch of a fork, or else one
+    /// that is in flight, so the satellites lock on conflicting blocks and checkpoints.
+    pub(super) fn uplink_forged_block(
+        &mut self,
+        context: &Context,
+        ground: &Ground,
+        gateway: NodeId,
+        satellite: NodeId,
+    ) {
+        let Some(variant) = self.forged_variants.remove(&satellite) else { return };
         let gateways = context.scenario.fleet.get_centers();
         let signers: Vec<_> = gateways.flat_map(|gateway| context.list_signers(gateway)).collect();
         let mut anchors = Vec::new();
@@ -21,22 +35,21 @@ impl Space {
                 anchors.extend(list_anchors_in_flight(gateway.get_relay().get_replica()));
             }
         }
-        for (&id, host) in &mut self.hosts {
-            let Some((_, NodeMachine::Satellite(satellite))) = &mut host.process else { continue };
-            let replica = satellite.get_relay_mut().get_replica_mut();
-            let variant = context.random.random_range(0..variant_count);
-            let mut items = Vec::new();
-            for (&log, state) in &replica.get_tip().state.chain.logs {
-                let sign_anchor = |branch| ground.sign_branch_anchor(context, &state.get_checkpoint(log), branch);
-                let branch_anchors = [Branch::First, Branch::Second].into_iter().filter_map(sign_anchor);
-                items.extend(branch_anchors.map(|anchor| Item::Anchor(anchor.into())));
-            }
-            items.extend_from_slice(&anchors);
-            if let Some(message) = forge_sequencer_block(replica, &signers, &items, variant) {
-                replica.handle_message(context.get_local_time(id.node), NodeId::FIRST_CENTER, message);
-            }
-            self.unpolled.insert(id);
+        let id = self.select_host(satellite, gateway);
+        let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut());
+        let Some((_, NodeMachine::Satellite(machine))) = process else { return };
+        let replica = machine.get_relay_mut().get_replica_mut();
+        let mut items = Vec::new();
+        for (&log, state) in &replica.get_tip().state.chain.logs {
+            let sign_anchor = |branch| ground.sign_branch_anchor(context, &state.get_checkpoint(log), branch);
+            let branch_anchors = [Branch::First, Branch::Second].into_iter().filter_map(sign_anchor);
+            items.extend(branch_anchors.map(|anchor| Item::Anchor(anchor.into())));
         }
+        items.extend(anchors);
+        if let Some(message) = forge_sequencer_block(replica, &signers, &items, variant) {
+            replica.handle_message(context.get_local_time(satellite), gateway, message);
+        }
+        self.unpolled.insert(id);
     }
 }
 

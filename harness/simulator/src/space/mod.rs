@@ -8,7 +8,7 @@ mod host;
 mod lost_votes;
 
 use crate::context::Context;
-use crate::ground::GroundEvent;
+use crate::ground::{Ground, GroundEvent};
 use crate::{ByzantineBehavior, DiskState, SimulationOptions};
 use disk::RecordDisk;
 use disputes::DisputeRecorder;
@@ -80,6 +80,8 @@ pub(crate) struct Space {
     wan_session_count: u64,
     /// The hosts that have had input since their last poll.
     unpolled: BTreeSet<HostId>,
+    /// The variant of a forged block that awaits each satellite's next uplink.
+    forged_variants: BTreeMap<NodeId, u8>,
     pub lost_votes: LostVotes,
     pub disputes: DisputeRecorder,
 }
@@ -104,6 +106,7 @@ impl Space {
             wan_sessions: BTreeMap::new(),
             wan_session_count: 0,
             unpolled: BTreeSet::new(),
+            forged_variants: BTreeMap::new(),
             lost_votes: LostVotes::default(),
             disputes: DisputeRecorder::default(),
         };
@@ -196,7 +199,7 @@ impl Space {
     }
 
     /// Delivers the carrier changes and datagrams that are due.
-    pub fn deliver_channel_events(&mut self, context: &mut Context) {
+    pub fn deliver_channel_events(&mut self, context: &mut Context, ground: &Ground) {
         while let Some(event) = self.channel.poll_event(context.now) {
             match event {
                 ChannelEvent::Carrier { node, peer, bytes_per_s } => {
@@ -205,6 +208,8 @@ impl Space {
                     }
                     if bytes_per_s.is_none() {
                         self.choose_twin(context, node, peer);
+                    } else if node.is_center() {
+                        self.uplink_forged_block(context, ground, node, peer);
                     }
                 }
                 ChannelEvent::Datagram { sender, receiver, datagram } => {
