@@ -22,7 +22,8 @@ use std::time::Duration;
 /// The default of one second would dominate a run of days.
 const MONITOR_INTERVAL: Duration = Duration::from_secs(900);
 /// A client retries through an outage of hours. After this many timeouts without a submission, a result or a change of
-/// conditions, each further one fires 10 s later than the last, up to `MAX_TIMER_SLACK_MS`.
+/// conditions, each further one fires 10 s later than the last, up to `MAX_TIMER_SLACK_MS`. A validator's
+/// [`Refusal::NotReady`] ends its wait for a lease, so it counts as a timeout, and is then handled with the next one.
 const PUNCTUAL_TIMEOUT_COUNT: u64 = 100;
 const MAX_TIMER_SLACK_MS: u64 = 600_000;
 
@@ -128,7 +129,12 @@ impl Ground {
             }
             ClientEvent::FromValidator(number, message) => {
                 let Some((connection, _)) = process.connections.get(&number) else { return Ok(()) };
+                let is_not_ready = matches!(*message, ServerMessage::Response { result: Err(Refusal::NotReady), .. });
                 connection.handle_message(*message);
+                process.idle_timeout_count += u64::from(is_not_ready);
+                if is_not_ready && process.idle_timeout_count > PUNCTUAL_TIMEOUT_COUNT {
+                    return Ok(());
+                }
             }
         }
         self.poll_client(context, id)

@@ -2,16 +2,17 @@
 //!
 //! A validator polls its sources several times a second, for days of virtual time. So the job of a mirror that has caught
 //! up is suspended until the log changes. Other polls take longer the more often they repeat without a change at either
-//! end, and are answered at once after one. Nothing waits for a control copy, so its jobs run only a few seconds per period.
+//! end, and are answered at once after one. Nothing waits for a control copy, or for a replaced validator's copy of
+//! another log, so their jobs run only a few seconds per period.
 
 use super::disk::{LogWriter, SharedLog};
 use super::reader::holds_checkpoint;
 use super::validator::{Input, InstanceId, Validator};
 use super::{Ground, GroundEvent};
 use crate::context::Context;
-use orbital_protocol::{Checkpoint, LogId, LogView, MissionTime, NodeId, codec};
+use orbital_protocol::{Checkpoint, LogId, LogState, LogView, MissionTime, NodeId, codec};
 use orbital_transfer::{LogRequest, SourceId, SourceReply};
-use orbital_validator_proto::{CopyKind, Job, JobKind, NodeView};
+use orbital_validator_proto::{CopyKind, EpochView, Job, JobKind, NodeView};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// After a change, this many requests to one source take only their round trip. Each further one takes 8 times longer.
@@ -76,10 +77,13 @@ impl Transfers {
         let Validator { id, start_count, .. } = *validator;
         let event =
             GroundEvent::ValidatorInput { sender: id, recipient: id, start_count, input: Box::new(Input::JobDue(job)) };
-        let JobKind::Transfer(log) = kind else {
-            let phase_ms = context.now.0 % CONTROL_PERIOD_MS;
-            let delay_ms = if phase_ms < CONTROL_ACTIVE_MS { 0 } else { CONTROL_PERIOD_MS - phase_ms };
-            return context.schedule_after(delay_ms, event);
+        let log = match kind {
+            JobKind::Transfer(log) if !is_replaced(validator) => log,
+            _ => {
+                let phase_ms = context.now.0 % CONTROL_PERIOD_MS;
+                let delay_ms = if phase_ms < CONTROL_ACTIVE_MS { 0 } else { CONTROL_PERIOD_MS - phase_ms };
+                return context.schedule_after(delay_ms, event);
+            }
         };
         let transfers = self.logs.entry((log, CopyKind::Full)).or_default();
         if has_caught_up(validator, log, transfers.newest_checkpoint) {
@@ -135,12 +139,26 @@ impl Transfers {
     }
 }
 
+/// Tests whether `validator` knows that its epoch is closed and has a successor.
+fn is_replaced(validator: &Validator) -> bool {
+    let log = validator.id.log;
+    validator.get_view().is_some_and(|view| {
+        let state = &view.snapshot.state;
+        state.registry.get_current_log(log.center) > Some(log) && state.get_active_validators(log).is_none()
+    })
+}
+
+fn holds_anchor(copy: &EpochView<SharedLog>, state: &LogState) -> bool {
+    copy.get_matching_size() >= state.get_size()
+        || holds_checkpoint(&copy.active_branch.reader, &state.get_checkpoint(copy.log))
+}
+
 /// Returns whether the full copy of an active log holds the root's anchor, and has a receipt for `checkpoint`.
 fn has_caught_up(validator: &Validator, log: LogId, checkpoint: Option<Checkpoint>) -> bool {
     let Some(copy) = validator.get_view().and_then(|view| view.copies.get(&log)) else { return false };
     let root_log = copy.get_root_log();
     root_log.status.is_active()
-        && holds_checkpoint(&copy.active_branch.reader, &root_log.get_checkpoint(log))
+        && holds_anchor(copy, root_log)
         && checkpoint.is_none_or(|checkpoint| copy.active_branch.get_certified_size() >= checkpoint.size)
 }
 
@@ -189,7 +207,8 @@ impl Ground {
     }
 
     /// Twins, and the validators of successive epochs, share a number. The one that holds the root's anchor answers, or
-    /// else the oldest. A fork's partition does not stop the transfers that follow the root's ruling.
+    /// else a member of the log, or a current one. A fork's partition does not stop the transfers that
+    /// follow the root's ruling.
     fn find_source(&self, context: &Context, (log, _, requester, source): RequestId) -> Option<&Validator> {
         let (requester, center) = (&self.validators[&requester], requester.log.center);
         let state = requester.get_view()?.snapshot.state.chain.logs.get(&log)?;
@@ -211,7 +230,7 @@ impl Ground {
             (first_epoch..=last_epoch).flat_map(|epoch| self.list_validators(LogId { center: source.center, epoch }));
         servers.filter(is_reachable).min_by_key(|server| {
             let copy = server.get_view().and_then(|view| view.copies.get(&log));
-            copy.is_none_or(|copy| !holds_checkpoint(&copy.active_branch.reader, &state.get_checkpoint(log)))
+            (copy.is_none_or(|copy| !holds_anchor(copy, state)), server.id.log != log && is_replaced(server))
         })
     }
 }

@@ -15,7 +15,7 @@ use orbital_validator_proto::{
 };
 use parking_lot::Mutex;
 use rand::RngExt;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,8 +25,8 @@ const MAX_WAL_RECORD_COUNT: usize = 256;
 const LOG_SYNC_INTERVAL_MS: u64 = 2_000;
 const DAMAGED_SPAN_BYTES: usize = 16 << 10;
 const SYNC_DELAY_MS: u64 = 1;
-/// A ledger without a quorum retries every few seconds for hours. After this many timeouts without a submission, a
-/// commit or a change of connections, each further one fires a second later than the last, up to `MAX_TIMER_SLACK_MS`.
+/// A ledger without a quorum retries every few seconds for hours. After this many timeouts without a new submission,
+/// a commit or a change of connections, each further one fires a second later than the last, up to `MAX_TIMER_SLACK_MS`.
 const PUNCTUAL_TIMEOUT_COUNT: u64 = 100;
 const MAX_TIMER_SLACK_MS: u64 = 600_000;
 /// A busy log reaches each anchor's cut with a commit, which [`Output::CutReached`] causes within this time.
@@ -70,7 +70,7 @@ pub(crate) enum Output {
     SendToGateway(Option<NodeId>, ToGateway),
     Client(ConnectionId, ServerMessage),
     SourceRequest(LogId, CopyKind, SourceId, LogRequest),
-    /// A job for the copy of another center's log. It may be suspended while that log is unchanged.
+    /// A job for the copy of another center's log, or of a later epoch. It may be suspended while that log is unchanged.
     CopyJob(Job<LogWriter>),
     /// An input for this process, after a delay in milliseconds.
     Delayed(u64, Input),
@@ -107,6 +107,9 @@ struct Process {
     reads: BTreeMap<u64, PendingRead>,
     announced_deadline: Option<MissionTime>,
     idle_timeout_count: u64,
+    /// The log, client and sequence number of each submission so far.
+    submissions: BTreeSet<(LogId, PrincipalId, u64)>,
+    connected_peers: BTreeSet<ValidatorId>,
     /// The original records of each span that is reported as damaged.
     damaged_records: BTreeMap<LogId, Vec<LogRecord>>,
 }
@@ -191,6 +194,8 @@ impl Validator {
             reads: BTreeMap::new(),
             announced_deadline: None,
             idle_timeout_count: 0,
+            submissions: BTreeSet::new(),
+            connected_peers: BTreeSet::new(),
             damaged_records: BTreeMap::new(),
         });
         self.start_count += 1;
@@ -265,12 +270,22 @@ struct Step<'a> {
 
 impl Step<'_> {
     fn apply_input(&mut self, input: Input) {
-        let Process { node, idle_timeout_count, announced_deadline, .. } = &mut *self.process;
+        let Process { node, idle_timeout_count, submissions, connected_peers, announced_deadline, .. } =
+            &mut *self.process;
         let log = self.own_log;
-        if matches!(
-            input,
-            Input::Client(_, _, ClientMessage::Submit(_)) | Input::PeerConnection(..) | Input::SourceReply(..)
-        ) {
+        let is_change = match &input {
+            Input::Client(_, client, ClientMessage::Submit(signed)) => {
+                submissions.insert((signed.submission.log, *client, signed.submission.sequence))
+            }
+            Input::PeerConnection(peer, true) => {
+                connected_peers.insert(*peer);
+                true
+            }
+            Input::PeerConnection(peer, false) => connected_peers.remove(peer),
+            Input::SourceReply(..) => true,
+            _ => false,
+        };
+        if is_change {
             *idle_timeout_count = 0;
         }
         match input {
@@ -387,7 +402,8 @@ impl Step<'_> {
             pending.read.handle_result(result);
         }
         for job in effects.jobs {
-            if matches!(job.get_kind(), JobKind::Transfer(log) | JobKind::Control(log) if log.center != self.own_log.center)
+            if let JobKind::Transfer(log) | JobKind::Control(log) = job.get_kind()
+                && (log.center != self.own_log.center || log.epoch > self.own_log.epoch)
             {
                 self.outputs.push(Output::CopyJob(job));
                 continue;
