@@ -30,6 +30,10 @@ struct History {
     last_anchor_hour: u64,
     /// From this time on, final heads lack the second operator.
     revocation_time: MissionTime,
+    /// From this time on, `TARGET` has incarnation 1 in final heads.
+    rejoin_time: MissionTime,
+    /// When the burn's client has its root proof.
+    proof_time: MissionTime,
 }
 
 impl History {
@@ -67,6 +71,8 @@ impl History {
             boot,
             last_anchor_hour: HOUR_COUNT,
             revocation_time: MissionTime::MAX,
+            rejoin_time: MissionTime::MAX,
+            proof_time: convert_hours(0.5),
         };
         history.log_order(0.0, history.order.clone());
         history.log_link(0.0, ChainEvent::Start { is_disk_current: true, disk_time: MissionTime::ZERO });
@@ -141,6 +147,10 @@ impl History {
                 registry.principals.remove(&OPERATORS[1]);
                 head = fleet.finalize_block(&head, |state| state.registry = Hashed::new(registry));
             }
+            if time >= self.rejoin_time {
+                let request = RejoinRequest { satellite: TARGET, previous_incarnation: 0, nonce: [0; 16] };
+                head = fleet.finalize_block(&head, |state| state.chain.rejoins.extend([(TARGET, request)]));
+            }
             observer.observe_head(time, LOG.center, &head);
         }
         for (leaf, index) in leaves.iter().zip(0..) {
@@ -162,7 +172,7 @@ impl History {
             root_record,
             handovers: Vec::new(),
         };
-        observer.observe_read(convert_hours(0.5), observer.get_command_entry(0).unwrap(), &proof);
+        observer.observe_read(self.proof_time, observer.get_command_entry(0).unwrap(), &proof);
         observer.create_report()
     }
 
@@ -460,4 +470,58 @@ fn limit_fork_to_its_time_and_epoch() {
     let observer = History::new(None, vec![fork]).observer;
     let has_forked = |epoch, hours| observer.has_log_forked(LogId { epoch, ..LOG }, convert_hours(hours));
     assert_eq!([has_forked(0, 4.0), has_forked(0, 9.0), has_forked(1, 9.0)], [false, true, false]);
+}
+
+#[test]
+fn excuse_miss_by_later_start_only_if_it_interrupts_the_rejoin() {
+    for (restart_hours, expected) in [(2.8, &[][..]), (3.5, &["could have run"])] {
+        let history = History::new(Some(10.5), Vec::new());
+        let mut history = History { rejoin_time: convert_hours(2.5), proof_time: convert_hours(5.5), ..history };
+        history.order.incarnation = 1;
+        history.log_order(0.0, history.order.clone());
+        history.leaves.swap_remove(0);
+        history.restore_disk(1.2, 0.0);
+        history.observer.observe_start(convert_hours(restart_hours), TARGET);
+        let confirmation = history.order.create_confirmation([1; 16], history.boot, CommandClass::Hazardous);
+        let outcome = Outcome { command: confirmation.compute_id(), ..history.create_outcome(7.0, Executed) };
+        history.log_order(6.5, confirmation);
+        history.observer.observe_decision(outcome.time, &outcome);
+        history.log_outcome(11.01, Missed);
+        history.assert_violations(expected);
+    }
+}
+
+#[test]
+fn excuse_miss_after_clock_step_only_if_a_peer_shared_the_error() {
+    let is_excused = |step_hours, peer_offset_s| {
+        let step = create_fault(FaultKind::ClockSkew { nodes: vec![TARGET], offset_s: 900.0 }, step_hours, 10.8);
+        let skew = create_fault(FaultKind::ClockSkew { nodes: vec![LOG.center], offset_s: peer_offset_s }, 4.9, 5.5);
+        miss_burn(Missed, vec![step, skew], None).is_empty()
+    };
+    assert!(is_excused(5.7, 900.0));
+    assert!(!is_excused(5.7, -900.0), "the errors have opposite signs");
+    assert!(!is_excused(6.5, 900.0), "the peer had corrected its report");
+}
+
+#[test]
+fn count_pass_over_center_without_quorum() {
+    let validators = Vec::from_iter((1..=3).map(ValidatorId));
+    let faults = vec![
+        create_fault(FaultKind::SatelliteDown { nodes: vec![TARGET] }, 5.0, 9.5),
+        create_fault(FaultKind::ValidatorDown { nodes: vec![LOG.center], validators }, 9.9, 10.2),
+    ];
+    assert!(miss_burn(Missed, faults, Some(9.5))[0].contains("could have run"));
+}
+
+#[test]
+fn count_deadline_of_released_command_from_its_confirmation() {
+    for (confirmation_hours, expected) in [(20.5, &[][..]), (1.5, &["no terminal outcome"])] {
+        let mut history = History::new(None, Vec::new());
+        history.observer.remove_monotonic_counters();
+        history.log_outcome(1.0, Held);
+        let confirmation = history.order.create_confirmation([1; 16], history.boot, CommandClass::Hazardous);
+        history.log_order(confirmation_hours, confirmation);
+        history.log_outcome(21.0, Accepted);
+        history.assert_violations(expected);
+    }
 }

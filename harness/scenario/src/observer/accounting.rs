@@ -52,7 +52,7 @@ impl Observer {
         let losses = (self.disk_losses.iter())
             .filter(|loss| loss.satellite == satellite && (loss.backup_time..=loss.time).contains(&time));
         let loss_time = losses.map(|loss| loss.time).min()?;
-        let had_pass = self.list_usable_passes(satellite).iter().any(|pass| pass.start >= time && pass.end < loss_time);
+        let had_pass = self.list_logging_passes(satellite).any(|pass| pass.start >= time && pass.end < loss_time);
         (!had_pass).then_some(loss_time)
     }
 
@@ -92,25 +92,25 @@ impl Observer {
         if record.decisions.is_empty() && self.scenario.commands[index].expiry_time.is_some() {
             self.find_possible_start(index, record, MissionTime::MAX)?;
         }
-        // A Byzantine center can void a receipt, and withhold the proof that would replace it.
-        let is_on_board =
-            (record.decisions.last()).is_some_and(|(time, _)| !self.has_lost_disk(satellite, *time..=MissionTime::MAX));
-        let receipt = record.receipts.first()?;
-        if kind == CommandKind::Routine && !is_on_board && self.may_withhold_entry(receipt.log, receipt.time) {
-            return None;
-        }
         let mut start = self.find_root_final_time(index)?.max(execute_time.unwrap_or_default());
         if let Some(predecessor) = predecessor {
             let mut decisions = self.get_order_record(predecessor)?.decisions.iter();
             start = start.max(decisions.find(|(_, kind)| kind.is_terminal())?.0);
         }
         start = start.max(self.find_boot_time(satellite, MissionTime::MAX));
-        if let Some(&(held_time, OutcomeKind::Held)) = record.decisions.last()
+        // A hold lasts until operators answer it.
+        if let Some(hold_index) = record.decisions.iter().rposition(|(_, kind)| *kind == OutcomeKind::Held)
             && self.is_hold_logged(index)
         {
+            let release_time = record.decisions.get(hold_index + 1).map(|(time, _)| *time);
+            let hold = record.decisions[hold_index].0..=release_time.unwrap_or(MissionTime::MAX);
             let confirmations = record.confirmations.iter().flat_map(|id| &self.orders[id].receipts);
-            let answer_time = confirmations.chain(self.list_cancellations(record)).map(|receipt| receipt.time).max();
-            start = start.max(answer_time.filter(|&time| time >= held_time)?);
+            let answer_times = confirmations.chain(self.list_cancellations(record)).map(|receipt| receipt.time);
+            match answer_times.filter(|time| hold.contains(time)).max() {
+                Some(answer_time) => start = start.max(answer_time),
+                None if release_time.is_none() => return None,
+                None => {}
+            }
         }
         // A gate waits while its clock or that of its peers is outside the window.
         let skews = self.scenario.fleet.get_centers().chain([satellite]).flat_map(|node| self.list_skews(node));
@@ -124,8 +124,16 @@ impl Observer {
         });
         let start = skew_ends.chain(disputed_ends).fold(start, MissionTime::max);
         let rejoin_count = usize::from(self.disk_losses.iter().any(|loss| loss.satellite == satellite));
-        (0..TERMINAL_ROUND_TRIP_COUNT + rejoin_count)
-            .try_fold(start, |time, _| self.find_round_trip_end(satellite, Some(center), time))
+        let deadline = (0..TERMINAL_ROUND_TRIP_COUNT + rejoin_count)
+            .try_fold(start, |time, _| self.find_round_trip_end(satellite, Some(center), time))?;
+        // A Byzantine center can void a receipt, and withhold the proof that would replace it.
+        let is_on_board =
+            (record.decisions.last()).is_some_and(|(time, _)| !self.has_lost_disk(satellite, *time..=MissionTime::MAX));
+        let receipt = record.receipts.first()?;
+        let is_withheld = kind == CommandKind::Routine
+            && !is_on_board
+            && self.find_withholding_start(receipt.log, receipt.time).is_some_and(|time| time <= deadline);
+        (!is_withheld).then_some(deadline)
     }
 
     fn is_hold_logged(&self, index: usize) -> bool {

@@ -22,6 +22,8 @@ pub(super) struct CommandRecord {
 #[derive(Clone)]
 pub(super) struct OrderReceipt {
     pub time: MissionTime,
+    /// By the center's clock.
+    pub ledger_time: MissionTime,
     pub log: LogId,
     pub command: SignedCommand,
 }

@@ -71,7 +71,7 @@ impl Observer {
         self.entries.insert(key, entry);
         self.unsettled_entries.insert(key);
         if let Entry::Command(command) = &leaf.entry {
-            let receipt = OrderReceipt { time: now, log, command: (**command).clone() };
+            let receipt = OrderReceipt { time: now, ledger_time: leaf.time, log, command: (**command).clone() };
             self.register_command(command).receipts.push(receipt);
             if let Subject::Command(command_index) = subject {
                 self.commands[command_index].id = Some(command.order.compute_id());

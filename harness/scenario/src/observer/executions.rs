@@ -141,7 +141,7 @@ impl Observer {
         receipt: &OrderReceipt,
     ) -> Result<(), String> {
         let Execution { time, satellite, .. } = execution;
-        let OrderReceipt { time: logged_time, log, command: ref cancellation } = *receipt;
+        let OrderReceipt { time: logged_time, log, command: ref cancellation, .. } = *receipt;
         let lacks_authority = |registry| !cancellation.may_cancel(target, self.verifier.get_context(), registry);
         if self.get_registry().is_some_and(lacks_authority) {
             return Ok(());

@@ -23,6 +23,8 @@ pub(super) struct FinalLogs {
     pub chain_points: BTreeMap<NodeId, BTreeSet<ChainPoint>>,
     /// Each registry in order, with the time at which a center first held it, and that center.
     pub registries: Vec<(MissionTime, NodeId, Hashed<Registry>)>,
+    /// By satellite and incarnation, when a center first held that in a final head, and that center.
+    incarnation_times: BTreeMap<(NodeId, u32), (MissionTime, NodeId)>,
     newest_position: Option<(u32, u64)>,
 }
 
@@ -36,9 +38,19 @@ impl FinalLogs {
         if self.registries.last().is_none_or(|(.., registry)| *registry != snapshot.state.registry) {
             self.registries.push((now, center, snapshot.state.registry.clone()));
         }
+        for member in &snapshot.state.registry.committee.members {
+            let incarnation = snapshot.state.get_incarnation(member.id);
+            self.incarnation_times.entry((member.id, incarnation)).or_insert((now, center));
+        }
         for record in snapshot.state.chain.logs.keys().filter_map(|&log| snapshot.state.get_record(log)) {
             self.insert_anchor(now, record.checkpoint);
         }
+    }
+
+    /// Returns when, and at which center, the incarnation of `satellite` first reached `incarnation`.
+    pub fn find_incarnation_time(&self, satellite: NodeId, incarnation: u32) -> Option<(MissionTime, NodeId)> {
+        let (_, first) = self.incarnation_times.range((satellite, incarnation)..=(satellite, u32::MAX)).next()?;
+        Some(*first)
     }
 
     fn insert_anchor(&mut self, now: MissionTime, checkpoint: Checkpoint) {
@@ -78,7 +90,10 @@ impl Observer {
     /// Records a control entry of the anchored branch of `log`. It is ignored unless an observed head covers `index`.
     pub fn observe_control_entry(&mut self, log: LogId, index: u64, leaf: &Leaf) {
         let anchor = self.final_logs.anchors.get(&log).and_then(|anchors| anchors.range(index + 1..).next());
-        let Some((_, &(_, final_time))) = anchor.filter(|_| !self.may_withhold_entry(log, leaf.time)) else { return };
+        let Some((_, &(_, final_time))) = anchor else { return };
+        if self.find_withholding_start(log, leaf.time).is_some() {
+            return;
+        }
         let lead_ms: i64 = self.list_skews(log.center).map(|(_, offset_ms)| offset_ms.max(0)).sum();
         let earliest_time = MissionTime(leaf.time.0.saturating_add_signed(-lead_ms));
         self.final_logs.finality_times.entry((log.center, earliest_time)).or_insert(final_time);
@@ -123,18 +138,21 @@ impl Observer {
             let later_entries = (pass.center, pass.end.add_ms(self.get_startup_ms()))..(pass.center, MissionTime::MAX);
             self.final_logs.finality_times.range(later_entries).next().map(|(_, time)| *time)
         };
-        let passes = (self.list_usable_passes(satellite).iter())
+        let passes = self
+            .list_logging_passes(satellite)
             .filter(|pass| pass.start >= start && origin.is_none_or(|center| pass.connected_centers.contains(&center)));
         let mut final_times: Vec<_> = passes.filter_map(find_final_time).collect();
         final_times.sort_unstable();
         final_times.get(DELIVERY_PASS_COUNT - 1).copied()
     }
 
-    /// A center is honest again in the epoch that replaces its validators after its last `center-byzantine` fault.
-    pub(super) fn may_withhold_entry(&self, log: LogId, time: MissionTime) -> bool {
-        self.scenario.faults.iter().any(|fault| {
+    /// Returns from when a Byzantine center can withhold the entry that it added to `log` at `time`. A center is honest
+    /// again in the epoch that replaces its validators after its last `center-byzantine` fault.
+    pub(super) fn find_withholding_start(&self, log: LogId, time: MissionTime) -> Option<MissionTime> {
+        let faults = self.scenario.faults.iter().filter(|fault| {
             matches!(&fault.kind, FaultKind::CenterByzantine { nodes, .. } if nodes.contains(&log.center))
                 && (log.epoch == 0 || fault.get_end().is_none_or(|end| time < end))
-        })
+        });
+        faults.map(|fault| fault.get_start()).min()
     }
 }

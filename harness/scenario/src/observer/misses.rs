@@ -3,6 +3,7 @@
 use super::Observer;
 use super::commands::OrderRecord;
 use super::executions::{CLOCK_REPORT_LIFETIME_MS, compute_start_window};
+use super::passes::{UsablePass, is_center_reachable};
 use crate::{CommandKind, Conditions, ScenarioCommand};
 use orbital_contact_plan::Contact;
 use orbital_protocol::*;
@@ -20,7 +21,7 @@ impl Observer {
         let record = self.get_order_record(index)?;
         record.decisions.iter().find_map(|&(time, kind)| {
             let fact = match kind {
-                OutcomeKind::Held | OutcomeKind::EffectUnknown if !self.may_lack_record(index, time) => {
+                OutcomeKind::Held | OutcomeKind::EffectUnknown if !self.may_lack_record(index, record, time) => {
                     "its target's disk was current since its issue".to_owned()
                 }
                 OutcomeKind::Missed | OutcomeKind::Expired | OutcomeKind::EffectUnknown
@@ -48,19 +49,22 @@ impl Observer {
     }
 
     /// Tests whether the target has started from an old disk by `time`, and cannot tell that the command with `index` is newer.
-    fn may_lack_record(&self, index: usize, time: MissionTime) -> bool {
-        let ScenarioCommand { center, satellite, submit_time, .. } = self.scenario.commands[index];
+    fn may_lack_record(&self, index: usize, record: &OrderRecord, time: MissionTime) -> bool {
+        let satellite = self.scenario.commands[index].satellite;
         let Some(first_start) = self.find_old_disk_start(satellite, time) else { return false };
         // Only a pass tells the gate when it started, so the disk counts as old at each start before that.
         let first_pass = self.list_usable_passes(satellite).iter().find(|pass| pass.start >= first_start);
         let last_start = self.find_boot_time(satellite, first_pass.map_or(time, |pass| pass.start.min(time)));
-        let list_offsets_ms = |node, start| {
-            self.list_conditions(start, time).into_iter().map(move |conditions| conditions.get_clock_offset_ms(node))
-        };
-        submit_time <= last_start.add_ms(self.get_transit_ms())
-            || list_offsets_ms(center, submit_time).any(|offset_ms| offset_ms < 0)
-            || list_offsets_ms(satellite, first_start).any(|offset_ms| offset_ms > 0)
+        self.find_creation_time(index, record) <= last_start.add_ms(self.get_transit_ms())
+            || self.list_conditions(first_start, time).iter().any(|state| state.get_clock_offset_ms(satellite) > 0)
             || self.list_contacts(satellite, first_start, time).any(|contact| self.may_report_wrong_time(contact))
+    }
+
+    /// Returns the earlier of the times at which the operator's clock and the center's show the command with `index`. The
+    /// gate cannot tell which of the two is wrong.
+    fn find_creation_time(&self, index: usize, record: &OrderRecord) -> MissionTime {
+        let ledger_times = record.receipts.iter().map(|receipt| receipt.ledger_time);
+        ledger_times.fold(self.scenario.commands[index].submit_time, MissionTime::min)
     }
 
     /// Returns the first time before `end` at which nothing kept the command with `index` from starting.
@@ -90,15 +94,20 @@ impl Observer {
         times.find(|&time| time.add_ms(self.get_startup_ms()) < end && self.is_gate_ready(index, record, time))
     }
 
+    /// Returns when the center of the command with `index` gave it to the gateways.
+    fn find_release_time(&self, index: usize, record: &OrderRecord) -> Option<MissionTime> {
+        match self.scenario.commands[index].kind {
+            CommandKind::Routine => Some(record.receipts.first()?.time),
+            _ => self.find_root_final_time(index),
+        }
+    }
+
     /// Returns when the command with `index`, and its image, were on board or a pass could have delivered them.
     fn find_delivery_time(&self, index: usize, record: &OrderRecord) -> Option<MissionTime> {
         let ScenarioCommand { kind, center, satellite, submit_time, .. } = self.scenario.commands[index];
         let acceptance = record.decisions.iter().find(|(_, kind)| !kind.is_terminal()).map(|(time, _)| *time);
         let receipt = record.receipts.first()?;
-        let release_time = match kind {
-            CommandKind::Routine => Some(receipt.time),
-            _ => self.find_root_final_time(index),
-        };
+        let release_time = self.find_release_time(index, record);
         let order = &receipt.command.order;
         // A center sends nothing that has expired by its clock, and nothing to a retired satellite.
         let mut passes = release_time.into_iter().flat_map(|time| self.list_delivery_passes(satellite, center, time));
@@ -117,12 +126,8 @@ impl Observer {
         let mut pass_end = pass.map(|pass| pass.end);
         // A fork voids the receipts of its epoch.
         pass_end.take_if(|end| kind == CommandKind::Routine && self.has_log_forked(receipt.log, *end));
-        // A rejoining target accepts nothing, and afterwards only what names its new incarnation. Each start repeats the rejoin.
-        pass_end.take_if(|end| {
-            let starts = self.starts.range((satellite, MissionTime::ZERO)..=(satellite, *end));
-            let rejoins = starts.filter(|(_, start)| self.has_lost_disk(satellite, MissionTime::ZERO..=*start));
-            acceptance.is_none() && rejoins.count() > order.incarnation as usize
-        });
+        // A rejoining target accepts nothing, and afterwards only what names its new incarnation.
+        pass_end.take_if(|end| acceptance.is_none() && self.count_rejoins(satellite, *end) > order.incarnation);
         if kind != CommandKind::SoftwareLoad {
             return acceptance.into_iter().chain(pass_end).min();
         }
@@ -132,6 +137,24 @@ impl Observer {
             !self.has_lost_disk(center, submit_time..=end)
                 && conditions.iter().all(|conditions| !conditions.is_node_byzantine(center))
         })
+    }
+
+    /// Counts the starts of `satellite` up to `time` that follow a disk loss, or interrupt the rejoin that such a start began.
+    fn count_rejoins(&self, satellite: NodeId, time: MissionTime) -> u32 {
+        let mut rejoin_count = 0;
+        let mut previous_start = MissionTime::ZERO;
+        for &(_, start) in self.starts.range((satellite, MissionTime::ZERO)..=(satellite, time)) {
+            let final_time = self.final_logs.find_incarnation_time(satellite, rejoin_count);
+            let has_rejoined = rejoin_count == 0
+                || final_time.is_some_and(|(final_time, center)| {
+                    self.list_delivery_passes(satellite, center, final_time).any(|pass| pass.end <= start)
+                });
+            if !has_rejoined || self.has_lost_disk(satellite, previous_start.add_ms(1)..=start) {
+                rejoin_count += 1;
+            }
+            previous_start = start;
+        }
+        rejoin_count
     }
 
     fn is_gate_ready(&self, index: usize, record: &OrderRecord, time: MissionTime) -> bool {
@@ -149,7 +172,7 @@ impl Observer {
             && (self.has_caught_up(index, record, boot_time, time)
                 || (!fell_due_before_boot && self.has_plausible_clock(satellite, boot_time)))
             && (self.find_old_disk_start(satellite, time))
-                .is_none_or(|start| start < command.submit_time || is_confirmed_since(start))
+                .is_none_or(|start| start < self.find_creation_time(index, record) || is_confirmed_since(start))
             && self.can_know_time(satellite, time)
     }
 
@@ -157,14 +180,20 @@ impl Observer {
     /// A gateway needs the command to see that a cancellation has no authority.
     fn has_caught_up(&self, index: usize, record: &OrderRecord, start: MissionTime, end: MissionTime) -> bool {
         let ScenarioCommand { center, satellite, .. } = self.scenario.commands[index];
-        let mut copies = record.cancellations.iter().flat_map(|id| &self.orders[id].receipts);
-        let has_copy = copies.any(|receipt| receipt.time <= end);
-        let final_time = self.find_root_final_time(index).unwrap_or(MissionTime::MAX);
+        let copies = record.cancellations.iter().flat_map(|id| &self.orders[id].receipts);
+        let copy_time = copies.map(|receipt| receipt.time).min().unwrap_or(MissionTime::MAX);
+        let release_time = self.find_release_time(index, record).unwrap_or(MissionTime::MAX);
+        let arrival_time = release_time.add_ms(MAX_START_DELAY_MS);
+        let has_kept_command = |pass: &UsablePass| {
+            self.find_boot_time(pass.center, pass.end) < release_time
+                && (self.list_conditions(release_time, arrival_time).iter())
+                    .all(|state| is_center_reachable(state, pass.center, center))
+        };
         let mut passes =
             self.list_usable_passes(satellite).iter().filter(|pass| pass.start >= start && pass.end <= end);
         passes.any(|pass| {
-            !has_copy
-                || (pass.connected_centers.contains(&center) && pass.end.get_ms_since(final_time) > MAX_START_DELAY_MS)
+            end < copy_time
+                || (pass.end > arrival_time && (pass.connected_centers.contains(&center) || has_kept_command(pass)))
         })
     }
 
@@ -207,10 +236,8 @@ impl Observer {
         let boot_time = self.find_boot_time(satellite, time);
         // By peer, the end of its last contact and whether it told the correct time.
         let mut reports = BTreeMap::new();
-        let mut has_heard_wrong_time = false;
         for contact in self.list_contacts(satellite, boot_time, time) {
             if self.may_report_wrong_time(contact) {
-                has_heard_wrong_time = true;
                 reports.insert(contact.sender, (contact.end, false));
             } else if contact.start >= boot_time && contact.end <= time && self.is_two_way_contact(contact) {
                 reports.retain(|_, (end, _)| contact.start.get_ms_since(*end) <= CLOCK_REPORT_LIFETIME_MS);
@@ -230,12 +257,32 @@ impl Observer {
             |votes: &[bool]| votes.iter().map(|is_correct| if *is_correct { 1 } else { -1 }).sum::<i32>();
         let peer_margin = compute_margin(&list_votes(|_| true));
         let is_correct = |conditions: &Conditions| conditions.get_clock_offset_ms(satellite) == 0;
-        // The gate follows a step of its clock only toward the time of its peers.
-        let may_have_stepped = has_heard_wrong_time && !self.list_conditions(boot_time, time).iter().all(is_correct);
+        let may_have_stepped =
+            self.list_contacts(satellite, boot_time, time).any(|contact| self.may_confirm_step(contact, time));
         if is_correct(&self.scenario.compute_conditions(boot_time)) && !may_have_stepped {
             return peer_margin >= 0 && (gateway_votes.len() < 2 || compute_margin(&gateway_votes) >= 0);
         }
         is_correct(&self.scenario.compute_conditions(time)) && peer_margin > 0 && compute_margin(&gateway_votes) > 0
+    }
+
+    /// Tests whether the receiver's clock was wrong, in the direction of the time that the sender reported in `contact`, before
+    /// `time` and before the sender's next report. The gate follows a step of its clock only toward the time of its peers.
+    fn may_confirm_step(&self, contact: &Contact, time: MissionTime) -> bool {
+        let Contact { sender, receiver, start, end, .. } = *contact;
+        if !self.may_report_wrong_time(contact) {
+            return false;
+        }
+        let is_next_report =
+            |next: &&Contact| next.sender == sender && next.start >= end && self.is_two_way_contact(next);
+        let next_report = self.list_contacts(receiver, end, time).find(is_next_report);
+        let own_conditions = self.list_conditions(start, next_report.map_or(time, |next| next.end.min(time)));
+        let mut own_signs = own_conditions.iter().map(|state| state.get_clock_offset_ms(receiver).signum());
+        own_signs.any(|sign| {
+            let is_shared = |state: &Conditions| {
+                state.is_node_byzantine(sender) || state.get_clock_offset_ms(sender).signum() == sign
+            };
+            sign != 0 && self.list_conditions(start, end).iter().any(is_shared)
+        })
     }
 
     pub(super) fn may_report_wrong_time(&self, contact: &Contact) -> bool {

@@ -16,12 +16,14 @@ const FRAME_BITS: i32 = 8 * 1024;
 /// Processes need this much wall time to start and to connect.
 const STARTUP_WALL_MS: f64 = 5_000.0;
 
-/// A two-way pass of an honest satellite over an honest center that accepts entries.
+/// A two-way pass of an honest satellite over an honest gateway.
 #[derive(Clone)]
 pub(super) struct UsablePass {
     pub center: NodeId,
     pub start: MissionTime,
     pub end: MissionTime,
+    /// Whether `center` has a quorum, and has not forked.
+    accepts_entries: bool,
     /// The centers that accept entries and reach `center` throughout the pass.
     pub connected_centers: Vec<NodeId>,
 }
@@ -56,6 +58,11 @@ impl Observer {
     /// Lists the usable passes of `satellite` in time order.
     pub(super) fn list_usable_passes(&self, satellite: NodeId) -> &[UsablePass] {
         self.usable_passes.get(&satellite).map_or(&[], |cell| cell.get_or_init(|| self.compute_passes(satellite)))
+    }
+
+    /// Lists the usable passes of `satellite` whose center could log what it received.
+    pub(super) fn list_logging_passes(&self, satellite: NodeId) -> impl Iterator<Item = &UsablePass> {
+        self.list_usable_passes(satellite).iter().filter(|pass| pass.accepts_entries)
     }
 
     /// Lists the passes of `satellite` that could have delivered what `center` knew at `known_time`.
@@ -144,23 +151,23 @@ impl Observer {
             self.find_boot_time(node, end) <= start
                 && conditions.iter().all(|state| state.is_node_online(node) && !state.is_node_byzantine(node))
         };
-        let is_connected = |&other: &NodeId| {
-            conditions.iter().all(|state| {
-                has_quorum(state, other) && state.is_node_online(other) && state.are_centers_connected(center, other)
-            })
-        };
+        let is_connected = |&other: &NodeId| conditions.iter().all(|state| is_center_reachable(state, center, other));
         // A gateway uplinks nothing while every window of the run has ended by its clock.
         let is_clock_past_run = conditions
             .iter()
             .any(|state| end.0.saturating_add_signed(state.get_clock_offset_ms(center)) > self.scenario.duration.0);
-        let is_usable = is_working(satellite)
-            && !is_clock_past_run
-            && is_working(center)
-            && is_connected(&center)
-            && !self.has_log_forked(self.find_current_log(center, start), end);
+        let is_usable = is_working(satellite) && !is_clock_past_run && is_working(center);
+        let accepts_entries = is_connected(&center) && !self.has_log_forked(self.find_current_log(center, start), end);
         let connected_centers = self.scenario.fleet.get_centers().filter(is_connected).collect();
-        is_usable.then_some(UsablePass { center, start, end, connected_centers })
+        is_usable.then_some(UsablePass { center, start, end, accepts_entries, connected_centers })
     }
+}
+
+/// Tests whether `center` accepts entries, and `gateway` reaches it.
+pub(super) fn is_center_reachable(conditions: &Conditions, gateway: NodeId, center: NodeId) -> bool {
+    has_quorum(conditions, center)
+        && conditions.is_node_online(center)
+        && conditions.are_centers_connected(gateway, center)
 }
 
 fn has_quorum(conditions: &Conditions, center: NodeId) -> bool {

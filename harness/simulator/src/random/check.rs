@@ -71,7 +71,6 @@ impl RandomRun {
         // Gateways deliver no command that has expired, lost a fork or lacks a proof, or whose target is retired.
         let has_delivery_ended = command.expiry_time.is_some_and(|time| time < simulation.get_time())
             || result.root_final_s.is_none()
-            || observer.get_command_entry(result.index).is_some_and(|entry| simulation.is_anchor_withheld(entry.log))
             || retirement_time.is_some();
         let is_on_board = decisions
             .last()
