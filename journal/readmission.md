@@ -44,8 +44,6 @@ The readmission is not stored: an old disk would otherwise bring it back. A rest
 | Real processes, 11 of 31 wiped, 1,200 times real time, one run | 7.3 h (22 s) |
 | Real processes, 15 of 31 rolled back by 20 h, one run | 7 h (21 s) |
 
-The model check does not cover readmission.
-
 ## A final block without a certificate
 
 Three of 10,000 random seeds (4606, 5724 and 9580 of 10e8ad4) wiped all four satellites at once and ended with conflicting final
@@ -68,3 +66,28 @@ Under `reports` a view starts from a certified block. I first allowed any descen
 readmission itself, and its validity still depends only on its content and ancestry.
 
 In 4606 and 9580 no gateway had the final block. Nothing on the ground can keep it, so the draft warns whenever a quorum was wiped.
+
+## The model check
+
+With witness votes, intact satellites that are locked on another branch refuse an uncertified base. The first repair let more than `f`
+lock reports move the base. `model_check/readmission.rs` now wipes two or all three honest satellites in every state of the search, drafts
+with the production code, tries every first block of a Byzantine proposer, and then resumes. What follows the wipe depends only on the
+intact satellite's state, so it is computed once per such state, and a tree takes seconds.
+
+| Defect | Found by | Fix |
+|---|---|---|
+| `f` false reports and one true one moved the base, which reverted a final block that a gateway had reported. | Reading | Only governance moves a base. |
+| Showing a readmitted satellite the base's own certificate released it from the base, while its lock stayed lower. It then voted for a rival of a final block. This needs no witness votes. | The search, in its first second | It must then extend the certified block. |
+| A rival's certificate of an earlier view released it too, and the draft did not name a block of a later view that bypasses the certified one. Both can be final. | Reading, after the second | Only a certificate of the base's view or later overrules it; the draft names such blocks. |
+| The proposer judged the intact satellites' locks from the base, which they do not take for certified. It omitted claims that they need. | Reading | Each lock is judged as its holder judges it. |
+| Anchors that only the wiped satellites had witnessed were lost with a discarded block, or to a hidden certified dispute. | Reading | The anchors of all reported branches are adopted. |
+
+No rule can leave a refused base safely. Take four satellites, of which 1 and 2 are wiped, 3 is locked on Y, and 4 is silent. Either 1, 2 and 4
+finalized X, or 1, 2 and 3 witnessed Y, and all remaining disks are the same in both cases. A proof that X is not final needs `2f + 1`
+intact satellites, and there are at most `2f`.
+
+| Option | Why not, or result |
+|---|---|
+| Intact satellites take the base for certified | It always resumes, but an incomplete draft then reverts a checkpoint that `f + 1` intact satellites protect |
+| Merkle links between each lock and the base's checkpoint | Safe, and live for honest logs. It needs a new item and running validators, for a mass wipe during an equivocation, and forked logs still need the next option |
+| **The draft prefers the branch that intact satellites accept, and governance can draft again from the certified block** | Every branch can be final, so the preference loses nothing against the earlier choice by height. The second draft keeps all reported entries |

@@ -49,6 +49,8 @@ resume it, at the cost of P2. With checkpoint locks a conflict stops one log ins
 In 24 seeds of `random_forks.rs`, where the center forks and every proposer equivocates for four days, 23 had a dispute. Of the 11 logs that
 closed in one, 2 got a ruling and 9 stayed undecided. The Byzantine satellites sign no denial there, and the fleets have 4 to 7 satellites.
 
+[Rulings](tail-rulings.md) later replaced the first and third of these decisions.
+
 ## A readmission that stopped the root
 
 Three of 2,800 simulator seeds stopped for good after a readmission. Its base was an uncertified block, and the intact satellites were locked on
@@ -56,6 +58,7 @@ another branch. No child of the base could cover or dispute their locks, and pro
 whether the base was final or the other branch was witnessed. Letting one report move the base would let one faulty node revert a final block, so it takes more than
 `f`. All three seeds then resume. With fewer refusals and further satellites silent, governance must still draft again.
 A later reading found that reports from before a wipe were counted too, so that a wholly wiped fleet could again drop a reported final block. They are now ignored.
+The rule was still unsafe, and [is gone](readmission.md#the-model-check).
 
 ## The bytes of a pass
 

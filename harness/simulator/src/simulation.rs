@@ -266,12 +266,12 @@ impl Simulation {
             && observer.list_anchors(log).next().is_some_and(|anchor| !self.ground.has_holder(anchor))
     }
 
-    /// Tests whether the tail of `log` is undecided, and no branch of an honest validator holds the locks of a quorum of
-    /// honest satellites.
+    /// Tests whether the tail of `log` is undecided, and the locks of no quorum of honest satellites, in the committee of
+    /// the dispute, are equal or on the branch of an honest validator.
     pub fn is_tail_undecidable(&self, log: LogId) -> bool {
-        let state = &self.get_client_head(log.center).state;
-        let base = state.chain.logs[&log].get_checkpoint(log);
-        let committee = &state.registry.committee;
+        let head = self.get_client_head(log.center);
+        let base = head.state.chain.logs[&log].get_checkpoint(log);
+        let Some(committee) = head.find_denying_committee(&self.get_keys().genesis, log) else { return false };
         let members = committee.members.iter().filter(|member| self.context.scenario.is_node_honest(member.id));
         let relays = members.filter_map(|member| self.get_relay(member.id));
         let locks = Vec::from_iter(relays.map(|relay| relay.get_replica().get_checkpoint_lock(log)));
@@ -286,8 +286,11 @@ impl Simulation {
             });
             supporting_locks.count() >= committee.get_quorum_size()
         };
-        state.chain.logs[&log].is_tail_undecided()
-            && !has_quorum(&|_| false)
+        tracing::debug!(%log, ?base, ?locks, "the tail is undecided");
+        let mut certificates = locks.iter().flatten().filter_map(|lock| lock.get_certificate());
+        !has_quorum(&|_| false)
+            && !certificates
+                .any(|lock| has_quorum(&|checkpoint| [base, lock.statement.checkpoint].contains(checkpoint)))
             && !self.ground.list_honest_branches(log).any(|is_on_branch| has_quorum(&is_on_branch))
     }
 

@@ -41,7 +41,7 @@ pub async fn draft_readmission(
             plan.certified.height + 1,
             plan.base.height
         );
-        plan.base = plan.certified;
+        plan.discard_uncertified_blocks();
     }
     eprintln!("The final head is at height {}.", head.head.header.height);
     describe_plan(&plan, &registry).iter().for_each(|line| eprintln!("{line}"));

@@ -3,7 +3,7 @@
 //! [`Claims`] stop a log at its checkpoint. A [`Resolution`] shows that they lie on one branch, and resumes the log. If
 //! the log closes first, its tail is undecided until a [`Ruling`].
 
-use crate::{codec::Statement, derive::*, *};
+use crate::{derive::*, *};
 use orbital_merkle::{CompactRange, NodeSource};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,7 +65,7 @@ impl Claims {
     }
 }
 
-fn get_claim_order(certificate: &AnchorCertificate) -> (u64, Hash) {
+pub(crate) fn get_claim_order(certificate: &AnchorCertificate) -> (u64, Hash) {
     (certificate.statement.checkpoint.size, certificate.statement.checkpoint.root)
 }
 
@@ -78,6 +78,11 @@ pub struct ResolutionRequest {
 }
 
 impl ResolutionRequest {
+    /// The request for a closed log lists one lock per satellite, and some of their cosigned checkpoints.
+    pub fn get_max_claim_count(committee: &Committee) -> usize {
+        committee.members.len() + MAX_COSIGNED_COUNT
+    }
+
     /// Links the claims that lie on the branch in `source`. Returns `None` if there is none. Verifies no signature.
     pub fn read_resolution(&self, source: &(impl NodeSource + ?Sized)) -> Option<Resolution> {
         let log = self.claims.log;
@@ -102,84 +107,6 @@ pub struct Resolution {
     pub anchors: Vec<Anchor>,
 }
 
-/// A satellite's statement after the closing of a disputed log is final: beyond the closing checkpoint, its witness votes
-/// can have made nothing root-final except `exception` and its prefixes.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Denial {
-    pub log: LogId,
-    /// The satellite's lock, if that is larger than the closing checkpoint.
-    pub exception: Option<AnchorCertificate>,
-}
-
-impl Statement for Denial {
-    const DOMAIN: &'static str = "orbital/1/tail-denial";
-}
-
-impl Denial {
-    /// Returns whether it denies every checkpoint outside the branch that ends with `anchors`.
-    pub fn supports_branch(&self, anchors: &[Anchor]) -> bool {
-        self.exception.is_none() || anchors.iter().any(|anchor| self.has_exception(anchor.get_checkpoint()))
-    }
-
-    fn has_exception(&self, checkpoint: &Checkpoint) -> bool {
-        self.exception.as_ref().is_some_and(|certificate| certificate.statement.checkpoint == *checkpoint)
-    }
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SignedDenial {
-    pub denial: Denial,
-    pub signer: NodeId,
-    pub signature: Ed25519Signature,
-}
-
-impl SignedDenial {
-    pub fn verify(&self, context: &CryptoContext, committee: &Committee) -> Result<(), CertificateError> {
-        committee.verify_member_signature(context, self.signer, &self.denial, &self.signature)
-    }
-}
-
-/// Ends the undecided tail of a closed log: `anchors` become root-final, and every other entry is orphaned.
-///
-/// A quorum of denials shares an honest satellite with any quorum of witness votes, so `anchors` cover every checkpoint
-/// that is root-final already.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Ruling {
-    pub log: LogId,
-    /// Consecutive from the closing checkpoint. Empty if the whole tail is orphaned.
-    pub anchors: Vec<Anchor>,
-    /// In strictly ascending order of signer. Each exception is one of `anchors`.
-    pub denials: Vec<SignedDenial>,
-    /// The committee of the dispute. It may be absent while that is the current one.
-    pub committee: Option<Hashed<Committee>>,
-}
-
-impl Ruling {
-    /// Checks everything but the signatures and the ranges.
-    pub fn check_support(&self, committee: &Committee, claims: &[AnchorCertificate]) -> Result<(), StateError> {
-        if !self.denials.is_sorted_by(|left, right| left.signer < right.signer) {
-            return Err(CertificateError::InvalidSigner.into());
-        }
-        check_quorum(self.denials.len(), committee.members.len())?;
-        let denials = || self.denials.iter().map(|signed| &signed.denial);
-        if !denials().all(|denial| denial.log == self.log && denial.supports_branch(&self.anchors)) {
-            return Err(DisputeError::UncoveredException(self.log).into());
-        }
-        let is_named = |anchor: &Anchor, min_exception_count: usize| {
-            let checkpoint = anchor.get_checkpoint();
-            claims.iter().any(|claim| claim.statement.checkpoint == *checkpoint)
-                || denials().filter(|denial| denial.has_exception(checkpoint)).count() >= min_exception_count
-        };
-        // The last anchor must be older than the closing, or faulty validators could still extend their log.
-        if !self.anchors.iter().all(|anchor| anchor.get_checkpoint().log == self.log && is_named(anchor, 1))
-            || self.anchors.last().is_some_and(|anchor| !is_named(anchor, committee.get_fault_count() + 1))
-        {
-            return Err(DisputeError::UnclaimedAnchor(self.log).into());
-        }
-        Ok(())
-    }
-}
-
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DisputeError {
     #[error("a committee without witness votes has no disputes")]
@@ -198,10 +125,12 @@ pub enum DisputeError {
     NoUndecidedTail(LogId),
     #[error("the ruling on {0} lacks the committee of the dispute")]
     WrongCommittee(LogId),
-    #[error("a denial in the ruling on {0} is of another log, or has an exception that is not among the anchors")]
-    UncoveredException(LogId),
-    #[error("an anchor in the ruling on {0} is neither a claim nor the exception of enough denials")]
-    UnclaimedAnchor(LogId),
+    #[error("a denial is not of {0}, lists too many checkpoints, or lists one outside the log's tail")]
+    InvalidDenial(LogId),
+    #[error("the ruling on {0} orphans a checkpoint that fewer than a quorum of its denials deny")]
+    UndeniedCheckpoint(LogId),
+    #[error("the ruling on {0} has an anchor that none of its denials lists")]
+    UnlistedAnchor(LogId),
 }
 
 impl RootState {
@@ -249,29 +178,6 @@ impl RootState {
             next = next.compute_anchored_state(anchor)?;
         }
         self.chain.logs.insert(*log, next);
-        Ok(())
-    }
-
-    pub fn apply_ruling(&mut self, context: &CryptoContext, ruling: &Ruling) -> Result<(), StateError> {
-        let (state, validators) = self.get_log(ruling.log)?;
-        let (Dispute::Disputed { committee_hash, claims }, false) = (&state.dispute, state.status.is_active()) else {
-            return Err(DisputeError::NoUndecidedTail(ruling.log).into());
-        };
-        let committee = ruling.committee.as_ref().unwrap_or(&self.registry.committee);
-        if committee.get_hash() != *committee_hash {
-            return Err(DisputeError::WrongCommittee(ruling.log).into());
-        }
-        ruling.check_support(committee, claims)?;
-        ruling.denials.iter().try_for_each(|signed| signed.verify(context, committee))?;
-        let mut next = LogState { dispute: Dispute::Ruled, ..state.clone() };
-        for anchor in &ruling.anchors {
-            next.frontier = anchor.extend_frontier(&next.frontier)?;
-        }
-        if let Some(anchor) = ruling.anchors.last() {
-            anchor.certificate.verify(context, validators)?;
-            next.certificate = Some(anchor.certificate.clone());
-        }
-        self.chain.logs.insert(ruling.log, next);
         Ok(())
     }
 }

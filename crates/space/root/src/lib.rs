@@ -18,6 +18,7 @@ mod anchor_graph;
 mod anchor_transfer;
 mod block;
 mod config;
+mod cosigned;
 mod deadline;
 mod durable;
 mod fleet;

@@ -4,6 +4,7 @@ use crate::{
     Item, Parent,
     anchor_graph::{AnchorGraph, Boundary, PendingAnchor, get_boundary, merge_path},
     anchor_transfer::{AnchorRanges, MAX_LISTED_RANGE_COUNT},
+    block::MAX_BODY_BYTES,
     item::ItemKey,
     replica::Verdict,
     tree::BlockTree,
@@ -45,6 +46,12 @@ impl Pool {
     ) -> Verdict {
         match (item, item.compute_key()) {
             (Item::Anchor(anchor), _) => self.insert_anchor(context, tree, now, anchor, is_from_block),
+            // Its deadline would end every view.
+            (Item::Resolution(_) | Item::Ruling(_), _)
+                if codec::get_encoded_size(std::slice::from_ref(item)) > MAX_BODY_BYTES =>
+            {
+                Verdict::Ignored
+            }
             (Item::Resolution(resolution), Some(key)) => {
                 // A resolution of other claims fails too, so a failure does not show that the sender is faulty.
                 if self.items.contains_key(&key) || !is_resolution_valid(tree.get_tip().state, resolution) {

@@ -8,6 +8,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -23,6 +24,8 @@ pub struct RecoveryReport {
     pub rejoins: Vec<SignedRejoin>,
     /// The anchors on which satellites are known to be locked.
     pub locked_anchors: Vec<AnchorCertificate>,
+    /// The newest of each satellite.
+    pub witness_votes: Vec<Vote>,
     /// The anchors beyond the final head that witness votes have made root-final.
     pub witnessed_anchors: Vec<RootAnchor>,
     /// Every block above the final head, parents first.
@@ -38,7 +41,7 @@ pub struct NoRejoinError {
 /// What governance must decide so that the root resumes without reverting a reported block.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ReadmissionPlan {
-    /// The block that the root extends: the highest one that can be final and keeps every witnessed anchor. It is
+    /// The block that the root extends: the last of a branch that can be final and keeps every witnessed anchor. It is
     /// `certified` or descends from it, since the only copies of its certificates may have been on the lost disks.
     pub base: BlockId,
     /// The highest block with a reported certificate.
@@ -54,6 +57,12 @@ pub struct ReadmissionPlan {
 }
 
 impl ReadmissionPlan {
+    /// Lowers the base to the certified block, a child of which every honest satellite accepts. The blocks above it may
+    /// be reverted although they can be final. The adopted locks keep their anchors.
+    pub fn discard_uncertified_blocks(&mut self) {
+        self.base = self.certified;
+    }
+
     /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`.
     /// The locks to adopt follow.
     pub fn create_actions(&self) -> Vec<GovernanceAction> {
@@ -110,25 +119,43 @@ pub fn plan_readmission(
         nonces.into_iter().map(|(satellite, nonce)| ReadmittedRequest { satellite, nonce }).collect();
     let tree = merge_reported_blocks(context, head, view, reports);
     let candidates: Vec<_> = (tree.list_nodes())
-        .filter(|node| tree.is_ancestor(&certified, &node.id))
-        .filter(|node| {
-            count_earlier_losses(&node.state, &requests) <= committee.members.len() - committee.get_quorum_size()
-        })
+        .filter(|node| node.id.view > certified.view || tree.is_ancestor(&certified, &node.id))
+        .filter(|node| count_earlier_losses(&node.state, &requests) <= committee.get_fault_count())
         .map(|node| node.id)
         .collect();
     let witnessed_locks = merge_witnessed_anchors(verifier, head, reports);
+    let later_view = View { term: view.term.saturating_add(1), rank: 0 };
+    let check =
+        tree.get_parent(&certified.hash).map(|certified| LockCheck { tree: &tree, view: later_view, certified });
     let keeps_witnessed_anchors = |block: &BlockId| {
-        tree.get_parent(&certified.hash).zip(tree.get_parent(&block.hash)).is_some_and(|(certified, block)| {
-            let mut locks = witnessed_locks.iter().filter(|lock| lock.is_larger_than(certified.state));
-            locks.all(|lock| LockCheck { tree: &tree, view, certified }.allows_parent(lock, block))
+        check.zip(tree.get_parent(&block.hash)).is_some_and(|(check, block)| {
+            let mut locks = witnessed_locks.iter().filter(|lock| lock.is_larger_than(check.certified.state));
+            locks.all(|lock| check.allows_parent(lock, block))
         })
     };
-    let base = candidates.iter().copied().filter(keeps_witnessed_anchors).fold(certified, BlockId::max);
+    let intact_votes = merge_intact_votes(context, committee, &requests, reports);
+    // Each branch can be final, and nothing shows which. The choice prefers one on which the root can resume.
+    let get_preference = |block: &BlockId| {
+        let voted_blocks = intact_votes.values().filter_map(|voted| tree.get_parent(&voted.hash));
+        let is_refusing = |voted: &Parent<'_>| {
+            check.zip(tree.get_parent(&block.hash)).is_some_and(|(check, block)| {
+                let mut locks = CheckpointLock::list_witnessed(*voted);
+                locks.any(|lock| check.is_binding(&lock) && !check.allows_parent(&lock, block))
+            })
+        };
+        let refusal_count = voted_blocks.filter(is_refusing).count();
+        (refusal_count <= committee.get_fault_count(), block.view, Reverse(refusal_count), *block)
+    };
+    let descendants = candidates.iter().copied().filter(|block| tree.is_ancestor(&certified, block));
+    let usable_blocks = Vec::from_iter(descendants.filter(keeps_witnessed_anchors));
+    let base = list_leaves(&tree, &usable_blocks).max_by_key(get_preference).unwrap_or(certified);
+    // The lost disks can hold witness votes for any of the candidates.
+    let voted_blocks = Vec::from_iter(list_leaves(&tree, &candidates).filter_map(|block| tree.get_parent(&block.hash)));
     Ok(ReadmissionPlan {
         base,
         certified,
         view,
-        locked_anchors: merge_locked_anchors(context, &head.state, &witnessed_locks, reports),
+        locked_anchors: merge_locked_anchors(context, &head.state, &witnessed_locks, &voted_blocks, reports),
         conflicting_blocks: candidates.into_iter().filter(|block| !tree.is_ancestor(block, &base)).collect(),
         is_quorum_wiped: group_by_satellite(&requests).count() >= committee.get_quorum_size(),
         requests,
@@ -161,6 +188,33 @@ fn merge_reported_blocks(
         }
     }
     tree
+}
+
+/// Lists those of `blocks` from which no other of them descends.
+fn list_leaves(tree: &BlockTree, blocks: &[BlockId]) -> impl Iterator<Item = BlockId> {
+    let ancestries = blocks.iter().flat_map(|block| tree.list_ancestry(&block.hash).skip(1));
+    let ancestors = BTreeSet::from_iter(ancestries.map(|node| node.id));
+    blocks.iter().copied().filter(move |block| !ancestors.contains(block))
+}
+
+/// Returns the block of the newest valid witness vote of each satellite that `requests` do not name.
+fn merge_intact_votes(
+    context: &CryptoContext,
+    committee: &Committee,
+    requests: &[ReadmittedRequest],
+    reports: &[RecoveryReport],
+) -> BTreeMap<NodeId, BlockId> {
+    let mut blocks = BTreeMap::new();
+    for Vote { statement, voter, signature } in reports.iter().flat_map(|report| &report.witness_votes) {
+        if statement.phase == Phase::Witness
+            && requests.iter().all(|request| request.satellite != *voter)
+            && blocks.get(voter) < Some(&statement.block)
+            && committee.get_keys(*voter).is_some_and(|keys| context.verify_bls(&keys.bls, statement, signature))
+        {
+            blocks.insert(*voter, statement.block);
+        }
+    }
+    blocks
 }
 
 /// Counts the satellites that lost their disks before the block with `state` was built, and so never voted for it.
@@ -201,10 +255,12 @@ fn merge_witnessed_anchors(
 
 /// Returns valid anchors of each log, at most one per satellite, like the claims of a dispute. The witnessed one goes
 /// first. Then each report in turn adds its next largest, so that a faulty reporter cannot displace those of the others.
+/// The anchors of `voted_blocks` count as one more report.
 fn merge_locked_anchors(
     context: &CryptoContext,
     head: &RootState,
     witnessed_locks: &[CheckpointLock],
+    voted_blocks: &[Parent<'_>],
     reports: &[RecoveryReport],
 ) -> Vec<AnchorCertificate> {
     let committee = &head.registry.committee;
@@ -213,6 +269,8 @@ fn merge_locked_anchors(
     }
     let logs = Vec::from_iter(head.chain.logs.keys().filter_map(|&log| Some((log, head.get_active_validators(log)?))));
     let max_count = committee.members.len().min(MAX_LOCKED_ANCHOR_COUNT / logs.len().max(1));
+    let log_states = voted_blocks.iter().flat_map(|block| block.state.chain.logs.values());
+    let block_anchors = Vec::from_iter(log_states.filter_map(|state| state.certificate.clone()));
     let mut anchors = Vec::new();
     for (log, validators) in logs {
         let is_valid = |certificate: &&AnchorCertificate| {
@@ -222,8 +280,8 @@ fn merge_locked_anchors(
                 && certificate.verify(context, validators).is_ok()
         };
         let mut ranked_certificates = Vec::new();
-        for report in reports {
-            let claims = Claims::new(log, report.locked_anchors.iter().filter(is_valid).cloned());
+        for anchors in reports.iter().map(|report| &report.locked_anchors).chain([&block_anchors]) {
+            let claims = Claims::new(log, anchors.iter().filter(is_valid).cloned());
             ranked_certificates.extend(claims.certificates.into_iter().rev().enumerate());
         }
         ranked_certificates.sort_by_key(|(rank, _)| *rank);

@@ -1,6 +1,9 @@
 //! The voting rules on which safety rests, and the state that they keep on disk.
 
-use crate::{CheckpointLock, Parent, Position, get_first_view, lock::LockCheck, obsolete::FastMarks, tree::BlockTree};
+use crate::{
+    CheckpointLock, Parent, Position, cosigned::CosignedBranches, get_first_view, lock::LockCheck, obsolete::FastMarks,
+    tree::BlockTree,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
@@ -29,6 +32,7 @@ pub(crate) struct WitnessMarks {
     pub last_vote: Option<BlockId>,
     /// Only a later witness vote replaces a lock, and only a final head makes it obsolete.
     pub locks: BTreeMap<LogId, CheckpointLock>,
+    pub cosigned: CosignedBranches,
 }
 
 impl WitnessMarks {

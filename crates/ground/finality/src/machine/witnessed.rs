@@ -35,9 +35,9 @@ impl Finality {
     ) -> Result<Vec<ToGateway>, FinalityError> {
         self.check_log(request.claims.log)?;
         let claims = &request.claims.certificates;
-        // A closed log's request also lists one lock per satellite.
-        if claims.len() > 2 * self.get_snapshot().state.registry.committee.members.len() {
-            return Err(CertificateError::Malformed("the request has more than two claims per satellite").into());
+        // The committee of the dispute can have been larger than the current one.
+        if claims.len() > 2 * ResolutionRequest::get_max_claim_count(&self.get_snapshot().state.registry.committee) {
+            return Err(CertificateError::Malformed("the request has too many claims for the committee").into());
         }
         for claim in claims {
             self.handle_certificate(view, CheckpointCertificate::Anchor(claim.clone()))?;

@@ -11,12 +11,17 @@ impl Replica {
         let unresolved =
             self.tree.get_tip().state.list_active_disputes().filter(|(log, _)| !self.pool.has_resolution(*log));
         let unruled = self.list_undecided_tails().filter(|(log, _)| !self.pool.has_ruling(*log));
-        let create_request = |(log, state): (LogId, &LogState)| {
-            let exceptions = self.list_denials(log).filter_map(|signed| signed.denial.exception.as_ref());
-            let certificates = state.dispute.get_claims().iter().chain(exceptions).cloned();
-            ResolutionRequest { start_size: state.get_size(), claims: Claims::new(log, certificates) }
-        };
+        let unresolved = unresolved.map(|(log, state)| (state, Claims::new(log, state.dispute.get_claims().to_vec())));
+        let unruled = unruled.filter_map(|(log, state)| Some((state, self.find_denial_exceptions(log)?)));
+        let create_request =
+            |(state, claims): (&LogState, _)| ResolutionRequest { start_size: state.get_size(), claims };
         unresolved.chain(unruled).map(create_request).collect()
+    }
+
+    /// Lists the consecutive anchors of `log` that this satellite has witness-voted for in each earlier view, as far as
+    /// they can be root-final beyond the final head.
+    pub fn list_cosigned_branches(&self, log: LogId) -> impl Iterator<Item = &[Anchor]> {
+        self.vote_state.witness.cosigned.list_branches(log)
     }
 
     pub fn get_checkpoint_lock(&self, log: LogId) -> Option<&CheckpointLock> {
@@ -26,7 +31,12 @@ impl Replica {
     /// Adds a validator's unverified answer to a [`ResolutionRequest`].
     pub fn submit_resolution(&mut self, now: MissionTime, resolution: Resolution) {
         self.set_time(now);
-        self.form_ruling(resolution.log, &resolution.anchors);
+        let committee = self.find_denying_committee(resolution.log);
+        if committee
+            .is_some_and(|committee| resolution.anchors.len() <= ResolutionRequest::get_max_claim_count(committee))
+        {
+            self.form_ruling(resolution.log, &resolution.anchors);
+        }
         self.submit_item(now, Item::Resolution(Arc::new(resolution)));
     }
 
@@ -45,11 +55,11 @@ impl Replica {
     pub(super) fn prune_denials(&mut self) {
         let logs = Vec::from_iter(self.list_undecided_tails().map(|(log, _)| log));
         self.denials.retain(|log, _| logs.contains(log));
-        logs.into_iter().for_each(|log| self.form_ruling(log, &[]));
+        logs.into_iter().for_each(|log| self.form_own_ruling(log));
     }
 
     pub(super) fn receive_denial(&mut self, signed: &Arc<SignedDenial>) -> Outcome {
-        let Denial { log, exception } = &signed.denial;
+        let log = &signed.denial.log;
         let head = self.get_final_state();
         let (Some(state), Some(validators)) = (head.chain.logs.get(log), head.registry.get_validators(*log)) else {
             return Ok(Verdict::Deferred);
@@ -62,12 +72,12 @@ impl Replica {
             return Ok(Verdict::Ignored);
         }
         signed.verify(&self.context, committee)?;
-        if let Some(certificate) = exception {
-            let checkpoint = certificate.statement.checkpoint;
-            if checkpoint.log != *log || checkpoint.size <= state.get_size() {
-                return Err(CertificateError::Malformed("the exception of a denial is not in the log's tail").into());
+        signed.denial.check_structure(committee, *log, state.get_size()).map_err(StateError::from)?;
+        for certificate in signed.denial.list_certificates() {
+            let mut verified = self.list_denials(*log).flat_map(|known| known.denial.list_certificates());
+            if !verified.any(|known| known == certificate) {
+                certificate.verify(&self.context, validators)?;
             }
-            certificate.verify(&self.context, validators)?;
         }
         self.insert_denial(Arc::clone(signed));
         Ok(Verdict::Accepted)
@@ -84,13 +94,8 @@ impl Replica {
         logs.filter(|(_, state)| state.is_tail_undecided())
     }
 
-    /// Returns the committee of the dispute, if the tail of `log` is undecided in the final head.
     fn find_denying_committee(&self, log: LogId) -> Option<&Hashed<Committee>> {
-        let (_, state) = self.list_undecided_tails().find(|(undecided_log, _)| *undecided_log == log)?;
-        let Dispute::Disputed { committee_hash, .. } = state.dispute else { return None };
-        let later_committees = self.get_snapshot().handovers.iter().map(|handover| &handover.committee);
-        let mut committees = later_committees.rev().chain([&self.config.genesis.registry.committee]);
-        committees.find(|committee| committee.get_hash() == committee_hash)
+        self.get_snapshot().find_denying_committee(&self.config.genesis, log)
     }
 
     fn list_denials(&self, log: LogId) -> impl Iterator<Item = &SignedDenial> {
@@ -101,19 +106,24 @@ impl Replica {
         self.denials.get(&log).is_some_and(|denials| denials.contains_key(&signer))
     }
 
-    /// The closing is final, so no later witness vote of this satellite changes its lock on `log`.
+    /// The closing is final, so no later witness vote of this satellite changes its lock on `log`. A satellite that has
+    /// left the committee since signs too.
     fn sign_denial(&mut self, log: LogId) {
         let node = self.config.node;
-        if !self.is_voting() || self.has_denial(log, node) {
+        if self.vote_state.is_rejoining || !self.has_exchanged_state || self.has_denial(log, node) {
             return;
         }
+        let Some(committee) = self.find_denying_committee(log) else { return };
+        let Some(keys) = committee.get_keys(node) else { return };
         let exception = match self.get_checkpoint_lock(log) {
             Some(CheckpointLock::Unknown { .. }) => return,
-            Some(CheckpointLock::Anchor { certificate, .. }) => Some(certificate.clone()),
+            Some(CheckpointLock::Anchor { certificate, .. }) => {
+                let anchors = self.list_cosigned_branches(log).flatten();
+                let cosigned = Claims::new(log, anchors.map(|anchor| anchor.certificate.clone())).certificates;
+                let is_within_limit = cosigned.len() <= Denial::get_max_cosigned_count(committee);
+                Some(DenialException { lock: certificate.clone(), cosigned: is_within_limit.then_some(cosigned) })
+            }
             None => None,
-        };
-        let Some(keys) = self.find_denying_committee(log).and_then(|committee| committee.get_keys(node)) else {
-            return;
         };
         let Some(signer) = self.config.signers.iter().find(|signer| signer.get_ed25519_key() == keys.ed25519) else {
             return;
@@ -127,31 +137,63 @@ impl Replica {
         let log = signed.denial.log;
         self.denials.entry(log).or_default().insert(signed.signer, signed);
         self.revision += 1;
-        self.form_ruling(log, &[]);
+        self.form_own_ruling(log);
     }
 
-    /// Adds a ruling for the shortest prefix of the unverified `anchors` that a quorum of denials supports, if any.
-    fn form_ruling(&mut self, log: LogId, anchors: &[Anchor]) {
-        let Some(committee) = self.find_denying_committee(log) else { return };
-        // Each satellite accounts for at most one claim and one exception.
-        if self.pool.has_ruling(log) || anchors.len() > 2 * committee.members.len() {
-            return;
+    /// Returns the checkpoints that a ruling on `log` may have to link: the locks, and the smallest undenied ones, which
+    /// several branches can share. Returns `None` if there is none.
+    fn find_denial_exceptions(&self, log: LogId) -> Option<Claims> {
+        let tally = DenialTally::new(self.list_denials(log), &[]);
+        let mut undenied = Claims::new(log, tally.list_undenied(self.find_denying_committee(log)?).cloned());
+        undenied.certificates.truncate(MAX_COSIGNED_COUNT);
+        let claims = Claims::new(log, self.list_denial_locks(log).cloned().chain(undenied.certificates));
+        (!claims.certificates.is_empty()).then_some(claims)
+    }
+
+    fn list_denial_locks(&self, log: LogId) -> impl Iterator<Item = &AnchorCertificate> {
+        self.list_denials(log).filter_map(|signed| signed.denial.get_lock())
+    }
+
+    /// Adds a ruling that needs no holder of `log`: one that orphans the tail, or keeps a branch that this node cosigned.
+    fn form_own_ruling(&mut self, log: LogId) {
+        self.form_ruling(log, &[]);
+        for anchors in Vec::from_iter(self.list_cosigned_branches(log).map(<[_]>::to_vec)) {
+            self.form_ruling(log, &anchors);
         }
-        let create_ruling = |anchors: &[Anchor]| {
-            let denials = self.list_denials(log).filter(|signed| signed.denial.supports_branch(anchors));
-            Ruling {
-                log,
-                anchors: anchors.to_vec(),
-                denials: denials.cloned().collect(),
-                committee: (committee.epoch != self.get_epoch()).then(|| committee.clone()),
-            }
-        };
-        let claims = self.get_final_state().chain.logs[&log].dispute.get_claims();
-        let mut rulings = (0..=anchors.len()).map(|anchor_count| create_ruling(&anchors[..anchor_count]));
-        if let Some(ruling) = rulings.find(|ruling| ruling.check_support(committee, claims).is_ok())
+    }
+
+    /// Adds a ruling for the shortest prefix of the unverified `anchors` that the denials decide for, if any.
+    fn form_ruling(&mut self, log: LogId, anchors: &[Anchor]) {
+        if !self.pool.has_ruling(log)
+            && let Some(ruling) = self.build_ruling(log, anchors)
             && let Verdict::Invalid(error) = self.receive_item(&Item::Ruling(Arc::new(ruling)))
         {
             tracing::warn!(node = %self.config.node, %log, %error, "rejected the anchors for a ruling");
         }
+    }
+
+    fn build_ruling(&self, log: LogId, anchors: &[Anchor]) -> Option<Ruling> {
+        let committee = self.find_denying_committee(log)?;
+        let is_decided = |anchors: &[Anchor]| DenialTally::new(self.list_denials(log), anchors).is_decided(committee);
+        let prefixes = Vec::from_iter((0..=anchors.len()).map(|anchor_count| &anchors[..anchor_count]));
+        let anchors = *prefixes.get(prefixes.partition_point(|prefix| !is_decided(prefix)))?;
+
+        let is_lock = |anchor: &&Anchor| {
+            self.list_denial_locks(log).any(|lock| lock.statement.checkpoint == *anchor.get_checkpoint())
+        };
+        let locks = Vec::from_iter(anchors.iter().filter(is_lock).cloned());
+        let tally = DenialTally::new(self.list_denials(log), &locks);
+        let is_needed = |anchor: &Anchor| {
+            let mut undenied = tally.list_undenied(committee);
+            is_lock(&anchor) || undenied.any(|undenied| undenied.statement.checkpoint == *anchor.get_checkpoint())
+        };
+        let merge_run =
+            |run: &[Anchor]| run[1..].iter().try_fold(run[0].clone(), |merged, next| merged.merge(next).ok());
+        Some(Ruling {
+            log,
+            anchors: anchors.split_inclusive(is_needed).map(merge_run).collect::<Option<_>>()?,
+            denials: self.list_denials(log).cloned().collect(),
+            committee: (committee.epoch != self.get_epoch()).then(|| committee.clone()),
+        })
     }
 }

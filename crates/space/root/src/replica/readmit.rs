@@ -1,7 +1,7 @@
 //! Acts on a readmission while it is pending, since the root cannot finalize it before.
 
 use super::Replica;
-use crate::{CheckpointLock, Item, Position, RecoveryReport, lock::LockCheck, safety::get_view_end};
+use crate::{CheckpointLock, Item, Position, RecoveryReport, safety::get_view_end};
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -12,7 +12,8 @@ impl Replica {
             _ => None,
         });
         let mut locked_anchors = Vec::new();
-        for certificate in self.list_known_locks().iter().filter_map(CheckpointLock::get_certificate) {
+        let locks = [self.list_held_locks(), self.list_readmitted_locks()].concat();
+        for certificate in locks.iter().filter_map(CheckpointLock::get_certificate) {
             if !locked_anchors.contains(certificate) {
                 locked_anchors.push(certificate.clone());
             }
@@ -23,6 +24,7 @@ impl Replica {
             witnessed_anchors: logs.filter_map(|&log| self.get_witnessed_block()?.get_anchor(log)).collect(),
             blocks: nodes.into_iter().map(|node| Arc::clone(&node.signed)).collect(),
             locked_anchors,
+            witness_votes: self.list_newest_votes(Phase::Witness).copied().collect(),
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| (**certificate).clone()),
             view_certificate: self.view_certificate.as_deref().cloned(),
             rejoins: rejoins.collect(),
@@ -87,54 +89,21 @@ impl Replica {
     }
 
     /// Returns the base of the newest readmission, until a certificate covers or overrules it. It is no stored lock, so
-    /// governance can replace a base that its reporter withholds.
+    /// governance can replace a base that its reporter withholds or that intact satellites refuse. Their refusals must not
+    /// move it: `f` of them can be false, and the others do not show that it is not final.
     pub(super) fn find_readmitted_base(&self) -> Option<BlockId> {
         let &Readmission { base, view, .. } = self.list_readmissions().last()?;
         let certified = self.get_certified(Phase::Prepare);
-        if certified.view > base.view || base.view > view || certified.height >= base.height {
-            return None;
-        }
-        if self.tree.contains_block(&base) { self.find_extendable_base(base) } else { Some(base) }
+        let lock = self.get_highest_block_lock();
+        // A block can be final although a rival has a certificate of an earlier view.
+        let is_overruled =
+            lock.view >= base.view && self.tree.contains_block(&base) && self.tree.is_conflict(&base, &lock);
+        (base.view <= view && Position::from(certified) < base.into() && !is_overruled).then_some(base)
     }
 
-    /// Returns `base`, unless more than `f` satellites report locks that refuse every child of it, which would stop the
-    /// root for good. It then returns the block above the certified one that keeps the most of the chain of `base`.
-    fn find_extendable_base(&self, base: BlockId) -> Option<BlockId> {
-        let check = LockCheck { tree: &self.tree, view: self.view, certified: self.get_justified_base() };
-        let reports =
-            || self.lock_reports.values().filter(|signed| !self.is_from_lost_disk(signed)).map(|signed| &signed.report);
-        let adopted_locks = self.list_readmitted_locks();
-        let is_extendable = |block: &BlockId| {
-            let parent = self.tree.get_parent(&block.hash).expect("the tree contains each candidate");
-            let is_refusing = |lock| check.may_be_binding(lock) && !check.allows_parent(lock, parent);
-            let refusal_count = reports().filter(|report| report.locks.iter().any(is_refusing)).count();
-            // Governance has vouched only for `base`, so no other block may supersede an adopted lock.
-            refusal_count <= self.get_committee().get_fault_count()
-                && (*block == base || !adopted_locks.iter().any(is_refusing))
-        };
-        let ancestry = self.tree.list_ancestry(&base.hash).map(|node| node.id);
-        ancestry.take_while(|ancestor| ancestor.height > check.certified.id.height).find_map(|ancestor| {
-            let locked_blocks = reports().flat_map(|report| &report.locks).map(CheckpointLock::get_block);
-            let descendants = locked_blocks
-                .filter(|block| self.tree.contains_block(block) && self.tree.is_ancestor(&ancestor, block));
-            std::iter::once(ancestor).chain(descendants).find(is_extendable)
-        })
-    }
-
-    /// Such a report lists locks that its signer no longer holds.
-    fn is_from_lost_disk(&self, signed: &crate::SignedLockReport) -> bool {
-        self.list_readmissions().any(|readmission| {
-            signed.report.version.view <= readmission.view
-                && readmission.requests.iter().any(|request| request.satellite == signed.signer)
-        })
-    }
-
-    /// Returns whether the tip keeps the base of a readmission. A lock that conflicts with the base takes precedence.
+    /// Returns whether the tip keeps the base of a readmission, or else the certified block, which replaces it.
     pub(super) fn respects_readmitted_base(&self) -> bool {
-        self.find_readmitted_base().is_none_or(|base| {
-            self.tree.is_on_tip_chain(&base)
-                || (self.tree.contains_block(&base) && self.tree.is_conflict(&base, &self.get_highest_block_lock()))
-        })
+        self.tree.is_on_tip_chain(&self.find_readmitted_base().unwrap_or(self.get_certified(Phase::Prepare)))
     }
 
     /// Returns whether readmitted satellites wait for the end of the current view.

@@ -32,10 +32,9 @@ impl Replica {
         if tip.view == self.view {
             return tip;
         }
-        let check = self.create_base_check();
         let mut locks = self.list_known_locks();
-        locks.retain(|lock| check.may_be_binding(lock));
-        let is_allowed = |parent: &Parent<'_>| locks.iter().all(|lock| check.allows_parent(lock, *parent));
+        locks.retain(|(lock, check)| check.may_be_binding(lock));
+        let is_allowed = |parent: &Parent<'_>| locks.iter().all(|(lock, check)| check.allows_parent(lock, *parent));
         let mut candidates = [tip, highest_voted].into_iter().filter_map(|block| self.tree.get_parent(&block.hash));
         candidates.find(is_allowed).map_or(base, |parent| parent.id)
     }
@@ -67,21 +66,20 @@ impl Replica {
     /// Lists the claims of the view's first block, which extends the tip.
     pub(super) fn list_claims(&self) -> Vec<Item> {
         let tip = self.tree.get_tip();
-        let check = self.create_base_check();
-        let mut locks_by_log: BTreeMap<LogId, Vec<CheckpointLock>> = BTreeMap::new();
-        for lock in self.list_known_locks().into_iter().filter(|lock| lock.is_larger_than(tip.state)) {
-            locks_by_log.entry(lock.get_log()).or_default().push(lock);
+        let mut locks_by_log: BTreeMap<LogId, Vec<_>> = BTreeMap::new();
+        for (lock, check) in self.list_known_locks().into_iter().filter(|(lock, _)| lock.is_larger_than(tip.state)) {
+            locks_by_log.entry(lock.get_log()).or_default().push((lock, check));
         }
         let mut items = Vec::new();
         for (log, locks) in locks_by_log {
             let Some(state) = tip.state.chain.logs.get(&log) else { continue };
-            if !state.is_disputed() && !locks.iter().any(|lock| check.may_be_binding(lock)) {
+            if !state.is_disputed() && !locks.iter().any(|(lock, check)| check.may_be_binding(lock)) {
                 continue;
             }
             // Once the dispute is certified, every larger lock binds.
             let mut certificates: Vec<AnchorCertificate> = Vec::new();
-            for candidate in locks.iter().filter_map(CheckpointLock::get_certificate).chain(state.dispute.get_claims())
-            {
+            let locked_certificates = locks.iter().filter_map(|(lock, _)| lock.get_certificate());
+            for candidate in locked_certificates.chain(state.dispute.get_claims()) {
                 if certificates.iter().all(|known| known.statement.checkpoint != candidate.statement.checkpoint) {
                     certificates.push(candidate.clone());
                 }
@@ -95,8 +93,17 @@ impl Replica {
         items
     }
 
-    /// Lists each satellite's newest known lock on each log, and then the locks whose holders are unknown.
-    pub(super) fn list_known_locks(&self) -> Vec<CheckpointLock> {
+    /// Lists the locks, each with the check that its holder applies. Only an adopted lock takes a readmission's base for
+    /// certified.
+    fn list_known_locks(&self) -> Vec<(CheckpointLock, LockCheck<'_>)> {
+        let base_check = self.create_base_check();
+        let certified = self.tree.get_parent(&self.get_highest_block_lock().hash).expect("the tree keeps the lock");
+        let held_locks = self.list_held_locks().into_iter().map(|lock| (lock, LockCheck { certified, ..base_check }));
+        held_locks.chain(self.list_readmitted_locks().into_iter().map(|lock| (lock, base_check))).collect()
+    }
+
+    /// Lists each satellite's newest known lock on each log, and then those of the witness certificate's signers.
+    pub(super) fn list_held_locks(&self) -> Vec<CheckpointLock> {
         let list_block_locks = |block: BlockId| {
             let node = self.tree.get_node(&block.hash);
             node.into_iter().flat_map(|node| CheckpointLock::list_witnessed(node.as_parent()))
@@ -113,6 +120,6 @@ impl Replica {
             }
         }
         let witnessed = list_block_locks(self.get_certified(Phase::Witness));
-        newest_locks.into_values().chain(witnessed).chain(self.list_readmitted_locks()).collect()
+        newest_locks.into_values().chain(witnessed).collect()
     }
 }

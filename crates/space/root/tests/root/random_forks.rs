@@ -66,6 +66,20 @@ impl ForkedRun {
         &self.network.replicas[&PEER].get_final_state().chain.logs[&log]
     }
 
+    fn is_tail_undecidable(&self) -> bool {
+        let mut locks = Vec::new();
+        for replica in self.network.replicas.values().filter(|replica| replica.is_voting()) {
+            match replica.get_checkpoint_lock(self.log).map(CheckpointLock::get_certificate) {
+                None => locks.push(""),
+                Some(Some(certificate)) => locks.push(&self.branches[&certificate.statement.checkpoint.root]),
+                Some(None) => {}
+            }
+        }
+        let closing_branch = &self.branches[&self.get_final_log(self.log).get_checkpoint(self.log).root];
+        println!("the tail beyond {closing_branch:?} is undecided with the locks {locks:?}");
+        is_tail_undecidable(self.network.forge.genesis.registry.committee.members.len(), closing_branch, &locks)
+    }
+
     /// Checks that the root-final checkpoints lie on one branch, and that the closing has orphaned none.
     fn check_root_final_checkpoints(&self) {
         let checkpoints = self.network.root_final_checkpoints.iter().filter(|checkpoint| checkpoint.log == self.log);
@@ -143,6 +157,7 @@ fn run_seed(seed: u64) -> (bool, DisputeStatus) {
         run.run_for_hour();
     }
     run.check_root_final_checkpoints();
+    assert!(!run.get_final_log(log).is_disputed() || run.is_tail_undecidable(), "a decidable tail has no ruling");
     (run.has_had_dispute, run.get_final_log(log).dispute.get_status())
 }
 

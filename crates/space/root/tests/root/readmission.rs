@@ -183,6 +183,7 @@ fn plan_from_the_highest_valid_report() {
             view_certificate: Some(Arc::unwrap_or_clone(certificate)),
             rejoins: rejoins.clone(),
             locked_anchors: Vec::new(),
+            witness_votes: Vec::new(),
             witnessed_anchors: Vec::new(),
             blocks: Vec::new(),
         }

@@ -1,6 +1,6 @@
 //! One production replica as a memoized automaton, and the actions with which the adversary drives it.
 
-use super::{REJOIN_KINDS, log_change::find_branch, shape::BlockKind, tree::*};
+use super::{REJOIN_KINDS, log_change::FORKED_CENTER_INDEX, shape::BlockKind, tree::*};
 use crate::forge::*;
 use orbital_protocol::*;
 use orbital_root::*;
@@ -50,8 +50,8 @@ pub struct History {
     /// Per phase, a bit for each block that a vote counts for.
     supported_blocks: [u32; Phase::Witness as usize + 1],
     reports: BTreeSet<Report>,
-    /// The exception of each denial of the forked log's tail. An empty branch stands for no exception.
-    pub exceptions: BTreeSet<&'static str>,
+    /// The encoded denials of the forked log's tail.
+    pub denials: BTreeSet<Vec<u8>>,
     is_wiped: bool,
 }
 
@@ -105,7 +105,7 @@ impl<'a> Automaton<'a> {
             node,
             supported_blocks: Default::default(),
             reports: BTreeSet::new(),
-            exceptions: BTreeSet::new(),
+            denials: BTreeSet::new(),
             is_wiped: false,
         };
         self.intern_state(self.tree.forge.start_node(node, StoredState::Provisioned), None, history)
@@ -130,8 +130,7 @@ impl<'a> Automaton<'a> {
             match message {
                 Message::Reports(reports) => history.reports.extend(reports.iter().map(|signed| signed.report)),
                 Message::Denial(signed) => {
-                    let exception = signed.denial.exception.as_ref();
-                    history.exceptions.insert(exception.map_or("", |lock| find_branch(&lock.statement.checkpoint)));
+                    history.denials.insert(codec::encode(&signed.denial));
                 }
                 _ => {}
             }
@@ -328,5 +327,6 @@ fn summarize_replica(replica: &Replica) -> (Hash, Vec<Message>) {
     // The summary shows whether there is a proof, and which one it is has no effect either.
     messages.retain(|message| !matches!(message, Message::Equivocation(_)));
     let locks = Vec::from_iter(replica.list_checkpoint_locks());
-    (Hash::compute(&codec::encode(&(&messages, replica.get_voting_status() as u8, locks))), messages)
+    let cosigned = Vec::from_iter(replica.list_cosigned_branches(get_log(FORKED_CENTER_INDEX)));
+    (Hash::compute(&codec::encode(&(&messages, replica.get_voting_status() as u8, locks, cosigned))), messages)
 }

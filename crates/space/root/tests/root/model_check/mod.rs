@@ -12,6 +12,7 @@
 
 mod automaton;
 mod log_change;
+mod readmission;
 mod resumption;
 mod root_finality;
 mod search;

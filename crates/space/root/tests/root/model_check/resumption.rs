@@ -4,24 +4,26 @@
 //! under a key of its own, and the replicas receive certificates but no single votes.
 
 use super::{log_change::*, shape::BlockKind, tree::*};
-use crate::{branch::create_branch, forge::*};
+use crate::{branch::*, forge::*};
 use orbital_protocol::*;
 use orbital_root::*;
 use std::sync::Arc;
 
 /// The honest views are above those of every tree.
-const HONEST_TERM: u32 = 10;
+pub const HONEST_TERM: u32 = 10;
 /// No tree holds an anchor of this center, or a block of its gateway.
 const PROPOSER_CENTER_INDEX: u16 = super::CENTER_COUNT - 1;
 /// Bounds a view in which the replicas never stop changing.
 const MAX_EXCHANGE_COUNT: usize = 40;
 
-struct Resumption<'a> {
+#[derive(Clone)]
+pub struct Resumption<'a> {
     tree: &'a ModelTree<'a>,
-    gateway: Replica,
+    pub gateway: Replica,
     satellites: Vec<Participant>,
 }
 
+#[derive(Clone)]
 struct Participant {
     node: NodeId,
     /// The satellite under whose key the gateway receives its signatures.
@@ -59,14 +61,7 @@ pub fn resume_root(
     if has_false_report {
         resumption.send_false_report();
     }
-    resumption.gateway.submit_item(MissionTime::ZERO, tree.forge.create_anchor(get_log(PROPOSER_CENTER_INDEX), 0, 8));
-    for term in HONEST_TERM..=HONEST_TERM + u32::from(tree.has_witness_votes()) {
-        if resumption.run_view(View { term, rank: PROPOSER_CENTER_INDEX + 1 }) {
-            let head = Arc::clone(resumption.gateway.get_snapshot());
-            return Ok(ResumedRoot { head, has_failed_view: term > HONEST_TERM });
-        }
-    }
-    Err(resumption.list_statuses())
+    resumption.resume_root(HONEST_TERM)
 }
 
 fn lacks_lock(replica: &Replica, log: LogId) -> bool {
@@ -82,7 +77,29 @@ fn start_gateway(forge: &Forge) -> Replica {
     gateway
 }
 
-impl Resumption<'_> {
+impl<'a> Resumption<'a> {
+    pub fn with_distinct_keys(tree: &'a ModelTree<'a>, replicas: impl Iterator<Item = (NodeId, Replica)>) -> Self {
+        let satellites = replicas.map(|(node, replica)| Participant { node, alias: node, replica }).collect();
+        Self { tree, gateway: start_gateway(tree.forge), satellites }
+    }
+
+    pub fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.satellites.iter().map(|satellite| &satellite.replica)
+    }
+
+    /// See [`resume_root`].
+    pub fn resume_root(&mut self, first_term: u32) -> Result<ResumedRoot, Vec<Status>> {
+        let anchor = self.tree.forge.create_anchor(get_log(PROPOSER_CENTER_INDEX), 0, 8);
+        self.gateway.submit_item(MissionTime::ZERO, anchor);
+        for term in first_term..=first_term + u32::from(self.tree.has_witness_votes()) {
+            if self.run_view(View { term, rank: PROPOSER_CENTER_INDEX + 1 }) {
+                let head = Arc::clone(self.gateway.get_snapshot());
+                return Ok(ResumedRoot { head, has_failed_view: term > first_term });
+            }
+        }
+        Err(self.list_statuses())
+    }
+
     /// Returns whether the root has resumed. A committee change does not end the view.
     fn run_view(&mut self, view: View) -> bool {
         // A status does not show reports and denials, whose effect takes one more exchange.
@@ -120,9 +137,7 @@ impl Resumption<'_> {
             CheckpointLock::Anchor { block, certificate },
             CheckpointLock::Unknown { block, log: get_log(HONEST_CENTER_INDEX) },
         ];
-        let report = LockReport { committee_epoch, version: ReportVersion { view, has_equivocation: false }, locks };
-        let signature = self.tree.sign_ed25519(committee_epoch, signer, &report);
-        let message = Message::LockReport(Arc::new(SignedLockReport { report, signer, signature }));
+        let message = self.tree.sign_lock_report(committee_epoch, signer, view, locks);
         deliver(&mut self.gateway, message.clone());
         assert!(list_messages(&self.gateway).contains(&message), "the gateway must accept {message:?}");
     }
@@ -146,8 +161,7 @@ impl Resumption<'_> {
         get_branch(self.gateway.get_final_state(), get_log(HONEST_CENTER_INDEX)) == HONEST_BRANCH
     }
 
-    /// An active dispute can be closed. A tail can be decided if the locks of a quorum are prefixes of one branch that
-    /// extends the log, and that a claim or more than `f` of those locks name.
+    /// An active dispute can always be closed.
     fn has_decidable_dispute(&self) -> bool {
         let log = get_log(FORKED_CENTER_INDEX);
         let state = &self.gateway.get_final_state().chain.logs[&log];
@@ -161,17 +175,7 @@ impl Resumption<'_> {
         };
         let replicas = self.satellites.iter().map(|satellite| &satellite.replica);
         let locks = Vec::from_iter(replicas.filter(|replica| !lacks_lock(replica, log)).map(find_locked_branch));
-        if locks.iter().filter(|lock| lock.is_empty()).count() >= QUORUM_SIZE {
-            return true;
-        }
-        FORKED_BRANCHES.into_iter().any(|branch| {
-            let supports_branch = |lock: &&&str| branch.starts_with(**lock);
-            let mut claims = state.dispute.get_claims().iter();
-            branch.starts_with(find_branch(&state.get_checkpoint(log)))
-                && locks.iter().filter(supports_branch).count() >= QUORUM_SIZE
-                && (claims.any(|claim| find_branch(&claim.statement.checkpoint) == branch)
-                    || locks.iter().filter(|lock| **lock == branch).count() > SATELLITE_COUNT - QUORUM_SIZE)
-        })
+        !is_tail_undecidable(SATELLITE_COUNT, find_branch(&state.get_checkpoint(log)), &locks)
     }
 
     fn run_honest_validators(&mut self) {
@@ -203,7 +207,7 @@ impl Resumption<'_> {
     }
 
     /// The gateway sends all that it has to each satellite, and receives all that the satellite has.
-    fn exchange_messages(&mut self) {
+    pub fn exchange_messages(&mut self) {
         let gateway_messages = list_messages(&self.gateway);
         for satellite in &mut self.satellites {
             for message in &gateway_messages {

@@ -7,12 +7,12 @@ use super::{
     log_change::*,
     tree::*,
 };
-use crate::forge::*;
+use crate::{branch::is_consistent, forge::*};
 use orbital_protocol::*;
 use std::collections::{BTreeSet, HashMap};
 
-/// The exceptions of the denials that each honest satellite has signed. An empty branch stands for no exception.
-type Exceptions = [BTreeSet<&'static str>; 3];
+/// The encoded denials that each honest satellite has signed.
+type Denials = [BTreeSet<Vec<u8>>; 3];
 
 /// The anchors that a ruling can have, valid or not.
 const RULING_PATHS: &[&[&str]] = &[&[], &["a"], &["aa"], &["ab"], &["b"], &["a", "aa"], &["a", "ab"], &["b", "aa"]];
@@ -21,7 +21,7 @@ pub struct FinalityCheck<'a> {
     tree: &'a ModelTree<'a>,
     proofs: Vec<AnchorProof>,
     /// The branches at which a ruling can end the forked log, by closing block.
-    ruled_branches: HashMap<(usize, Exceptions), BTreeSet<&'static str>>,
+    ruled_branches: HashMap<(usize, Denials), BTreeSet<&'static str>>,
     pub has_witnessed_anchor: bool,
 }
 
@@ -62,8 +62,8 @@ impl<'a> FinalityCheck<'a> {
                 if !state.chain.logs[&proof.log].is_tail_undecided() {
                     continue;
                 }
-                let entry = self.ruled_branches.entry((block, histories.map(|history| history.exceptions.clone())));
-                let branches = entry.or_insert_with_key(|(_, exceptions)| list_rulings(self.tree, state, exceptions));
+                let entry = self.ruled_branches.entry((block, histories.map(|history| history.denials.clone())));
+                let branches = entry.or_insert_with_key(|(_, denials)| list_rulings(self.tree, state, denials));
                 if let Some(branch) = branches.iter().find(|branch| !branch.starts_with(proof.branch)) {
                     return Err(format!("a ruling for {branch:?} after final block {block} orphans {proof:?}"));
                 }
@@ -77,6 +77,25 @@ impl<'a> FinalityCheck<'a> {
         let mut proofs = self.list_available_proofs(histories).into_iter();
         let result = proofs.try_for_each(|proof| self.check_head(&proof, &head.head.header, &head.state));
         result.map_err(|error| format!("the final head after the resumption {error}"))
+    }
+
+    /// Checks a block after a readmission from `base`. It must keep each checkpoint of `reported_blocks` that a child of
+    /// `base` can keep.
+    pub fn check_readmitted_block(
+        &self,
+        histories: [&History; 3],
+        reported_blocks: &[usize],
+        base: usize,
+        header: &BlockHeader,
+        state: &RootState,
+    ) -> Result<(), String> {
+        let mut proofs = self.list_available_proofs(histories);
+        // The header of genesis is of no later view, so `base` may omit the checkpoint.
+        proofs.retain(|proof| {
+            reported_blocks.contains(&proof.block)
+                && self.check_head(proof, &self.tree.blocks[0].header, &self.tree.blocks[base].state).is_ok()
+        });
+        proofs.iter().try_for_each(|proof| self.check_head(proof, header, state))
     }
 
     fn list_available_proofs(&self, histories: [&History; 3]) -> Vec<AnchorProof> {
@@ -103,10 +122,6 @@ impl<'a> FinalityCheck<'a> {
         };
         Err(format!("{violation} {proof:?}"))
     }
-}
-
-fn is_consistent(left: &str, right: &str) -> bool {
-    left.starts_with(right) || right.starts_with(left)
 }
 
 fn list_anchor_proofs(tree: &ModelTree<'_>) -> Vec<AnchorProof> {
@@ -137,19 +152,17 @@ fn list_anchor_proofs(tree: &ModelTree<'_>) -> Vec<AnchorProof> {
 }
 
 /// Lists the branches at which any selection of the honest denials, with any Byzantine one, ends the forked log.
-fn list_rulings(tree: &ModelTree<'_>, state: &RootState, exceptions: &Exceptions) -> BTreeSet<&'static str> {
+fn list_rulings(tree: &ModelTree<'_>, state: &RootState, denials: &Denials) -> BTreeSet<&'static str> {
     let log = get_log(FORKED_CENTER_INDEX);
     let committee = tree.find_denying_committee(state);
-    let sign_denial = |signer: u16, exception: &str| {
-        let exception = (!exception.is_empty()).then(|| tree.forge.anchor_branch(log, 0, exception).certificate);
-        let denial = Denial { log, exception };
+    let sign_denial = |signer: u16, denial: Denial| {
         let signature = tree.sign_ed25519(committee.epoch, NodeId(signer), &denial);
         SignedDenial { denial, signer: NodeId(signer), signature }
     };
     let mut selections = vec![Vec::new()];
-    for (signer, exceptions) in (1..).zip(exceptions) {
+    for (signer, denials) in (1..).zip(denials) {
         let earlier_selections = selections.clone();
-        for denial in exceptions.iter().map(|exception| [sign_denial(signer, exception)]) {
+        for denial in denials.iter().map(|denial| [sign_denial(signer, codec::decode(denial).unwrap())]) {
             selections.extend(earlier_selections.iter().map(|denials| [&denials[..], &denial].concat()));
         }
     }
@@ -158,7 +171,7 @@ fn list_rulings(tree: &ModelTree<'_>, state: &RootState, exceptions: &Exceptions
         let Some(anchors) = link_branches(tree.forge, log, state.get_log_size(log), path.iter().copied()) else {
             continue;
         };
-        let byzantine_denial = [sign_denial(SATELLITE_COUNT as u16, path.last().unwrap_or(&""))];
+        let byzantine_denial = [sign_denial(SATELLITE_COUNT as u16, tree.forge.create_denial(log, path))];
         for honest_denials in &selections {
             let denials = [&honest_denials[..], &byzantine_denial].concat();
             let ruling = Ruling { log, anchors: anchors.clone(), denials, committee: Some(committee.clone()) };

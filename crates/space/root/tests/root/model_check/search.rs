@@ -15,6 +15,7 @@
 use super::{
     REJOIN_KINDS,
     automaton::{Action, Automaton, LocalState},
+    readmission::{ReadmittedRoot, list_readmitted_roots},
     resumption::resume_root,
     root_finality::FinalityCheck,
     tree::*,
@@ -39,6 +40,8 @@ pub enum Properties {
     /// Checks resumption from one state for each combination of the three satellites' signatures.
     SafetyAndSampledResumption,
     SafetyAndResumption,
+    /// Checks a readmission from every state.
+    SafetyAndReadmission,
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +50,9 @@ pub struct Coverage {
     pub resumption_count: usize,
     /// The resumptions that needed a second view.
     pub failed_view_count: usize,
+    pub readmission_count: usize,
+    /// The readmissions whose base the intact satellite refused.
+    pub second_draft_count: usize,
     pub witnessed_tree_count: usize,
     pub ruled_tree_count: usize,
 }
@@ -57,6 +63,8 @@ impl Coverage {
             state_count: self.state_count + other.state_count,
             resumption_count: self.resumption_count + other.resumption_count,
             failed_view_count: self.failed_view_count + other.failed_view_count,
+            readmission_count: self.readmission_count + other.readmission_count,
+            second_draft_count: self.second_draft_count + other.second_draft_count,
             witnessed_tree_count: self.witnessed_tree_count + other.witnessed_tree_count,
             ruled_tree_count: self.ruled_tree_count + other.ruled_tree_count,
         }
@@ -105,14 +113,17 @@ pub struct Model<'a> {
     resumed_states: HashSet<GlobalState>,
     resumption_count: usize,
     failed_view_count: usize,
+    /// By the state of the intact satellite, if there is one.
+    readmitted_roots: HashMap<Option<u32>, Vec<ReadmittedRoot>>,
     finality_check: FinalityCheck<'a>,
 }
 
 impl<'a> Model<'a> {
     pub fn new(tree: &'a ModelTree<'a>, properties: Properties) -> Self {
         // They multiply the states by about ten.
-        let has_optional_actions =
-            tree.has_witness_votes() && tree.shape.0.len() <= 2 && properties != Properties::SafetyAndResumption;
+        let has_optional_actions = tree.has_witness_votes()
+            && tree.shape.0.len() <= 2
+            && matches!(properties, Properties::Safety | Properties::SafetyAndSampledResumption);
         Self {
             tree,
             properties,
@@ -124,6 +135,7 @@ impl<'a> Model<'a> {
             resumed_states: HashSet::new(),
             resumption_count: 0,
             failed_view_count: 0,
+            readmitted_roots: HashMap::new(),
             finality_check: FinalityCheck::new(tree),
         }
     }
@@ -134,7 +146,7 @@ impl<'a> Model<'a> {
         let last_node = if shape.has_any_kind(REJOIN_KINDS) { WIPED_SATELLITE } else { INTACT_SATELLITE };
         let initial = [INTACT_SATELLITE, INTACT_SATELLITE, last_node]
             .map(|node| self.groups.intern_set([self.automaton.intern_initial_state(node)]));
-        let max_view_number = shape.0.iter().map(|spec| spec.view_number).max().unwrap();
+        let max_view_number = shape.get_max_view_number();
         let mut states = BTreeSet::from([initial]);
         let mut state_count = 0;
         if shape.has_joint_view_changes() {
@@ -149,8 +161,11 @@ impl<'a> Model<'a> {
         }
         let final_blocks = BTreeSet::from_iter(self.automaton.states.iter().map(|state| state.final_block));
         assert_eq!(final_blocks.len(), self.tree.blocks.len(), "some block of {shape:?} is final in no execution");
+        let readmitted_roots = self.readmitted_roots.values().flatten();
         Coverage {
             state_count,
+            readmission_count: readmitted_roots.clone().count(),
+            second_draft_count: readmitted_roots.filter(|root| root.needs_second_draft()).count(),
             resumption_count: self.resumption_count,
             failed_view_count: self.failed_view_count,
             witnessed_tree_count: self.finality_check.has_witnessed_anchor.into(),
@@ -181,6 +196,7 @@ impl<'a> Model<'a> {
             self.check_finality(global, &expansions);
             self.check_root_finality(global);
             self.check_resumption(global);
+            self.check_readmission(global);
             for (index, expansion) in expansions.iter().enumerate() {
                 for &successor in &expansion.successors {
                     let mut next = global;
@@ -219,7 +235,7 @@ impl<'a> Model<'a> {
         let find_final_block = |&state: &u32| self.tree.find_chain_block(self.automaton.get_state(state).final_block);
         let final_blocks = silent_states.iter().map(find_final_block).collect();
         let (representative, successors) = match self.properties {
-            Properties::Safety | Properties::SafetyAndSampledResumption => {
+            Properties::Safety | Properties::SafetyAndSampledResumption | Properties::SafetyAndReadmission => {
                 (self.groups.intern_set(silent_states), self.group_by_history(signed_states))
             }
             Properties::SafetyAndResumption => (group, self.select_earliest_states(signed_states, &actions)),
@@ -252,7 +268,7 @@ impl<'a> Model<'a> {
 
     fn check_resumption(&mut self, global: GlobalState) {
         let mut key = match self.properties {
-            Properties::Safety => return,
+            Properties::Safety | Properties::SafetyAndReadmission => return,
             Properties::SafetyAndSampledResumption => self.get_states(global).map(|state| state.history_index),
             Properties::SafetyAndResumption => global,
         };
@@ -286,6 +302,27 @@ impl<'a> Model<'a> {
         }
     }
 
+    fn check_readmission(&mut self, global: GlobalState) {
+        if self.properties != Properties::SafetyAndReadmission {
+            return;
+        }
+        let histories = global.map(|group| &self.automaton.get_state(self.groups.get_set(group)[0]).history);
+        let intact_states = global.map(|group| self.groups.get_set(group)).concat();
+        for intact_state in BTreeSet::from_iter(intact_states).into_iter().map(Some).chain([None]) {
+            let intact = intact_state.map(|state| self.automaton.get_state(state));
+            let entry = self.readmitted_roots.entry(intact_state);
+            for root in entry.or_insert_with(|| list_readmitted_roots(self.tree, intact.map(|state| &state.replica))) {
+                if let Err(violation) = root.check_histories(self.tree, &self.finality_check, histories) {
+                    let intact = intact.map(|state| &state.history);
+                    panic!(
+                        "{violation} with shape {:?}; histories: {histories:?}; intact: {intact:?}",
+                        self.tree.shape
+                    );
+                }
+            }
+        }
+    }
+
     fn check_root_finality(&mut self, global: GlobalState) {
         let histories = global.map(|group| &self.automaton.get_state(self.groups.get_set(group)[0]).history);
         if let Err(violation) = self.finality_check.check_histories(histories) {
@@ -299,7 +336,7 @@ impl<'a> Model<'a> {
         let highest = final_blocks().max().unwrap();
         for block in final_blocks() {
             assert!(
-                self.tree.shape.list_ancestry(highest).any(|ancestor| ancestor == block),
+                self.tree.shape.is_ancestor(block, highest),
                 "blocks {block} and {highest} of shape {:?} conflict and can both be final; histories: {:?}",
                 self.tree.shape,
                 self.get_states(global).map(|state| &state.history),

@@ -47,6 +47,15 @@ impl Shape {
         std::iter::successors(Some(block), |&block| Some(self.get_spec(block)?.parent))
     }
 
+    /// Returns whether `block` is `ancestor` or descends from it.
+    pub fn is_ancestor(&self, ancestor: usize, block: usize) -> bool {
+        self.list_ancestry(block).any(|block| block == ancestor)
+    }
+
+    pub fn get_max_view_number(&self) -> u16 {
+        self.0.iter().map(|spec| spec.view_number).max().unwrap()
+    }
+
     pub fn get_spec(&self, block: usize) -> Option<BlockSpec> {
         Some(self.0[block.checked_sub(1)?])
     }

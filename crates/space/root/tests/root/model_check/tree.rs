@@ -55,7 +55,7 @@ impl<'a> ModelTree<'a> {
         Some(tree)
     }
 
-    fn build_block(&self, spec: &BlockSpec, index: u16) -> Option<TestBlock> {
+    pub fn build_block(&self, spec: &BlockSpec, index: u16) -> Option<TestBlock> {
         let parent = &self.blocks[spec.parent];
         let head = CertifiedHeader { header: parent.header.clone(), certificate: None };
         let base = RootSnapshot { handovers: Vec::new(), head, state: parent.state.clone() };
@@ -112,6 +112,18 @@ impl<'a> ModelTree<'a> {
 
     pub fn sign_ed25519(&self, epoch: u32, satellite: NodeId, statement: &impl codec::Statement) -> Ed25519Signature {
         self.forge.fleet.context.sign_ed25519(&*self.create_signer(epoch, satellite), statement)
+    }
+
+    pub fn sign_lock_report(
+        &self,
+        committee_epoch: u32,
+        signer: NodeId,
+        view: View,
+        locks: Vec<CheckpointLock>,
+    ) -> Message {
+        let report = LockReport { committee_epoch, version: ReportVersion { view, has_equivocation: false }, locks };
+        let signature = self.sign_ed25519(committee_epoch, signer, &report);
+        Message::LockReport(Arc::new(SignedLockReport { report, signer, signature }))
     }
 
     fn create_signer(&self, epoch: u32, satellite: NodeId) -> Arc<dyn Signer> {

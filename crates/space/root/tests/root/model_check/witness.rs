@@ -93,6 +93,19 @@ fn resume_honest_log_after_equivocation() {
     }
 }
 
+#[test]
+fn keep_reported_finality_and_resume_after_readmission() {
+    let forked_trees: &[&[BlockRow]] = &[
+        &[(0, 1, Plain, &[Anchor("a")]), (0, 1, Plain, &[Anchor("b")])],
+        &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Anchor("b")])],
+        &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Claims(&["b"])])],
+    ];
+    let coverage = check_listed_trees(FORKED_CENTER_INDEX, Properties::SafetyAndReadmission, forked_trees);
+    assert!(coverage.second_draft_count > 0, "no base was refused");
+    let honest_trees: &[&[BlockRow]] = &[&[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Anchor("aa")])]];
+    check_listed_trees(HONEST_CENTER_INDEX, Properties::SafetyAndReadmission, honest_trees);
+}
+
 fn list_two_block_shapes(forked_changes: &'static [LogChange]) -> Vec<Shape> {
     let mut shapes = Vec::new();
     for changes in [[forked_changes, NO_CHANGES], [NO_CHANGES, HONEST_CHANGES]] {
@@ -144,4 +157,21 @@ fn check_two_logs_in_four_sampled_blocks() {
     let changes = [FORKED_CHANGES, HONEST_CHANGES];
     let space = ShapeSpace { block_count: 4, view_count: 3, kinds: ALL_KINDS, changes };
     check_shapes(Properties::SafetyAndSampledResumption, &space.draw_shapes(&FORGE, 60));
+}
+
+/// The honest log has no claims, after which more than `f` unknown locks would stop it until its closing.
+#[test]
+#[ignore = "takes many CPU-minutes; run after a change to the rules"]
+fn check_readmission_in_two_blocks_and_three_sampled_blocks() {
+    const HONEST_ANCHORS: &[LogChange] = &[&[], &[Anchor("a")], &[Anchor("aa")]];
+    let mut shapes = Vec::new();
+    for kinds in [&[][..], &[Closing]] {
+        for changes in [[BASIC_FORKED_CHANGES, NO_CHANGES], [NO_CHANGES, HONEST_ANCHORS]] {
+            shapes.extend(ShapeSpace { block_count: 2, view_count: 2, kinds, changes }.list_shapes(&FORGE));
+        }
+        let space =
+            ShapeSpace { block_count: 3, view_count: 3, kinds, changes: [BASIC_FORKED_CHANGES, HONEST_ANCHORS] };
+        shapes.extend(space.draw_shapes(&FORGE, 40));
+    }
+    check_shapes(Properties::SafetyAndReadmission, &shapes);
 }

@@ -2,19 +2,23 @@
 
 use super::*;
 
-fn sign_denial(signer: u16, exception: Option<&str>) -> SignedDenial {
-    let denial = Denial { log: LOG, exception: exception.map(certify_branch) };
+/// `branches` lists what the signer has cosigned, up to its lock.
+fn sign_denial(signer: u16, branches: &[&str]) -> SignedDenial {
+    sign_statement(signer, FORGE.create_denial(LOG, branches))
+}
+
+fn sign_statement(signer: u16, denial: Denial) -> SignedDenial {
     let signature = FORGE.fleet.context.sign_ed25519(&*FORGE.create_signer(NodeId(signer)), &denial);
     SignedDenial { denial, signer: NodeId(signer), signature }
 }
 
 /// Returns the size that a gateway's ruling gives the log after the denials of the satellites from 1 on, and the
 /// answers of validators on the branches `aa`, `b` and `c`.
-fn compute_ruled_size(head: &TestBlock, exceptions: &[Option<&str>]) -> Option<u64> {
+fn compute_ruled_size(head: &TestBlock, exceptions: &[&[&str]]) -> Option<u64> {
     let mut gateway = FORGE.start_node(get_log(1).center, StoredState::Lost);
     deliver(&mut gateway, FORGE.create_jump(head, QUORUM));
     for (signer, exception) in (1..).zip(exceptions) {
-        deliver(&mut gateway, Message::Denial(sign_denial(signer, *exception).into()));
+        deliver(&mut gateway, Message::Denial(sign_denial(signer, exception).into()));
     }
     for request in gateway.list_resolution_requests() {
         let answers = ["aa", "b", "c"].map(|branch| request.read_resolution(&create_branch(branch)));
@@ -34,20 +38,23 @@ fn deny_only_after_the_closing_is_final() {
     deliver_certificate(&mut replica, Phase::Prepare, &closing);
     assert_eq!(find_own_denial(&replica), None);
     deliver_certificate(&mut replica, Phase::Commit, &closing);
-    assert_eq!(find_own_denial(&replica), Some(sign_denial(1, Some("a")).denial));
+    assert_eq!(find_own_denial(&replica), Some(sign_denial(1, &["a"]).denial));
 }
 
 #[test]
 fn rule_once_a_quorum_denies_all_branches_but_one() {
     let head = build_closing(&build_dispute(2, &["aa", "b"]), 2);
-    let cases: [(&[Option<&str>], Option<u64>); 7] = [
-        (&[None, None], None),
-        (&[None, None, None, Some("b")], Some(0)),
-        (&[None, Some("a"), Some("aa")], Some(2)),
-        (&[Some("aa"), Some("b"), Some("b"), None], Some(1)),
-        (&[Some("aa"), Some("aa"), Some("b"), Some("b")], None),
-        (&[None, None, Some("c")], None),
-        (&[None, Some("c"), Some("c")], Some(1)),
+    let cases: [(&[&[&str]], Option<u64>); 10] = [
+        (&[&[], &[]], None),
+        (&[&[], &[], &[], &["b"]], Some(0)),
+        (&[&[], &["a"], &["aa"]], Some(2)),
+        (&[&["aa"], &["b"], &["b"], &[]], Some(1)),
+        (&[&["aa"], &["aa"], &["b"], &["b"]], None),
+        (&[&[], &["aa"], &["b"]], None),
+        (&[&[], &[], &["c"]], Some(1)),
+        (&[&["aa"], &["b"], &["c"], &["d"]], Some(0)),
+        (&[&["aa"], &["aa"], &["b"], &["c"]], Some(2)),
+        (&[&["a", "ab"], &["a", "ac"], &["a", "ad"], &[]], Some(1)),
     ];
     for (exceptions, expected) in cases {
         assert_eq!(compute_ruled_size(&head, exceptions), expected, "{exceptions:?}");
@@ -59,16 +66,18 @@ fn reject_ruling_without_a_quorum_of_matching_denials() {
     let dispute = build_dispute(2, &["a", "b"]);
     let closing = build_closing(&dispute, 2);
     let is_applied = |block: &TestBlock, last_denial: Option<SignedDenial>| {
-        let denials = [1, 2].map(|signer| sign_denial(signer, None)).into_iter().chain(last_denial).collect();
+        let denials = [1, 2].map(|signer| sign_denial(signer, &[])).into_iter().chain(last_denial).collect();
         let ruling = Ruling { log: LOG, anchors: Vec::new(), denials, committee: None };
         block.state.clone().apply_ruling(&FORGE.fleet.context, &ruling).is_ok()
     };
-    let forged = SignedDenial { signer: NodeId(3), ..sign_denial(2, None) };
-    for last_denial in [None, Some(sign_denial(2, None)), Some(sign_denial(3, Some("a"))), Some(forged)] {
+    let forged = SignedDenial { signer: NodeId(3), ..sign_denial(2, &[]) };
+    let exception = Some(DenialException { lock: certify_branch("a"), cosigned: None });
+    let unlisted = sign_statement(3, Denial { log: LOG, exception });
+    for last_denial in [None, Some(unlisted), Some(sign_denial(2, &[])), Some(sign_denial(3, &["a"])), Some(forged)] {
         assert!(!is_applied(&closing, last_denial.clone()), "{last_denial:?}");
     }
-    assert!(!is_applied(&dispute, Some(sign_denial(3, None))));
-    assert!(is_applied(&closing, Some(sign_denial(3, None))));
+    assert!(!is_applied(&dispute, Some(sign_denial(3, &[]))));
+    assert!(is_applied(&closing, Some(sign_denial(3, &[]))));
 }
 
 #[test]
@@ -76,7 +85,7 @@ fn vote_for_a_ruling_against_the_own_lock() {
     let (mut replica, _) = start_locked("a");
     let head = build_closing(&build_dispute(2, &["a", "b"]), 2);
     deliver(&mut replica, FORGE.create_jump(&head, QUORUM));
-    QUORUM.iter().for_each(|&signer| deliver(&mut replica, Message::Denial(sign_denial(signer, None).into())));
+    QUORUM.iter().for_each(|&signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
     assert!(accepts_chain(&replica, &[&build_item(&head, 2, replica.list_pending_items().remove(0))]));
 }
 
@@ -88,8 +97,67 @@ fn keep_locks_and_count_denials_of_the_former_committee() {
     let change = build_item(&closing, 2, create_committee_change());
     deliver_blocks(&mut replica, &[&dispute, &closing, &change]);
     deliver_certificate(&mut replica, Phase::Commit, &change);
-    assert_eq!(find_own_denial(&replica), Some(sign_denial(1, Some("a")).denial));
-    QUORUM.iter().for_each(|&signer| deliver(&mut replica, Message::Denial(sign_denial(signer, None).into())));
+    assert_eq!(find_own_denial(&replica), Some(sign_denial(1, &["a"]).denial));
+    QUORUM.iter().for_each(|&signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
     let ruled = FORGE.extend_parent(replica.get_tip(), create_view(1), replica.list_pending_items());
     assert!(ruled.state.chain.logs[&LOG].is_tail_orphaned());
+}
+
+#[test]
+fn reject_ruling_for_an_anchor_that_no_denial_lists() {
+    let mut state = build_closing(&build_dispute(2, &["a", "b"]), 2).state;
+    let denials = QUORUM.iter().map(|&signer| sign_denial(signer, &[])).collect();
+    let ruling = Ruling { log: LOG, anchors: vec![FORGE.anchor_branch(LOG, 0, "a")], denials, committee: None };
+    assert_eq!(state.apply_ruling(&FORGE.fleet.context, &ruling), Err(DisputeError::UnlistedAnchor(LOG).into()));
+}
+
+/// Returns a satellite that has witness-voted in view 1 for one block per entry of `branch`, and then learned of `head`.
+fn start_cosigner(branch: &str, head: &TestBlock) -> Replica {
+    let (mut replica, mut block) = start_locked(&branch[..1]);
+    for size in 2..=branch.len() {
+        block = build_anchor(&block, 1, &branch[..size]);
+        deliver_blocks(&mut replica, &[&block]);
+    }
+    deliver(&mut replica, FORGE.create_jump(head, QUORUM));
+    restart_satellite(&mut replica)
+}
+
+#[test]
+fn list_every_cosigned_checkpoint_in_a_denial() {
+    let head = build_closing(&build_dispute(2, &["b"]), 2);
+    assert_eq!(find_own_denial(&start_cosigner("ab", &head)), Some(FORGE.create_denial(LOG, &["a", "ab"])));
+}
+
+#[test]
+fn rule_for_a_branch_that_its_center_withholds() {
+    let head = build_closing(&build_dispute(2, &["b"]), 2);
+    for size in [2, MAX_COSIGNED_COUNT + 1] {
+        let mut replica = start_cosigner(&"a".repeat(size), &head);
+        [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
+        let state = FORGE.build_block(&head, 2, replica.list_pending_items()).state;
+        assert_eq!(state.get_log_size(LOG), size as u64);
+    }
+}
+
+#[test]
+fn deny_a_lock_that_does_not_continue_the_closing_checkpoint() {
+    let rival = build_anchor(&FORGE.get_genesis_block(), 1, "b");
+    let head = build_closing(&build_item(&rival, 2, Item::Claims(create_claims(&["aa"]).into())), 2);
+    let (mut replica, _) = start_locked("aa");
+    deliver(&mut replica, FORGE.create_jump(&head, QUORUM));
+    [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
+    let state = FORGE.build_block(&head, 2, replica.list_pending_items()).state;
+    assert!(state.chain.logs[&LOG].is_tail_orphaned() && state.get_log_size(LOG) == 1);
+}
+
+#[test]
+fn deny_after_leaving_the_committee() {
+    let (mut replica, _) = start_locked("a");
+    let dispute = build_dispute(2, &["a", "b"]);
+    let closing = build_closing(&dispute, 2);
+    let change = build_item(&closing, 2, sign_actions(vec![GovernanceAction::RetireSatellite { id: NodeId(1) }]));
+    deliver_blocks(&mut replica, &[&dispute, &closing, &change]);
+    deliver_certificate(&mut replica, Phase::Commit, &change);
+    assert_eq!(replica.get_voting_status(), VotingStatus::Relaying);
+    assert_eq!(find_own_denial(&replica), Some(FORGE.create_denial(LOG, &["a"])));
 }

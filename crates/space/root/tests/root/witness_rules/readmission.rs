@@ -71,3 +71,42 @@ fn extend_a_base_that_resolves_the_certified_dispute() {
     let (replica, _) = start_readmitted(&[report_blocks(Phase::Prepare, &[&dispute])]);
     assert!(!accepts_chain(&replica, &[&build_item(&dispute, 3, resolution)]));
 }
+
+#[test]
+fn adopt_reported_locks_on_readmission() {
+    let (intact, _) = start_locked("a");
+    let (replica, _) = start_readmitted(&[RecoveryReport { blocks: Vec::new(), ..intact.create_recovery_report() }]);
+    assert!(!accepts_chain(&replica, &[&build_anchor(&FORGE.get_genesis_block(), 2, "b")]));
+    assert!(accepts_chain(&replica, &[&build_dispute(2, &["a"])]));
+}
+
+/// Returns a report with two branches above a certified block, the last block of the shorter, and that of the longer.
+fn report_two_branches() -> (RecoveryReport, TestBlock, TestBlock) {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let [shorter, rival] = ["aa", "ab"].map(|branch| build_anchor(&certified, 1, branch));
+    let longer = build_anchor(&rival, 1, "abb");
+    (report_blocks(Phase::Prepare, &[&certified, &rival, &longer, &shorter]), shorter, longer)
+}
+
+#[test]
+fn keep_the_base_although_more_than_a_third_refuse_it() {
+    let (report, shorter, longer) = report_two_branches();
+    let (mut replica, _) = start_readmitted(&[report]);
+    for reporter in [3, 4] {
+        deliver(&mut replica, sign_lock_report(reporter, 1, vec![create_lock(&shorter)]));
+    }
+    assert!(!accepts_chain(&replica, &[&FORGE.build_block(&shorter, 2, Vec::new())]));
+    assert!(accepts_chain(&replica, &[&FORGE.build_block(&longer, 2, Vec::new())]));
+}
+
+#[test]
+fn plan_from_the_branch_that_intact_satellites_accept() {
+    let (report, shorter, longer) = report_two_branches();
+    let forged = Vote { voter: NodeId(2), ..FORGE.sign_votes(Phase::Witness, &shorter, &[3])[0] };
+    // The readmission names satellite 1.
+    let [lost, intact] = FORGE.sign_votes(Phase::Witness, &shorter, &[1, 2])[..] else { unreachable!() };
+    for (vote, base, rival) in [(forged, &longer, &shorter), (lost, &longer, &shorter), (intact, &shorter, &longer)] {
+        let (_, plan) = start_readmitted(&[RecoveryReport { witness_votes: vec![vote], ..report.clone() }]);
+        assert!(plan.base == base.get_id() && plan.conflicting_blocks.contains(&rival.get_id()), "{vote:?}");
+    }
+}
