@@ -80,6 +80,7 @@ intact satellite's state, so it is computed once per such state, and a tree take
 | Showing a readmitted satellite the base's own certificate released it from the base, while its lock stayed lower. It then voted for a rival of a final block. This needs no witness votes. | The search, in its first second | It must then extend the certified block. |
 | A rival's certificate of an earlier view released it too, and the draft did not name a block of a later view that bypasses the certified one. Both can be final. | Reading, after the second | Only a certificate of the base's view or later overrules it; the draft names such blocks. |
 | The proposer judged the intact satellites' locks from the base, which they do not take for certified. It omitted claims that they need. | Reading | Each lock is judged as its holder judges it. |
+| A readmitted satellite did not report its unknown locks, so proposers repeated a resolution that it refuses. | The search | It reports them once it refuses a block. |
 | Anchors that only the wiped satellites had witnessed were lost with a discarded block, or to a hidden certified dispute. | Reading | The anchors of all reported branches are adopted. |
 
 No rule can leave a refused base safely. Take four satellites, of which 1 and 2 are wiped, 3 is locked on Y, and 4 is silent. Either 1, 2 and 4

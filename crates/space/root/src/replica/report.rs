@@ -13,7 +13,13 @@ impl Replica {
         }
         let Some(signer) = self.get_voting_signer() else { return };
         let is_active = |lock: &&CheckpointLock| self.get_final_state().get_active_validators(lock.get_log()).is_some();
-        let locks = self.vote_state.witness.locks.values().filter(is_active).cloned().collect();
+        let mut locks = self.vote_state.witness.locks.clone();
+        if self.vote_state.is_readmitted {
+            // The readmission itself names the other adopted locks.
+            let unknown_locks = self.adopted_locks.iter().filter(|lock| lock.get_certificate().is_none());
+            locks.extend(unknown_locks.map(|lock| (lock.get_log(), lock.clone())));
+        }
+        let locks = locks.values().filter(is_active).cloned().collect();
         let report = LockReport { committee_epoch: self.get_epoch(), version, locks };
         let signature = self.context.sign_ed25519(&*signer, &report);
         self.insert_lock_report(Arc::new(SignedLockReport { report, signer: self.config.node, signature }));
@@ -82,6 +88,10 @@ impl Replica {
     /// Usually the last witness vote and its block, which relays carry with the tip's chain, reveal every lock. In a
     /// dispute all satellites report: the claims may omit a lock, and [`Self::has_quorum_for_resolution`] counts reports.
     fn is_lock_report_due(&self) -> bool {
+        // The rejoin can add unknown locks, and no second report could reveal them in this view.
+        if self.vote_state.is_readmitted {
+            return self.find_refused_block().is_some();
+        }
         let is_off_chain = |block| self.tree.contains_block(&block) && !self.tree.is_on_tip_chain(&block);
         self.equivocation.is_some()
             || self.vote_state.witness.last_vote.is_some_and(is_off_chain)

@@ -99,6 +99,7 @@ fn keep_reported_finality_and_resume_after_readmission() {
         &[(0, 1, Plain, &[Anchor("a")]), (0, 1, Plain, &[Anchor("b")])],
         &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Anchor("b")])],
         &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Plain, &[Claims(&["b"])])],
+        &[(0, 2, Plain, &[Claims(&["a"])]), (1, 2, Plain, &[Resolution])],
     ];
     let coverage = check_listed_trees(FORKED_CENTER_INDEX, Properties::SafetyAndReadmission, forked_trees);
     assert!(coverage.second_draft_count > 0, "no base was refused");
