@@ -286,7 +286,6 @@ impl Simulation {
             });
             supporting_locks.count() >= committee.get_quorum_size()
         };
-        tracing::debug!(%log, ?base, ?locks, "the tail is undecided");
         let mut certificates = locks.iter().flatten().filter_map(|lock| lock.get_certificate());
         !has_quorum(&|_| false)
             && !certificates

@@ -135,6 +135,7 @@ impl Replica {
 
     fn insert_denial(&mut self, signed: Arc<SignedDenial>) {
         let log = signed.denial.log;
+        tracing::debug!(node = %self.config.node, %log, signer = %signed.signer, "added a denial");
         self.denials.entry(log).or_default().insert(signed.signer, signed);
         self.revision += 1;
         self.form_own_ruling(log);
