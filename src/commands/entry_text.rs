@@ -95,7 +95,7 @@ fn format_plan_change(change: &PlanChange, utc: UtcScale) -> String {
     let [start, end] = [cleared_starts.start, cleared_starts.end].map(|time| utc.format_time(time));
     let cleared =
         if cleared_starts.is_empty() { String::new() } else { format!("passes from {start} to {end} cleared, ") };
-    let [added_count, removed_count] = [added, removed].map(|plan| plan.list_passes().count());
+    let [added_count, removed_count] = [added, removed].map(|plan| plan.list_contact_pairs().count());
     format!("{title}: {cleared}{added_count} passes added and {removed_count} removed")
 }
 

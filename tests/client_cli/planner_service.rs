@@ -3,7 +3,7 @@
 use super::{TestCluster, get_error, get_stdout};
 use orbital_cluster::wait_until;
 use orbital_config::{PlannerConfig, read_contact_plan, read_genesis, read_toml};
-use orbital_contact_plan::{ContactPlan, PassBooking, ScheduleId, ScheduleRequest, StationPass, UtcScale};
+use orbital_contact_plan::{ContactPlan, Pass, PassBooking, ScheduleId, ScheduleRequest, StationPass, UtcScale};
 use orbital_planner::check_added_passes;
 use orbital_protocol::{MissionTime, NodeId};
 use rustix::process::{Pid, Signal, kill_process};
@@ -21,13 +21,8 @@ impl TestCluster {
         let create_pass = |slot: u16, station: u16| {
             let start = MissionTime::from_seconds(600 * u64::from(slot));
             let satellite = NodeId(1 + (slot + 2 * station) % 4);
-            PassBooking {
-                start,
-                end: start.add_ms(480_000),
-                satellite,
-                peer: NodeId(1001 + station),
-                bytes_per_s: 2000,
-            }
+            let pass = Pass { start, end: start.add_ms(480_000), satellite, peer: NodeId(1001 + station) };
+            PassBooking { pass, bytes_per_s: 2000 }
         };
         let offered =
             ContactPlan::from_bookings((0..720).flat_map(|slot| [create_pass(slot, 0), create_pass(slot, 1)]));
@@ -60,22 +55,22 @@ impl TestCluster {
 
     /// Waits until `is_expected` holds for the plan, and the stations hold exactly its passes.
     #[track_caller]
-    fn wait_for_plan(&self, is_expected: impl Fn(&[PassBooking]) -> bool) {
+    fn wait_for_plan(&self, is_expected: impl Fn(&[Pass]) -> bool) {
         self.wait_for_plan_status(|_| {
             let plan = self.read_current_plan();
             assert_eq!(check_added_passes(&plan, &plan), Ok(()));
-            let passes = plan.list_bookings();
+            let passes = plan.list_passes();
             let held = self.read_station_passes();
             is_expected(&passes) && held.range(passes[0]..).eq(&passes)
         });
     }
 
-    fn read_station_passes(&self) -> BTreeSet<PassBooking> {
+    fn read_station_passes(&self) -> BTreeSet<Pass> {
         let directory = self.directory.path().join("cluster");
-        let mut held = BTreeSet::from_iter(read_contact_plan(&directory.join("plan.ionrc")).unwrap().list_bookings());
+        let mut held = BTreeSet::from_iter(read_contact_plan(&directory.join("plan.ionrc")).unwrap().list_passes());
         for update in orbital_emulator::read_schedule_updates(&directory.join("emulator/data")).unwrap() {
-            assert!(update.cancelled.iter().all(|pass| held.remove(pass)), "{update:?}");
-            assert!(update.booked.iter().all(|pass| held.insert(*pass)), "{update:?}");
+            assert!(update.cancelled.iter().all(|booking| held.remove(&booking.pass)), "{update:?}");
+            assert!(update.booked.iter().all(|booking| held.insert(booking.pass)), "{update:?}");
         }
         held
     }
@@ -87,13 +82,13 @@ impl TestCluster {
     }
 
     /// Gives station 1001 a schedule that has only `pass` from its start on, and returns the HTTP status and the body.
-    fn send_schedule(&self, term: &Value, pass: PassBooking, token: Option<&str>) -> (u16, String) {
+    fn send_schedule(&self, term: &Value, pass: Pass, token: Option<&str>) -> (u16, String) {
         let directory = self.directory.path().join("cluster/planner-1");
         let config: PlannerConfig = read_toml(&directory.join("node.toml")).unwrap();
         let endpoint = &config.endpoints[&ScheduleId::Station(NodeId(1001))];
         let valid_token = orbital_config::read_token_file(&directory.join(&endpoint.token_file)).unwrap();
         let utc = UtcScale::from_genesis(&read_genesis(&directory.join("../genesis.json")).unwrap());
-        let passes = vec![StationPass::from_booking(pass, utc)];
+        let passes = vec![StationPass::from_booking(PassBooking { pass, bytes_per_s: 2000 }, utc)];
         let body = ScheduleRequest { term: term.as_u64().unwrap(), from_utc: utc.format_time(pass.start), passes };
         tokio::runtime::Runtime::new().unwrap().block_on(async {
             let http = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -105,8 +100,8 @@ impl TestCluster {
     }
 }
 
-fn has_pass(passes: &[PassBooking], node: u16, hours: std::ops::Range<u64>) -> bool {
-    passes.iter().any(|pass| pass.get_nodes().contains(&NodeId(node)) && hours.contains(&(pass.start.0 / HOUR_MS)))
+fn has_pass(passes: &[Pass], node: u16, hours: std::ops::Range<u64>) -> bool {
+    passes.iter().any(|pass| pass.has_node(NodeId(node)) && hours.contains(&(pass.start.0 / HOUR_MS)))
 }
 
 fn has_instances(status: &Value, count: usize) -> bool {
@@ -123,10 +118,9 @@ fn take_over_without_double_booking_and_fly_last_plan() {
     // The active instance stops after a station has accepted a schedule, and before it has logged that schedule.
     cluster.signal_node(&first["instance"], Signal::STOP);
     let start = MissionTime(100 * HOUR_MS);
-    let pass =
-        PassBooking { start, end: start.add_ms(300_000), satellite: NodeId(1), peer: NodeId(1001), bytes_per_s: 2000 };
+    let pass = Pass { start, end: start.add_ms(300_000), satellite: NodeId(1), peer: NodeId(1001) };
     assert_eq!(cluster.send_schedule(&first["term"], pass, Some("other")).0, 401);
-    assert_eq!(cluster.send_schedule(&first["term"], PassBooking { peer: NodeId(1002), ..pass }, None).0, 400);
+    assert_eq!(cluster.send_schedule(&first["term"], Pass { peer: NodeId(1002), ..pass }, None).0, 400);
     for _ in 0..2 {
         assert_eq!(cluster.send_schedule(&first["term"], pass, None), (200, r#"{"refused":[],"retained":[]}"#.into()));
     }
@@ -147,7 +141,7 @@ fn take_over_without_double_booking_and_fly_last_plan() {
     cluster.wait_for_plan_status(|status| status["planner"]["state"] == "down");
     cluster.wait_for_status(&id, |status| status["stage"] == "executed");
     cluster.wait_for_plan_status(|status| status["outages"].as_array().unwrap().len() == 3);
-    assert!(!has_pass(&cluster.read_current_plan().list_bookings(), 1001, 80..88));
+    assert!(!has_pass(&cluster.read_current_plan().list_passes(), 1001, 80..88));
 }
 
 #[test]

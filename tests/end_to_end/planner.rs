@@ -2,7 +2,7 @@
 
 use super::scenarios::finish_run;
 use super::{CENTERS, create_scenario, lock_machine, start_testbed};
-use orbital_contact_plan::{ContactPlan, PassBooking};
+use orbital_contact_plan::{ContactPlan, Pass, PassBooking};
 use orbital_protocol::{MissionTime, NodeId};
 use orbital_scenario::{BookingKind, PlannerSetup};
 use std::process::Command;
@@ -13,7 +13,8 @@ fn execute_command_over_passes_that_only_planner_has_booked() {
     let create_plan = |peer, offset_s: u64| {
         ContactPlan::from_bookings((0..200).map(|slot: u16| {
             let start = MissionTime::from_seconds(300 * u64::from(slot) + offset_s);
-            PassBooking { start, end: start.add_ms(240_000), satellite: NodeId(1 + slot % 4), peer, bytes_per_s: 2000 }
+            let pass = Pass { start, end: start.add_ms(240_000), satellite: NodeId(1 + slot % 4), peer };
+            PassBooking { pass, bytes_per_s: 2000 }
         }))
     };
     let mut scenario = create_scenario(&[(100, 1001, 1)], "");

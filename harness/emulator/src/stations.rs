@@ -3,7 +3,8 @@
 use anyhow::Context;
 use orbital_config::{Maintenance, StationsConfig, read_contact_plan, read_genesis};
 use orbital_contact_plan::{
-    ContactPlan, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal, UtcScale,
+    ContactPlan, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
+    UtcScale,
 };
 use orbital_protocol::MissionTime;
 use serde::{Deserialize, Serialize};
@@ -94,35 +95,36 @@ impl Stations {
         if let Some(newest_term) = newest_term.filter(|newest_term| request.term < *newest_term) {
             return Err(ScheduleError::StaleTerm { term: request.term, newest_term });
         }
-        let is_imminent = |pass: &PassBooking| pass.start < now.add_ms(1000 * u64::from(self.config.lead_s));
+        let is_imminent = |pass: &Pass| pass.start < now.add_ms(1000 * u64::from(self.config.lead_s));
+        let slew_ms = 1000 * u64::from(self.config.slew_s);
         let lead_reason = format!("the pass starts in less than {} s", self.config.lead_s);
-        let create_refusal = |pass, reason: &str| StationRefusal {
-            pass: StationPass::from_booking(pass, self.utc),
+        let create_refusal = |booking, reason: &str| StationRefusal {
+            pass: StationPass::from_booking(booking, self.utc),
             reason: reason.to_owned(),
         };
         let mut response = ScheduleResponse::default();
-        let previous =
-            BTreeSet::from_iter(self.held.iter().copied().filter(|pass| ScheduleId::from_peer(pass.peer) == schedule));
+        let is_in_schedule = |booking: &PassBooking| ScheduleId::from_peer(booking.pass.peer) == schedule;
+        let previous = BTreeSet::from_iter(self.held.iter().copied().filter(is_in_schedule));
         let mut held = previous.clone();
-        for pass in previous.difference(&requested).filter(|pass| pass.start >= first_start) {
-            if is_imminent(pass) {
-                response.retained.push(create_refusal(*pass, &lead_reason));
+        for booking in previous.difference(&requested).filter(|booking| booking.pass.start >= first_start) {
+            if is_imminent(&booking.pass) {
+                response.retained.push(create_refusal(*booking, &lead_reason));
             } else {
-                held.remove(pass);
+                held.remove(booking);
             }
         }
-        for pass in requested {
-            if self.is_in_maintenance(&pass) {
-                held.remove(&pass);
-                response.refused.push(create_refusal(pass, "the station is in maintenance"));
-            } else if held.contains(&pass) {
+        for booking in requested {
+            if self.is_in_maintenance(&booking.pass) {
+                held.remove(&booking);
+                response.refused.push(create_refusal(booking, "the station is in maintenance"));
+            } else if held.contains(&booking) {
                 continue;
-            } else if is_imminent(&pass) {
-                response.refused.push(create_refusal(pass, &lead_reason));
-            } else if held.iter().any(|other| self.has_radio_conflict(&pass, other)) {
-                response.refused.push(create_refusal(pass, "the radio serves another pass"));
+            } else if is_imminent(&booking.pass) {
+                response.refused.push(create_refusal(booking, &lead_reason));
+            } else if held.iter().any(|other| booking.pass.has_radio_conflict(&other.pass, slew_ms)) {
+                response.refused.push(create_refusal(booking, "the radio serves another pass"));
             } else {
-                held.insert(pass);
+                held.insert(booking);
             }
         }
         if held != previous || newest_term != Some(request.term) {
@@ -143,7 +145,8 @@ impl Stations {
     ) -> Result<(MissionTime, BTreeSet<PassBooking>), String> {
         let first_start = request.parse_start(self.utc)?;
         let parse_pass = |(index, pass): (usize, &StationPass)| {
-            let pass = pass.to_booking(self.utc).map_err(|reason| format!("passes[{index}]: {reason}"))?;
+            let booking = pass.to_booking(self.utc).map_err(|reason| format!("passes[{index}]: {reason}"))?;
+            let pass = booking.pass;
             if !pass.satellite.is_satellite()
                 || pass.peer <= pass.satellite
                 || ScheduleId::from_peer(pass.peer) != schedule
@@ -152,28 +155,20 @@ impl Stations {
                     "passes[{index}]: nodes {} and {} do not belong to schedule {schedule}",
                     pass.satellite, pass.peer
                 ))
-            } else if pass.start < first_start || pass.end <= pass.start || pass.bytes_per_s == 0 {
+            } else if pass.start < first_start || pass.end <= pass.start || booking.bytes_per_s == 0 {
                 Err(format!("passes[{index}]: expected from_utc <= start_utc < end_utc, and bytes_per_s above 0"))
             } else {
-                Ok(pass)
+                Ok(booking)
             }
         };
         Ok((first_start, request.passes.iter().enumerate().map(parse_pass).collect::<Result<_, _>>()?))
     }
 
-    fn is_in_maintenance(&self, pass: &PassBooking) -> bool {
+    fn is_in_maintenance(&self, pass: &Pass) -> bool {
         self.config.maintenance.iter().any(|&Maintenance { center, start_s, end_s }| {
             let [start, end] = [start_s, end_s].map(|time_s| MissionTime::from_seconds(time_s.into()));
             center == pass.peer && start < pass.end && pass.start < end
         })
-    }
-
-    /// Both passes belong to one schedule, so a node has the same radio in both.
-    fn has_radio_conflict(&self, pass: &PassBooking, other: &PassBooking) -> bool {
-        let slew_ms = 1000 * u64::from(self.config.slew_s);
-        pass.start < other.end.add_ms(slew_ms)
-            && other.start < pass.end.add_ms(slew_ms)
-            && pass.get_nodes().iter().any(|node| other.get_nodes().contains(node))
     }
 
     fn apply_update(&mut self, update: &ScheduleUpdate) {

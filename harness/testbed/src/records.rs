@@ -40,7 +40,7 @@ pub(crate) fn observe_bookings(context: &Context) -> anyhow::Result<()> {
     let mut plan = context.scenario.plan.clone();
     for update in read_schedule_updates(&context.cluster.get_data_directory(ProcessId::Emulator))? {
         for (kind, passes) in [(BookingKind::Cancel, &update.cancelled), (BookingKind::Book, &update.booked)] {
-            for pass in passes {
+            for pass in passes.iter().map(|booking| booking.pass) {
                 observer.observe_booking(update.time, kind, pass.start..pass.end, pass.get_nodes());
             }
         }

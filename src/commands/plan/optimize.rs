@@ -7,9 +7,7 @@ use crate::commands::progress::create_progress_bar;
 use anyhow::{Context, ensure};
 use orbital_config::write_text;
 use orbital_contact_plan::{Contact, ContactPlan, MissionTime};
-use orbital_planner::{
-    OptimizeOptions, OptimizeReport, WaitPercentiles, WaitReport, create_baseline, list_passes, optimize_plan,
-};
+use orbital_planner::{OptimizeOptions, OptimizeReport, WaitPercentiles, WaitReport, create_baseline, optimize_plan};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -80,7 +78,7 @@ pub fn write_baseline(arguments: BaselineArguments) -> anyhow::Result<()> {
     let mut loader = arguments.plan_options.create_loader()?;
     let opportunities = loader.read_plan(&arguments.opportunities)?;
     let baseline = create_baseline(&opportunities, &arguments.rules.to_rules(), arguments.seed);
-    let pass_count = list_passes(&baseline).len();
+    let pass_count = baseline.list_passes().len();
     ensure!(
         pass_count > 0,
         "{} has too few passes with a contact in each direction",

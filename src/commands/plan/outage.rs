@@ -6,7 +6,6 @@ use crate::commands::client_session::{ClientArguments, ClientSession};
 use anyhow::Context;
 use orbital_contact_plan::{FleetPlan, NodePeriod, Notice, NoticeSummary, ServiceState};
 use orbital_orders::{TimeArgument, parse_time};
-use orbital_planner::{Outage, list_passes};
 use orbital_protocol::Role;
 use std::time::Duration;
 
@@ -60,8 +59,8 @@ async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyho
     notice.validate_fields(&session.client.get_session().get_head().state.registry, now)?;
     log_notices(session, &plan, &[notice]).await?;
 
-    let outage = Outage { node, start: start.max(now), end };
-    let pass_count = list_passes(&plan.current).iter().filter(|pass| outage.affects_pass(pass)).count();
+    let outage = NodePeriod { node, start: start.max(now), end };
+    let pass_count = plan.current.list_passes().iter().filter(|pass| outage.affects_pass(pass)).count();
     let result = serde_json::json!({
         "outage": period, "is_withdrawn": arguments.withdraw, "booked_pass_count": pass_count, "planner": summary.service,
     });

@@ -31,7 +31,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         let registry = &session.client.get_session().get_head().state.registry;
         let ends_at = plan.current.compute_quorum_end(&registry.committee);
-        let pass_count = remaining.list_passes().count();
+        let pass_count = remaining.list_contact_pairs().count();
         let change_count = plan.list_differences().count();
         let health = session.client.get_fleet_health(&plan.current, now).await;
         let NoticeSummary { service, outages, .. } = NoticeSummary::from_changes(&plan.changes, now);

@@ -10,7 +10,7 @@ use orbital_contact_plan::{
     UtcScale,
 };
 use orbital_orders::{TimeArgument, parse_time};
-use orbital_planner::{Violation, check_added_passes, list_passes};
+use orbital_planner::{Violation, check_added_passes};
 use orbital_protocol::{MissionTime, Role};
 use std::path::{Path, PathBuf};
 
@@ -91,7 +91,7 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
         }
         client.log_plan_changes(session.center, &changes).await?;
     }
-    let [added_count, removed_count] = [added, removed].map(|plan| plan.list_passes().count());
+    let [added_count, removed_count] = [added, removed].map(|plan| plan.list_contact_pairs().count());
     let byte_count: usize = changes.iter().map(|change| change.difference.len()).sum();
     let ends_at = target.compute_quorum_end(&registry.committee);
     let result = serde_json::json!({
@@ -120,7 +120,8 @@ fn create_notices(
     if summary.service.state == ServiceState::Unused {
         return Vec::new();
     }
-    let requested = listed.merge_plan(&ContactPlan::from_bookings(summary.list_requests().map(|request| request.pass)));
+    let requested =
+        listed.merge_plan(&ContactPlan::from_bookings(summary.list_requests().map(|request| request.booking)));
     let split_passes = |changed: &ContactPlan| {
         let passes = changed.select_overlapping(&requested).list_bookings();
         Vec::from_iter(passes.chunks(MAX_NOTICE_PASS_COUNT).map(<[_]>::to_vec)).into_iter()
@@ -217,7 +218,7 @@ fn resolve_reverted_changes(
     if arguments.keep_changes {
         return Ok(target.merge_plan(&reverted.bookings).subtract_plan(&reverted.cancellations));
     }
-    let [bookings, cancellations] = [&reverted.bookings, &reverted.cancellations].map(list_passes);
+    let [bookings, cancellations] = [&reverted.bookings, &reverted.cancellations].map(ContactPlan::list_passes);
     let Some(first) = bookings.iter().chain(&cancellations).min() else { return Ok(target) };
     let pass_count = bookings.len() + cancellations.len();
     ensure!(

@@ -1,6 +1,6 @@
 //! Booked passes, and the messages in which a station accepts or refuses them (`docs/stations.md`).
 
-use crate::{Contact, ContactPlan, MissionTime, NodeId, UtcScale};
+use crate::{Contact, ContactPlan, MissionTime, NodeId, Pass, UtcScale};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -8,36 +8,21 @@ use std::fmt;
 /// The largest body of a request to a station, and of its response: about 100,000 passes.
 pub const MAX_SCHEDULE_BYTES: usize = 16 << 20;
 
+/// A pass with its data rate in each direction.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct PassBooking {
-    #[serde(rename = "start_ms")]
-    pub start: MissionTime,
-    #[serde(rename = "end_ms")]
-    pub end: MissionTime,
-    /// The node with the lower number.
-    pub satellite: NodeId,
-    /// A center, or the other satellite of a crosslink.
-    pub peer: NodeId,
+    #[serde(flatten)]
+    pub pass: Pass,
     pub bytes_per_s: u32,
-}
-
-impl PassBooking {
-    /// Returns whether both passes have the same nodes and share some time.
-    pub fn overlaps_pass(&self, other: &Self) -> bool {
-        self.get_nodes() == other.get_nodes() && self.start < other.end && other.start < self.end
-    }
-
-    pub fn get_nodes(&self) -> [NodeId; 2] {
-        [self.satellite, self.peer]
-    }
 }
 
 impl ContactPlan {
     /// Returns the plan that has each of `bookings` in both directions.
     pub fn from_bookings(bookings: impl IntoIterator<Item = PassBooking>) -> Self {
-        Self::new(bookings.into_iter().flat_map(|PassBooking { start, end, satellite, peer, bytes_per_s }| {
+        Self::new(bookings.into_iter().flat_map(|PassBooking { pass, bytes_per_s }| {
+            let Pass { start, end, satellite, peer } = pass;
             let contact = Contact { start, end, sender: satellite, receiver: peer, bytes_per_s };
             [contact, contact.reverse_direction()]
         }))
@@ -45,17 +30,12 @@ impl ContactPlan {
 
     /// Lists the passes of satellites by start, each with the rate of its slower direction.
     pub fn list_bookings(&self) -> Vec<PassBooking> {
-        let convert_contact = |&Contact { start, end, sender, receiver, bytes_per_s }| PassBooking {
-            start,
-            end,
-            satellite: sender.min(receiver),
-            peer: sender.max(receiver),
-            bytes_per_s,
-        };
+        let convert_contact =
+            |contact: &Contact| PassBooking { pass: contact.into(), bytes_per_s: contact.bytes_per_s };
         let mut bookings = Vec::from_iter(self.get_contacts().iter().map(convert_contact));
-        bookings.retain(|booking| booking.satellite.is_satellite());
+        bookings.retain(|booking| booking.pass.satellite.is_satellite());
         bookings.sort_unstable();
-        bookings.dedup_by_key(|booking| (booking.start, booking.end, booking.get_nodes()));
+        bookings.dedup_by_key(|booking| booking.pass);
         bookings
     }
 
@@ -145,14 +125,16 @@ pub struct StationPass {
 }
 
 impl StationPass {
-    pub fn from_booking(PassBooking { start, end, satellite, peer, bytes_per_s }: PassBooking, utc: UtcScale) -> Self {
+    pub fn from_booking(PassBooking { pass, bytes_per_s }: PassBooking, utc: UtcScale) -> Self {
+        let Pass { start, end, satellite, peer } = pass;
         Self { start_utc: utc.format_time(start), end_utc: utc.format_time(end), satellite, peer, bytes_per_s }
     }
 
     pub fn to_booking(&self, utc: UtcScale) -> Result<PassBooking, String> {
         let start = parse_utc_field("start_utc", &self.start_utc, utc)?;
         let end = parse_utc_field("end_utc", &self.end_utc, utc)?;
-        Ok(PassBooking { start, end, satellite: self.satellite, peer: self.peer, bytes_per_s: self.bytes_per_s })
+        let pass = Pass { start, end, satellite: self.satellite, peer: self.peer };
+        Ok(PassBooking { pass, bytes_per_s: self.bytes_per_s })
     }
 }
 

@@ -60,7 +60,7 @@ impl PlanDifference {
 fn encode_passes(plan: &ContactPlan) -> Vec<EncodedPass> {
     let mut passes = Vec::new();
     let mut previous_start = MissionTime::ZERO;
-    for (Contact { start, end, sender, receiver, bytes_per_s }, is_two_way) in plan.list_passes() {
+    for (Contact { start, end, sender, receiver, bytes_per_s }, is_two_way) in plan.list_contact_pairs() {
         passes.push((start.0 - previous_start.0, end.0 - start.0, sender.0, receiver.0, bytes_per_s, is_two_way));
         previous_start = start;
     }

@@ -3,7 +3,7 @@
 //! A notice travels as a [`PlanChange`] whose difference has format version 2. Nodes store and flood it, and it changes
 //! no plan, because it does not decode as a [`PlanDifference`](crate::PlanDifference).
 
-use crate::{MissionTime, NodeId, PassBooking, ScheduleId};
+use crate::{MissionTime, NodeId, Pass, PassBooking, ScheduleId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Hash, PlanChange, PrincipalId, Registry, codec};
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ pub struct InstanceReport {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequestRefusal {
-    pub pass: PassBooking,
+    pub booking: PassBooking,
     /// The time of the request, so that a repeated one is tried again.
     pub issued_at: MissionTime,
     pub reason: String,
@@ -109,7 +109,9 @@ impl Notice {
     pub fn create_change(&self, planner: PrincipalId, base_plan: Hash, issued_at: MissionTime) -> PlanChange {
         let expires_at = match self {
             Self::Outage(period) | Self::OutageWithdrawal(period) => period.end,
-            Self::Book(passes) | Self::Cancel(passes) => passes.iter().map(|pass| pass.end).max().unwrap_or(issued_at),
+            Self::Book(bookings) | Self::Cancel(bookings) => {
+                bookings.iter().map(|booking| booking.pass.end).max().unwrap_or(issued_at)
+            }
             Self::Heartbeat(heartbeat) => heartbeat.expires_at,
         };
         let sequence = FIRST_SEQUENCE.saturating_add(issued_at.0);
@@ -142,6 +144,10 @@ pub(crate) fn is_notice(change: &PlanChange) -> bool {
 }
 
 impl NodePeriod {
+    pub fn affects_pass(&self, pass: &Pass) -> bool {
+        pass.has_node(self.node) && self.start < pass.end && pass.start < self.end
+    }
+
     fn validate_fields(&self, registry: &Registry, now: MissionTime) -> Result<(), NoticeError> {
         if registry.get_node_keys(self.node).is_none() {
             Err(NoticeError::UnknownNode(self.node))
@@ -159,13 +165,14 @@ impl NodePeriod {
 
 impl PassBooking {
     pub fn validate_fields(&self, registry: &Registry, now: MissionTime) -> Result<(), NoticeError> {
-        if !self.satellite.is_satellite() || self.peer <= self.satellite {
-            return Err(NoticeError::InvalidNodes(self.satellite, self.peer));
+        let Pass { start, end, satellite, peer } = self.pass;
+        if !satellite.is_satellite() || peer <= satellite {
+            return Err(NoticeError::InvalidNodes(satellite, peer));
         }
         if self.bytes_per_s == 0 {
             return Err(NoticeError::ZeroRate);
         }
-        let periods = self.get_nodes().map(|node| NodePeriod { node, start: self.start, end: self.end });
+        let periods = [satellite, peer].map(|node| NodePeriod { node, start, end });
         periods.iter().try_for_each(|period| period.validate_fields(registry, now))
     }
 }

@@ -1,6 +1,6 @@
 //! What the notices in force amount to: outages, operators' requests and the state of the planner service.
 
-use crate::{ContactPlan, Heartbeat, MissionTime, NodeId, NodePeriod, Notice, PassBooking};
+use crate::{ContactPlan, Heartbeat, MissionTime, NodeId, NodePeriod, Notice, Pass, PassBooking};
 use orbital_protocol::{PlanChangeSet, PrincipalId};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ pub struct NoticeSummary {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BookingRequest {
-    pub pass: PassBooking,
+    pub booking: PassBooking,
     pub is_cancellation: bool,
     pub principal: PrincipalId,
     pub issued_at: MissionTime,
@@ -49,7 +49,7 @@ pub enum ServiceState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct BookingStatus {
     #[serde(flatten)]
-    pub pass: PassBooking,
+    pub booking: PassBooking,
     pub state: BookingState,
     /// The operator whose request concerns the pass.
     pub requested_by: Option<PrincipalId>,
@@ -82,11 +82,16 @@ impl NoticeSummary {
                     summary.outages.push(period);
                 }
                 Notice::OutageWithdrawal(period) => summary.withdraw_outage(period),
-                Notice::Book(passes) | Notice::Cancel(passes) => {
-                    for pass in passes.into_iter().filter(|pass| now < pass.end) {
-                        let requests = summary.requests.entry(pass.get_nodes()).or_default();
-                        requests.retain(|earlier| !earlier.pass.overlaps_pass(&pass));
-                        requests.push(BookingRequest { pass, is_cancellation, principal: change.planner, issued_at });
+                Notice::Book(bookings) | Notice::Cancel(bookings) => {
+                    for booking in bookings.into_iter().filter(|booking| now < booking.pass.end) {
+                        let requests = summary.requests.entry(booking.pass.get_nodes()).or_default();
+                        requests.retain(|earlier| !earlier.booking.pass.overlaps_pass(&booking.pass));
+                        requests.push(BookingRequest {
+                            booking,
+                            is_cancellation,
+                            principal: change.planner,
+                            issued_at,
+                        });
                     }
                 }
                 Notice::Heartbeat(heartbeat) => {
@@ -106,28 +111,28 @@ impl NoticeSummary {
     }
 
     /// Returns the newest request that overlaps `pass`.
-    pub fn find_request(&self, pass: &PassBooking) -> Option<&BookingRequest> {
-        self.requests.get(&pass.get_nodes())?.iter().rfind(|request| request.pass.overlaps_pass(pass))
+    pub fn find_request(&self, pass: &Pass) -> Option<&BookingRequest> {
+        self.requests.get(&pass.get_nodes())?.iter().rfind(|request| request.booking.pass.overlaps_pass(pass))
     }
 
     /// Lists by start the passes of `plan`, and the requests that overlap none of them.
     pub fn list_statuses(&self, plan: &ContactPlan) -> Vec<BookingStatus> {
         let bookings = plan.list_bookings();
-        let requested = ContactPlan::from_bookings(self.list_requests().map(|request| request.pass));
+        let requested = ContactPlan::from_bookings(self.list_requests().map(|request| request.booking));
         let unplanned = requested.subtract_overlapping(&ContactPlan::from_bookings(bookings.iter().copied()));
-        let mut statuses = Vec::from_iter(bookings.into_iter().map(|pass| self.create_status(pass, true)));
-        statuses.extend(unplanned.list_bookings().into_iter().map(|pass| self.create_status(pass, false)));
-        statuses.sort_by_key(|status| status.pass);
+        let mut statuses = Vec::from_iter(bookings.into_iter().map(|booking| self.create_status(booking, true)));
+        statuses.extend(unplanned.list_bookings().into_iter().map(|booking| self.create_status(booking, false)));
+        statuses.sort_by_key(|status| status.booking);
         statuses
     }
 
-    fn create_status(&self, pass: PassBooking, is_planned: bool) -> BookingStatus {
-        let request = self.find_request(&pass);
+    fn create_status(&self, booking: PassBooking, is_planned: bool) -> BookingStatus {
+        let request = self.find_request(&booking.pass);
         let open_request = request.filter(|request| request.is_cancellation == is_planned);
         let reason = open_request.and_then(|request| {
             let mut refusals = self.service.get_active_instance()?.report.refusals.iter();
             let refusal =
-                refusals.find(|refusal| refusal.pass == request.pass && refusal.issued_at == request.issued_at);
+                refusals.find(|refusal| refusal.booking == request.booking && refusal.issued_at == request.issued_at);
             Some(refusal?.reason.clone())
         });
         let state = match (is_planned, open_request, &reason) {
@@ -138,7 +143,7 @@ impl NoticeSummary {
             (false, Some(_), None) => BookingState::Requested,
             (false, Some(_), Some(_)) => BookingState::Refused,
         };
-        BookingStatus { pass, state, requested_by: request.map(|request| request.principal), reason }
+        BookingStatus { booking, state, requested_by: request.map(|request| request.principal), reason }
     }
 
     fn withdraw_outage(&mut self, period: NodePeriod) {

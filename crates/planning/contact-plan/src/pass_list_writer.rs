@@ -59,6 +59,6 @@ impl ContactPlan {
             let nodes = [Some(satellite), other.is_center().then_some(other), (!other.is_center()).then_some(other)];
             PassRow { contact, nodes, direction }
         };
-        self.list_passes().map(convert_pass)
+        self.list_contact_pairs().map(convert_pass)
     }
 }

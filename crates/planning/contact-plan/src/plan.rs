@@ -180,7 +180,7 @@ impl ContactPlan {
     }
 
     /// Lists each contact with whether the plan also has its reverse. Of such a pair, it lists the first.
-    pub fn list_passes(&self) -> impl Iterator<Item = (Contact, bool)> {
+    pub fn list_contact_pairs(&self) -> impl Iterator<Item = (Contact, bool)> {
         let groups = self.contacts.chunk_by(|left, right| (left.start, left.end) == (right.start, right.end));
         groups.flat_map(|group| {
             group.iter().filter_map(|contact| {

@@ -1,8 +1,7 @@
 //! A conventional schedule, for a fleet that has none yet. It sets the budget of the optimizer.
 
 use crate::BookingRules;
-use crate::pass::{Pass, Radio, list_two_way_passes, select_contacts};
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, Pass, Radio, list_two_way_passes};
 use orbital_protocol::MissionTime;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -36,5 +35,5 @@ pub fn create_baseline(opportunities: &ContactPlan, rules: &BookingRules, seed: 
             free_times.insert(radio, pass.start.add_ms(idle_ms).max(pass.end.add_ms(rules.slew_ms)));
         }
     }
-    select_contacts(opportunities, booked)
+    opportunities.select_passes(booked)
 }

@@ -1,8 +1,7 @@
 //! What makes a schedule feasible, and a checker that is independent of the search.
 
-use crate::pass::{Pass, Radio, group_by_radio, list_passes};
 use itertools::Itertools;
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, Pass, Radio};
 use orbital_protocol::MissionTime;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -47,9 +46,9 @@ pub enum Violation {
 
 /// Checks that no pass of `added` needs a radio while `plan`, which includes `added`, points it at another node.
 pub fn check_added_passes(plan: &ContactPlan, added: &ContactPlan) -> Result<(), Violation> {
-    let added = list_passes(added);
+    let added = added.list_passes();
     let is_added = |pass: &Pass| added.binary_search(pass).is_ok();
-    for (radio, passes) in group_by_radio(&list_passes(plan)) {
+    for (radio, passes) in group_by_radio(&plan.list_passes()) {
         for (index, &first) in passes.iter().enumerate() {
             for &second in passes[index + 1..].iter().take_while(|second| second.start < first.end) {
                 let has_same_nodes = first.get_radios() == second.get_radios();
@@ -60,6 +59,17 @@ pub fn check_added_passes(plan: &ContactPlan, added: &ContactPlan) -> Result<(),
         }
     }
     Ok(())
+}
+
+/// Groups `passes` by radio, in their order.
+pub(crate) fn group_by_radio(passes: &[Pass]) -> BTreeMap<Radio, Vec<Pass>> {
+    let mut groups: BTreeMap<Radio, Vec<Pass>> = BTreeMap::new();
+    for pass in passes {
+        for radio in pass.get_radios() {
+            groups.entry(radio).or_default().push(*pass);
+        }
+    }
+    groups
 }
 
 /// The budget of one satellite radio. A ground radio uses all of its passes if the opportunities allow that.

@@ -1,6 +1,6 @@
 //! The nodes that vote and relay, with dense indexes.
 
-use crate::Pass;
+use orbital_contact_plan::Pass;
 use orbital_protocol::{MissionTime, NodeId, compute_quorum_size};
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeSet;

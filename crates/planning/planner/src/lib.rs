@@ -13,7 +13,6 @@ mod fleet;
 mod flood;
 mod machine;
 mod optimize;
-mod pass;
 mod retiming;
 mod search;
 mod waits;
@@ -26,9 +25,8 @@ pub use expedite::{
 pub use fleet::Fleet;
 pub use flood::CastVotes;
 pub use machine::{
-    BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Outage, Planner, PlannerInput, PlannerOptions,
+    BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Planner, PlannerInput, PlannerOptions,
 };
 pub use optimize::{OptimizeError, OptimizeOptions, OptimizeReport, optimize_plan};
 pub use orbital_forecast::{DEFAULT_MISS_PROBABILITY, ForecastInput};
-pub use pass::{Pass, Radio, list_passes};
 pub use waits::{WaitPercentiles, WaitReport};

@@ -1,6 +1,6 @@
 //! Finds booked passes again among the opportunities of newer elements.
 
-use crate::Pass;
+use orbital_contact_plan::Pass;
 use orbital_protocol::NodeId;
 use std::collections::BTreeMap;
 

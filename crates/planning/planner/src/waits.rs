@@ -1,8 +1,8 @@
 //! The wait for root finality that a schedule allows: as planned, with missed passes, and without one node.
 
-use crate::Pass;
 use crate::fleet::{Fleet, Link};
 use crate::flood::{CastVotes, Flood, Origin};
+use orbital_contact_plan::Pass;
 use orbital_protocol::{MissionTime, NodeId};
 use rayon::prelude::*;
 use serde::Serialize;

@@ -11,11 +11,8 @@ use crate::{MAX_REPORT_TEXT_BYTES, truncate_text};
 use anyhow::ensure;
 use orbital_client::{Client, LinkReports};
 use orbital_config::{ClientProfile, PlannerConfig};
-use orbital_contact_plan::{ContactPlan, FleetPlan, InstanceReport, NodePeriod, NoticeSummary, UtcScale};
-use orbital_planner::{
-    BookingAction, BookingRules, Decision, OpenCommand, Outage, Pass, Planner, PlannerInput, PlannerOptions,
-    list_passes,
-};
+use orbital_contact_plan::{ContactPlan, FleetPlan, InstanceReport, NoticeSummary, Pass, UtcScale};
+use orbital_planner::{BookingAction, BookingRules, Decision, OpenCommand, Planner, PlannerInput, PlannerOptions};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -196,11 +193,9 @@ impl Service {
         let inputs = self.files.get_inputs();
         let opportunities = &inputs.map(|inputs| inputs.opportunities.clone()).unwrap_or_default();
         let (pinned, mut excluded) = context.list_fixed_passes(&requested, opportunities);
-        excluded.extend(list_passes(
-            &opportunities.filter_contacts(|contact| self.stations.is_unreachable(&contact.into())),
-        ));
-        let outages =
-            Vec::from_iter(notices.outages.iter().map(|&NodePeriod { node, start, end }| Outage { node, start, end }));
+        excluded.extend(
+            opportunities.filter_contacts(|contact| self.stations.is_unreachable(&contact.into())).list_passes(),
+        );
         self.planner.set_lead_ms(self.options.lead_ms + self.search_margin_ms);
         let decision = self.planner.decide_bookings(&PlannerInput {
             now,
@@ -209,7 +204,7 @@ impl Service {
             budget: inputs.and_then(|inputs| inputs.budget.as_ref()).unwrap_or(plan.get_base()),
             opportunities,
             reports,
-            outages: &outages,
+            outages: &notices.outages,
             commands,
             pinned: &pinned,
             excluded: &excluded,

@@ -1,12 +1,7 @@
 //! Takes back the parts of a decision that cannot be applied, so that the rest stays consistent.
 
-use orbital_contact_plan::{ContactPlan, PassBooking};
-use orbital_planner::{Pass, list_passes};
+use orbital_contact_plan::{ContactPlan, Pass};
 use std::collections::BTreeSet;
-
-pub(crate) fn convert_booking(&PassBooking { start, end, satellite, peer, .. }: &PassBooking) -> Pass {
-    Pass { start, end, satellite, peer }
-}
 
 pub(crate) struct PlanEdit<'a> {
     pub current: &'a ContactPlan,
@@ -16,11 +11,11 @@ pub(crate) struct PlanEdit<'a> {
 
 impl PlanEdit<'_> {
     pub fn list_bookings(&self) -> Vec<Pass> {
-        list_passes(&self.target.subtract_plan(self.current))
+        self.target.subtract_plan(self.current).list_passes()
     }
 
     pub fn list_cancellations(&self) -> Vec<Pass> {
-        list_passes(&self.current.subtract_plan(&self.target))
+        self.current.subtract_plan(&self.target).list_passes()
     }
 
     /// Takes back the selected bookings, and restores the passes that were cancelled to free their radios.
@@ -49,19 +44,15 @@ impl PlanEdit<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use orbital_contact_plan::PassBooking;
     use orbital_protocol::{MissionTime, NodeId};
 
     /// Each pass is its start in seconds, its satellite and its center.
     fn create_plan(passes: &[(u64, u16, u16)]) -> ContactPlan {
         ContactPlan::from_bookings(passes.iter().map(|&(start_s, satellite, center)| {
             let start = MissionTime::from_seconds(start_s);
-            PassBooking {
-                start,
-                end: start.add_ms(480_000),
-                satellite: NodeId(satellite),
-                peer: NodeId(center),
-                bytes_per_s: 2000,
-            }
+            let pass = Pass { start, end: start.add_ms(480_000), satellite: NodeId(satellite), peer: NodeId(center) };
+            PassBooking { pass, bytes_per_s: 2000 }
         }))
     }
 

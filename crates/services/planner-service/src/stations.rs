@@ -1,16 +1,15 @@
 //! Gives each station its schedule, and reduces a plan to what the stations hold.
 
 use crate::requests::StationRefusals;
-use crate::settlement::{PlanEdit, convert_booking};
+use crate::settlement::PlanEdit;
 use crate::truncate_text;
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use orbital_config::{BookingEndpoint, read_token_file};
 use orbital_contact_plan::{
-    MAX_SCHEDULE_BYTES, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
+    MAX_SCHEDULE_BYTES, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
     UtcScale,
 };
-use orbital_planner::Pass;
 use orbital_protocol::{MissionTime, escape_text};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -42,8 +41,8 @@ pub(crate) struct Stations {
 
 /// The passes of a [`ScheduleResponse`], each with its reason.
 struct Objections {
-    refused: BTreeMap<PassBooking, String>,
-    retained: BTreeMap<PassBooking, String>,
+    refused: BTreeMap<Pass, String>,
+    retained: BTreeMap<Pass, String>,
 }
 
 impl Stations {
@@ -93,9 +92,8 @@ impl Stations {
             for ((schedule, passes), response) in requests.into_iter().zip(responses) {
                 match response {
                     Ok(Objections { refused, retained }) => {
-                        refused_passes.extend(refused.keys().map(convert_booking));
-                        let retained_passes = BTreeSet::from_iter(retained.keys().map(convert_booking));
-                        edit.revert_cancellations(|pass| retained_passes.contains(pass));
+                        refused_passes.extend(refused.keys().copied());
+                        edit.revert_cancellations(|pass| retained.contains_key(pass));
                         self.record_refusals(refused.into_iter().chain(retained), scope.now);
                         self.results.insert(schedule, Ok((scope, passes)));
                     }
@@ -113,7 +111,7 @@ impl Stations {
         anyhow::bail!("the stations have not agreed on a schedule in {MAX_ROUND_COUNT} rounds")
     }
 
-    fn record_refusals(&mut self, refusals: impl Iterator<Item = (PassBooking, String)>, now: MissionTime) {
+    fn record_refusals(&mut self, refusals: impl Iterator<Item = (Pass, String)>, now: MissionTime) {
         for (pass, reason) in refusals {
             let start = self.utc.format_time(pass.start);
             tracing::warn!(satellite = %pass.satellite, peer = %pass.peer, start, reason, "a station refused a change");
@@ -122,10 +120,10 @@ impl Stations {
     }
 
     fn list_due_requests(&self, edit: &PlanEdit<'_>, scope: RequestScope) -> Vec<(ScheduleId, Vec<PassBooking>)> {
-        let is_changeable = |pass: &&PassBooking| pass.start >= scope.first_start;
+        let is_changeable = |booking: &&PassBooking| booking.pass.start >= scope.first_start;
         let mut schedules = BTreeMap::from_iter(self.endpoints.keys().map(|schedule| (*schedule, Vec::new())));
-        for pass in edit.target.list_bookings().iter().filter(is_changeable) {
-            schedules.entry(ScheduleId::from_peer(pass.peer)).and_modify(|passes| passes.push(*pass));
+        for booking in edit.target.list_bookings().iter().filter(is_changeable) {
+            schedules.entry(ScheduleId::from_peer(booking.pass.peer)).and_modify(|passes| passes.push(*booking));
         }
         let is_due = |(schedule, passes): &(ScheduleId, Vec<PassBooking>)| match self.results.get(schedule) {
             Some(Ok((last, sent))) => {
@@ -165,14 +163,15 @@ impl Stations {
         // A station has a say only in its own passes.
         let mut objections =
             Objections { refused: self.parse_refusals(refused)?, retained: self.parse_refusals(retained)? };
-        let is_requested = |pass| passes.binary_search(pass).is_ok();
+        let is_requested = |pass| passes.binary_search_by_key(pass, |booking| booking.pass).is_ok();
         ensure!(objections.refused.keys().all(is_requested), "the response refuses a pass that the request lacks");
         objections.retained.retain(|pass, _| ScheduleId::from_peer(pass.peer) == schedule);
         Ok(objections)
     }
 
-    fn parse_refusals(&self, refusals: Vec<StationRefusal>) -> anyhow::Result<BTreeMap<PassBooking, String>> {
-        let parse_refusal = |StationRefusal { pass, reason }| Ok((pass.to_booking(self.utc)?, sanitize_text(&reason)));
+    fn parse_refusals(&self, refusals: Vec<StationRefusal>) -> anyhow::Result<BTreeMap<Pass, String>> {
+        let parse_refusal =
+            |StationRefusal { pass, reason }| Ok((pass.to_booking(self.utc)?.pass, sanitize_text(&reason)));
         refusals.into_iter().map(parse_refusal).collect::<Result<_, String>>().map_err(anyhow::Error::msg)
     }
 }

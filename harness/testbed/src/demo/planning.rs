@@ -7,7 +7,7 @@ use orbital_client::CommandStage;
 use orbital_config::{format_duration, write_text};
 use orbital_contact_plan::{ContactPlan, NodeNames, PlanContext};
 use orbital_orbits::{OpportunityOptions, Predictor, WalkerFleet, number_satellites, parse_elements, parse_stations};
-use orbital_planner::{BookingRules, OptimizeOptions, create_baseline, list_passes, optimize_plan};
+use orbital_planner::{BookingRules, OptimizeOptions, create_baseline, optimize_plan};
 use orbital_protocol::{CommandId, MissionTime};
 use std::path::Path;
 use std::sync::Arc;
@@ -43,9 +43,9 @@ pub(super) fn plan_passes(
         "{} TLEs and {} stations offer {} passes in {} hours. A conventional schedule books {}; choosing better ones.",
         satellites.len(),
         stations.len(),
-        list_passes(&opportunities).len(),
+        opportunities.list_passes().len(),
         duration.as_secs() / 3600,
-        list_passes(&baseline).len()
+        baseline.list_passes().len()
     ));
     let options = OptimizeOptions { time_limit: Some(SEARCH_TIME_LIMIT), ..OptimizeOptions::default() };
     let status_line = &terminal.status_line;

@@ -9,10 +9,9 @@ mod search;
 
 use crate::fleet::{Fleet, TRANSFER_MARGIN_MS};
 use crate::flood::{Arrival, CastVotes};
-use crate::pass::{Pass, select_contacts};
 use crate::{BookingRules, DEFAULT_MISS_PROBABILITY};
 use availability::select_excluded_nodes;
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, Pass};
 use orbital_forecast::{Awaited, FleetHealth, ForecastInput, compute_forecast};
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
 use rayon::prelude::*;
@@ -176,7 +175,7 @@ pub fn expedite_command(
 impl ExpediteReport {
     /// Returns `plan` with the contacts that `opportunities` has for the bookings.
     pub fn extend_plan(&self, plan: &ContactPlan, opportunities: &ContactPlan) -> ContactPlan {
-        plan.merge_plan(&select_contacts(opportunities, self.bookings.iter().map(|booking| booking.pass)))
+        plan.merge_plan(&opportunities.select_passes(self.bookings.iter().map(|booking| booking.pass)))
     }
 
     /// Takes the probabilities and the late cases of a logged command from its forecast, which allows for outages. They

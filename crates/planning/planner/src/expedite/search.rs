@@ -1,11 +1,11 @@
 //! The free passes, and simulated annealing over sets of them.
 
 use super::{ExpediteOptions, WaitingCommand};
+use crate::constraints::group_by_radio;
 use crate::fleet::Link;
 use crate::flood::{Arrival, Flood, Origin};
-use crate::pass::{Pass, group_by_radio, list_passes, list_two_way_passes};
 use itertools::Itertools;
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, Pass, list_two_way_passes};
 use orbital_protocol::MissionTime;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -40,7 +40,7 @@ impl<'a> Search<'a> {
         options: &'a ExpediteOptions,
     ) -> Self {
         let is_relevant = |pass: &Pass| pass.end > command.now && pass.start < command.now.add_ms(HORIZON_MS);
-        let mut planned = list_passes(plan);
+        let mut planned = plan.list_passes();
         planned.retain(|pass| pass.end.add_ms(options.slew_ms) > command.now);
         let bookings = group_by_radio(&planned);
         let is_free = |pass: &Pass| {

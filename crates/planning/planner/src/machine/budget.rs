@@ -2,9 +2,8 @@
 
 use super::step::Step;
 use super::{DAY_MS, HOUR_MS};
-use crate::pass::{Pass, list_passes};
 use crate::search::{Problem, Slot};
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, Pass};
 use orbital_protocol::{MissionTime, NodeId, PassResult};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -67,7 +66,7 @@ pub(super) struct Budget {
 impl Budget {
     /// A `schedule` that ends within `reach_ms` of the last opportunity is taken to cover all opportunities.
     pub fn new(schedule: &ContactPlan, opportunities: &[Pass], reach_ms: u64) -> Self {
-        let passes = list_passes(schedule);
+        let passes = schedule.list_passes();
         let [first, last] =
             [passes.first(), passes.last()].map(|pass| pass.map_or(MissionTime::ZERO, |pass| pass.start));
         let last_start = opportunities.last().map_or(last, |pass| pass.start.max(last));

@@ -1,7 +1,7 @@
 //! The plan while a decision edits it.
 
 use super::{BookingAction, BookingChange, BookingReason, Decision};
-use crate::Pass;
+use orbital_contact_plan::Pass;
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

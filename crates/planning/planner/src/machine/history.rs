@@ -1,7 +1,7 @@
 //! What the planner remembers of its inputs. The ledger and the gateways have all but the oldest days of it.
 
 use super::{BookingAction, BookingReason, DAY_MS, Decision, HOUR_MS, PlannerInput};
-use crate::Pass;
+use orbital_contact_plan::Pass;
 use orbital_protocol::{LinkReport, MissionTime, NodeId, PassResult};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,8 +1,7 @@
 //! The inputs and outputs of [`Planner`](super::Planner).
 
 use crate::BookingRules;
-use crate::pass::{Pass, select_contacts};
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, NodePeriod, Pass};
 use orbital_forecast::LinkReports;
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
 use serde::{Deserialize, Serialize};
@@ -36,22 +35,6 @@ impl Default for PlannerOptions {
     }
 }
 
-/// An operator's declaration that a station or satellite is unavailable from `start` until `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Outage {
-    pub node: NodeId,
-    #[serde(rename = "start_ms")]
-    pub start: MissionTime,
-    #[serde(rename = "end_ms")]
-    pub end: MissionTime,
-}
-
-impl Outage {
-    pub fn affects_pass(&self, pass: &Pass) -> bool {
-        pass.has_node(self.node) && self.start < pass.end && pass.start < self.end
-    }
-}
-
 /// A logged hazardous command or cancellation that its target has not accepted yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OpenCommand {
@@ -76,7 +59,8 @@ pub struct PlannerInput<'a> {
     /// The bookable passes, from the newest elements.
     pub opportunities: &'a ContactPlan,
     pub reports: &'a LinkReports,
-    pub outages: &'a [Outage],
+    /// The periods in which operators have declared a node unavailable.
+    pub outages: &'a [NodePeriod],
     pub commands: &'a [OpenCommand],
     /// Never cancelled: passes that an operator has booked, or whose cancellation a station has refused.
     pub pinned: &'a [Pass],
@@ -131,8 +115,8 @@ impl Decision {
 
     /// Returns `plan` after the changes.
     pub fn apply_changes(&self, plan: &ContactPlan, opportunities: &ContactPlan) -> ContactPlan {
-        let cancelled = select_contacts(plan, self.list_passes(BookingAction::Cancel));
-        let booked = select_contacts(opportunities, self.list_passes(BookingAction::Book));
+        let cancelled = plan.select_passes(self.list_passes(BookingAction::Cancel));
+        let booked = opportunities.select_passes(self.list_passes(BookingAction::Book));
         plan.subtract_plan(&cancelled).merge_plan(&booked)
     }
 }

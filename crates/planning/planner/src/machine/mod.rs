@@ -20,13 +20,10 @@ mod renewal;
 mod step;
 mod wait_cost;
 
-pub use interface::{
-    BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Outage, PlannerInput, PlannerOptions,
-};
+pub use interface::{BookingAction, BookingChange, BookingReason, Decision, OpenCommand, PlannerInput, PlannerOptions};
 
-use crate::pass::{Pass, list_two_way_passes};
 use history::History;
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, NodePeriod, Pass, list_two_way_passes};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::BTreeSet;
 use step::{Goal, Step};
@@ -60,7 +57,7 @@ struct Triggers {
     opportunities: ContactPlan,
     last_lost_pass: Option<Pass>,
     unreachable_stations: Vec<NodeId>,
-    outages: Vec<Outage>,
+    outages: Vec<NodePeriod>,
     /// The target and the deadline of each command that is due within a day.
     deadlines: Vec<(NodeId, MissionTime)>,
 }

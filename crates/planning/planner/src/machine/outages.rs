@@ -2,7 +2,7 @@
 
 use super::step::Step;
 use super::{BookingReason, HOUR_MS};
-use crate::Pass;
+use orbital_contact_plan::Pass;
 use orbital_forecast::NodeState;
 use orbital_protocol::{MissionTime, NodeId};
 

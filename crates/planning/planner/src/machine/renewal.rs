@@ -2,8 +2,8 @@
 
 use super::step::{Goal, Step};
 use super::{BookingReason, DAY_MS, HOUR_MS};
-use crate::Pass;
 use crate::retiming::match_opportunities;
+use orbital_contact_plan::Pass;
 use orbital_protocol::MissionTime;
 
 /// The plan is extended once the opportunities reach this far beyond it.

@@ -8,11 +8,11 @@ use super::history::History;
 use super::wait_cost::{IdealWaits, WaitCost};
 use super::{BookingReason, DAY_MS, HOUR_MS, PlannerInput, PlannerOptions};
 use crate::constraints::{BookingRules, Constraints};
-use crate::pass::{Pass, list_passes, list_two_way_passes};
 use crate::retiming::match_opportunities;
 use crate::search::{Exchange, Problem, Schedule};
 use crate::{DEFAULT_MISS_PROBABILITY, Fleet};
 use itertools::Itertools;
+use orbital_contact_plan::{Pass, list_two_way_passes};
 use orbital_forecast::{FleetHealth, NodeState};
 use orbital_protocol::{MissionTime, NodeId};
 use rand::SeedableRng;
@@ -77,7 +77,7 @@ impl<'a> Step<'a> {
         };
         let fleet = Fleet::from_nodes(&nodes, true, true);
         let budget = Budget::new(input.budget, opportunities, options.rules.max_interval_ms);
-        let passes = list_passes(input.plan);
+        let passes = input.plan.list_passes();
         let two_way_passes = list_two_way_passes(input.plan.get_contacts());
         Self {
             input,

@@ -7,9 +7,9 @@
 use super::coverage::{Coverage, Criterion};
 use super::repair::repair_schedule;
 use super::stability::{KeptBookings, MovedCounts};
-use crate::Pass;
 use crate::search::{Mover, Problem, Schedule};
 use crate::waits::WaitModel;
+use orbital_contact_plan::Pass;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::time::{Duration, Instant};

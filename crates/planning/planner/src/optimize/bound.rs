@@ -1,7 +1,7 @@
 //! A lower bound on the p99 wait, as planned, of every schedule within the budget.
 
-use crate::Pass;
 use crate::waits::WaitModel;
+use orbital_contact_plan::Pass;
 
 /// Returns the greater of two bounds: the wait if every opportunity were booked, and the wait that the number of
 /// passes allows.

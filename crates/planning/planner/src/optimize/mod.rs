@@ -9,14 +9,13 @@ mod coverage;
 mod repair;
 mod stability;
 
-use crate::constraints::{BookingRules, Constraints, Violation};
-use crate::pass::{Pass, group_by_radio, list_passes, list_two_way_passes, select_contacts};
+use crate::constraints::{BookingRules, Constraints, Violation, group_by_radio};
 use crate::retiming::match_opportunities;
 use crate::search::Problem;
 use crate::waits::{WaitModel, WaitReport};
 use crate::{DEFAULT_MISS_PROBABILITY, Fleet};
 use anneal::{Chain, Effort};
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, Pass, list_two_way_passes};
 use orbital_protocol::MissionTime;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -109,7 +108,7 @@ pub fn optimize_plan(
     options: &OptimizeOptions,
     report_progress: &(dyn Fn(f64) + Sync),
 ) -> Result<OptimizeReport, OptimizeError> {
-    let baseline_passes = list_passes(baseline);
+    let baseline_passes = baseline.list_passes();
     if baseline_passes.iter().all(Pass::is_crosslink) {
         return Err(OptimizeError::EmptyBaseline);
     }
@@ -151,7 +150,7 @@ pub fn optimize_plan(
         ));
     };
     Ok(OptimizeReport {
-        plan: select_contacts(&bookable, passes.iter().copied()),
+        plan: bookable.select_passes(passes.iter().copied()),
         first_submit_s: model.submissions.start.to_fractional_seconds(),
         last_submit_s: model.submissions.end.to_fractional_seconds(),
         baseline: baseline_waits,
@@ -168,7 +167,7 @@ fn create_constraints(
     fleet: &Fleet,
     options: &OptimizeOptions,
 ) -> Result<Constraints, OptimizeError> {
-    let fixed = list_passes(&options.fixed);
+    let fixed = options.fixed.list_passes();
     let period = infer_period(baseline, &fixed, bookable, &options.rules);
     let mut opportunities = list_two_way_passes(bookable.get_contacts());
     opportunities.retain(|pass| period.contains(&pass.start) && fleet.has_nodes(pass));

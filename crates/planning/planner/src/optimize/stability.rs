@@ -1,7 +1,7 @@
 //! Limits how many of the bookings that stations have already accepted a search may move.
 
-use crate::Pass;
 use crate::search::{Problem, Schedule, Slot};
+use orbital_contact_plan::Pass;
 
 /// Below 10%, because the repair after a search may move a few more.
 const MAX_MOVED_SHARE: f64 = 0.07;

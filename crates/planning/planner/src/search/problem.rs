@@ -3,7 +3,7 @@
 use super::schedule::Schedule;
 use crate::constraints::Constraints;
 use crate::fleet::{Fleet, TRANSFER_MARGIN_MS};
-use crate::pass::{Pass, Radio};
+use orbital_contact_plan::{Pass, Radio};
 use orbital_protocol::MissionTime;
 use std::collections::BTreeMap;
 

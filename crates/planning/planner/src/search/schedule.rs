@@ -1,8 +1,8 @@
 //! A schedule that changes in transactions, and the exchanges that each transaction adds and removes.
 
 use super::problem::{Problem, Slot, SlotIndex};
-use crate::Pass;
 use crate::fleet::TRANSFER_MARGIN_MS;
+use orbital_contact_plan::Pass;
 
 /// Most of a sweep.
 const CROWDING_RADIUS_MS: u32 = 90 * 60_000;

@@ -1,9 +1,9 @@
 use super::*;
 use itertools::Itertools;
+use orbital_contact_plan::Pass;
 use orbital_forecast::{Awaited, FleetHealth, ForecastInput, NodeHealth, NodeState};
 use orbital_planner::{
-    CastVotes, ExpediteError, ExpediteOptions, ExpediteReport, Fleet, Pass, WaitingCommand, expedite_command,
-    list_passes,
+    CastVotes, ExpediteError, ExpediteOptions, ExpediteReport, Fleet, WaitingCommand, expedite_command,
 };
 use rand::{RngExt, SeedableRng};
 
@@ -119,7 +119,7 @@ fn meet_deadline_with_reported_probability() {
     let mut random = rand::rngs::SmallRng::seed_from_u64(0);
     let mut timely_count = 0;
     for _ in 0..2000 {
-        let missed: Vec<Pass> = list_passes(&plan).into_iter().filter(|_| random.random_bool(0.15)).collect();
+        let missed: Vec<Pass> = plan.list_passes().into_iter().filter(|_| random.random_bool(0.15)).collect();
         let actual =
             ContactPlan::new(plan.get_contacts().iter().copied().filter(|contact| !missed.contains(&contact.into())));
         let [_, on_board] = compute_arrivals(&actual, problem.command.now, TARGET);
@@ -177,7 +177,7 @@ fn collect_all_votes_soon_after_plan_has_ended() {
     let mut problem = Problem { plan: ContactPlan::default(), ..Problem::from_seed(5) };
     // The lower bound is attainable only if no two opportunities need the same radio.
     let mut passes: Vec<Pass> = Vec::new();
-    for pass in list_passes(&problem.opportunities) {
+    for pass in problem.opportunities.list_passes() {
         if !passes.iter().any(|other| other.has_radio_conflict(&pass, MINUTE_MS)) {
             passes.push(pass);
         }

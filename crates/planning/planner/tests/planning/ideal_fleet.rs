@@ -1,8 +1,8 @@
 //! Flies the planner's decisions on a fleet with instant transfers, which is far quicker than the simulator.
 
-use orbital_contact_plan::{Contact, ContactPlan, Topology};
+use orbital_contact_plan::{Contact, ContactPlan, NodePeriod, Pass, Topology};
 use orbital_forecast::LinkReports;
-use orbital_planner::{BookingChange, OpenCommand, Outage, Pass, Planner, PlannerInput, PlannerOptions, list_passes};
+use orbital_planner::{BookingChange, OpenCommand, Planner, PlannerInput, PlannerOptions};
 use orbital_protocol::{
     FleetSpec, LinkReport, MissionTime, NodeId, PassObservation, PassResult, Registry, VoteProgress,
 };
@@ -21,7 +21,7 @@ pub struct IdealFleet {
     /// Whether a pass fails if it is booked. The planner cannot see it.
     pub is_failing: Box<dyn Fn(&Pass) -> bool>,
     pub unreachable_centers: Vec<NodeId>,
-    pub outages: Vec<Outage>,
+    pub outages: Vec<NodePeriod>,
     pub pinned: Vec<Pass>,
     pub excluded: Vec<Pass>,
     /// The commands that are not on board yet. The planner sees each from its `logged_at`.
@@ -133,7 +133,7 @@ impl IdealFleet {
         let create_report = |center| (center, (!self.unreachable_centers.contains(&center)).then(LinkReport::default));
         let mut reports: LinkReports = self.registry.list_active_centers().map(create_report).collect();
         for pass in
-            list_passes(&self.plan.filter_contacts(|contact| contact.start < self.now && contact.sender.is_center()))
+            self.plan.filter_contacts(|contact| contact.start < self.now && contact.sender.is_center()).list_passes()
         {
             let Some(Some(report)) = reports.get_mut(&pass.peer) else { continue };
             let Pass { start, end, satellite, .. } = pass;

@@ -1,7 +1,7 @@
 use super::*;
+use orbital_contact_plan::Pass;
 use orbital_planner::{
-    BookingRules, OptimizeError, OptimizeOptions, OptimizeReport, Pass, Violation, create_baseline, list_passes,
-    optimize_plan,
+    BookingRules, OptimizeError, OptimizeOptions, OptimizeReport, Violation, create_baseline, optimize_plan,
 };
 
 fn run_optimizer(
@@ -18,7 +18,7 @@ fn create_short_options() -> OptimizeOptions {
 }
 
 fn select_passes(plan: &ContactPlan, is_selected: impl Fn(usize) -> bool) -> ContactPlan {
-    let passes = list_passes(plan);
+    let passes = plan.list_passes();
     let contacts = plan.get_contacts().iter().copied();
     ContactPlan::new(contacts.filter(|contact| is_selected(passes.binary_search(&Pass::from(contact)).unwrap())))
 }

@@ -1,6 +1,7 @@
 use super::ideal_fleet::IdealFleet;
 use super::*;
-use orbital_planner::{BookingAction, BookingReason, OpenCommand, Outage, Pass, Planner, PlannerOptions, list_passes};
+use orbital_contact_plan::{NodePeriod, Pass};
+use orbital_planner::{BookingAction, BookingReason, OpenCommand, Planner, PlannerOptions};
 use std::ops::Range;
 
 fn convert_hours(hours: u64) -> MissionTime {
@@ -25,7 +26,7 @@ fn create_command(target: NodeId, logged_at: MissionTime, deadline: MissionTime)
 }
 
 fn count_passes(plan: &ContactPlan, is_counted: impl Fn(&Pass) -> bool) -> usize {
-    list_passes(plan).into_iter().filter(is_counted).count()
+    plan.list_passes().into_iter().filter(is_counted).count()
 }
 
 fn list_bookings(fleet: &IdealFleet, reason: BookingReason) -> Vec<Pass> {
@@ -113,13 +114,13 @@ fn leave_station_only_after_its_gateway_has_stayed_unreachable() {
 #[test]
 fn obey_declared_outages_and_pinned_and_excluded_passes() {
     let mut fleet = create_fleet(2);
-    let outage = Outage { node: CENTER, start: convert_hours(1), end: convert_hours(30) };
+    let outage = NodePeriod { node: CENTER, start: convert_hours(1), end: convert_hours(30) };
     fleet.outages = vec![outage];
-    fleet.pinned = list_passes(&fleet.plan).into_iter().filter(|pass| !outage.affects_pass(pass)).step_by(3).collect();
-    fleet.excluded = list_passes(&fleet.opportunities.subtract_plan(&fleet.plan)).into_iter().step_by(2).collect();
+    fleet.pinned = fleet.plan.list_passes().into_iter().filter(|pass| !outage.affects_pass(pass)).step_by(3).collect();
+    fleet.excluded = fleet.opportunities.subtract_plan(&fleet.plan).list_passes().into_iter().step_by(2).collect();
     fleet.opportunities = delay_contacts(&fleet.opportunities);
     fleet.run_until(convert_hours(2));
-    let passes = list_passes(&fleet.plan);
+    let passes = fleet.plan.list_passes();
     assert!(!list_bookings(&fleet, BookingReason::Rebooking).is_empty() && !has_busy_radio(&fleet.plan));
     assert!(fleet.pinned.iter().all(|pass| passes.contains(pass)));
     let is_excluded = |pass: &Pass| {
@@ -136,7 +137,7 @@ fn book_passes_within_allowance_for_command_that_would_be_late() {
     let bookable = opportunities.filter_contacts(|contact| contact.start.0 >= 15 * MINUTE_MS);
     let deadline = compute_arrivals(&bookable, logged_at, target)[1].unwrap().add_ms(2 * HOUR_MS);
     // A quarter of the baseline leaves no budget for a timely sweep.
-    let kept = Vec::from_iter(list_passes(&baseline).into_iter().step_by(4));
+    let kept = Vec::from_iter(baseline.list_passes().into_iter().step_by(4));
     let plan = baseline.filter_contacts(|contact| kept.contains(&contact.into()));
     for (urgent_passes_per_day, is_on_time) in [(2, false), (24, true)] {
         let mut fleet =

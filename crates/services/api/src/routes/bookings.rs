@@ -38,10 +38,11 @@ pub(super) async fn list_bookings(
     let plan = state.refresh_fleet_plan().await?;
     let now = state.clock.get_time();
     let mut items = NoticeSummary::from_changes(&plan.changes, now).list_statuses(&plan.current);
-    items.retain(|BookingStatus { pass, .. }| {
+    items.retain(|status| {
+        let pass = status.booking.pass;
         pass.end > from_ms.unwrap_or(now)
             && to_ms.is_none_or(|end| pass.start < end)
-            && node.is_none_or(|node| pass.get_nodes().contains(&node))
+            && node.is_none_or(|node| pass.has_node(node))
     });
     if items.len() > MAX_PASS_COUNT {
         let message = format!("more than {MAX_PASS_COUNT} passes match; select fewer with to_ms, to_utc or node");
@@ -71,9 +72,11 @@ async fn check_notices(state: &ServerState, signed: &SignedSubmission) -> ApiRes
             .map_err(ApiError::from_forbidden)?;
         plan.check_notice_count(entry.change.planner, signed.submission.entries.len())
             .map_err(ApiError::from_invalid_request)?;
-        if let Notice::Cancel(passes) = notice
-            && let Some(pass) =
-                passes.iter().find(|pass| !statuses.iter().any(|status| status.pass.overlaps_pass(pass)))
+        if let Notice::Cancel(bookings) = notice
+            && let Some(pass) = bookings
+                .iter()
+                .map(|booking| booking.pass)
+                .find(|pass| !statuses.iter().any(|status| status.booking.pass.overlaps_pass(pass)))
         {
             let start = state.utc.format_time(pass.start);
             return Err(ApiError::from_not_found(format!(
