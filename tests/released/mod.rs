@@ -7,6 +7,7 @@
 mod cluster;
 mod data;
 mod files;
+mod planner_service;
 mod records;
 mod s3;
 mod satellite_image;

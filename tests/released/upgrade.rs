@@ -9,27 +9,27 @@ use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-const TIMEOUT: Duration = Duration::from_secs(300);
+pub const TIMEOUT: Duration = Duration::from_secs(300);
 const SATELLITES: [u16; 4] = [1, 2, 3, 4];
 const CENTERS: [u16; 2] = [1001, 1002];
 
-struct Fleet {
-    data: ReleasedData,
-    has_current_clients: AtomicBool,
+pub struct Fleet {
+    pub data: ReleasedData,
+    pub has_current_clients: AtomicBool,
 }
 
 impl Fleet {
-    fn run_client(&self, arguments: &str) -> String {
+    pub fn run_client(&self, arguments: &str) -> String {
         let binary = if self.has_current_clients.load(SeqCst) { CURRENT_BINARY.into() } else { get_released_binary() };
         self.data.try_binary(&binary, arguments).unwrap_or_else(|error| panic!("{error}"))
     }
 
-    fn run_json(&self, arguments: &str) -> Value {
+    pub fn run_json(&self, arguments: &str) -> Value {
         serde_json::from_str(&self.run_client(&format!("{arguments} --timeout 120s --json"))).unwrap()
     }
 
     /// Kills the nodes whose names contain `pattern`, and starts them with `binary`.
-    fn restart_nodes(&self, nodes: &mut BTreeMap<String, ChildProcess>, pattern: &str, binary: &str) {
+    pub fn restart_nodes(&self, nodes: &mut BTreeMap<String, ChildProcess>, pattern: &str, binary: &str) {
         nodes.retain(|name, _| !name.contains(pattern));
         for entry in std::fs::read_dir(self.data.get_path("cluster")).unwrap().map(Result::unwrap) {
             let name = entry.file_name().into_string().unwrap();
@@ -54,7 +54,7 @@ impl Fleet {
     }
 
     /// Executes one burn on each satellite, and returns their identifiers.
-    fn execute_burns(&self) -> [String; 4] {
+    pub fn execute_burns(&self) -> [String; 4] {
         let burns = SATELLITES.map(|satellite| {
             let center = CENTERS[usize::from(satellite) % 2];
             let report = self
