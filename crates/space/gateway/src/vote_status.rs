@@ -1,10 +1,10 @@
 //! Summarizes the root votes that a gateway holds, for operators.
 
 use orbital_protocol::gateway::BlockVotes;
-use orbital_protocol::{LogId, MissionTime, NodeId, Phase, RootState, VoteProgress};
+use orbital_protocol::{BlockId, LogId, MissionTime, NodeId, Phase, RootState, VoteProgress};
 use orbital_relay::Relay;
-use orbital_root::{Proposer, Replica};
-use std::collections::BTreeMap;
+use orbital_root::{Parent, Proposer, Replica};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A satellite that has not voted for a block of this age counts as non-voting.
 const VOTE_TIMEOUT_MS: u64 = 18 * 3_600_000;
@@ -13,20 +13,40 @@ const VOTE_TIMEOUT_MS: u64 = 18 * 3_600_000;
 const VOTE_LAG_FACTOR: u64 = 2;
 const MIN_VOTE_LAG: u64 = 16;
 
-/// Lists the satellites whose newest vote in the replica's view is for `height` or a greater one.
-fn list_voters(replica: &Replica, phase: Phase, height: u64) -> impl Iterator<Item = NodeId> {
-    let view = replica.get_view();
-    let votes = replica.list_newest_votes(phase);
-    votes
-        .filter(move |vote| vote.statement.block.view == view && vote.statement.block.height >= height)
-        .map(|vote| vote.voter)
+/// The final head and the blocks above it up to the tip, by height.
+struct TipChain(Vec<BlockId>);
+
+impl TipChain {
+    fn from_replica(replica: &Replica) -> Self {
+        let final_head = Parent::from_snapshot(replica.get_snapshot()).id;
+        Self([final_head].into_iter().chain(replica.list_tip_chain().map(|(block, _)| block.id)).collect())
+    }
+
+    /// A block below the final head cannot be compared, and is not excluded.
+    fn excludes_block(&self, block: &BlockId) -> bool {
+        block.height.checked_sub(self.0[0].height).is_some_and(|index| self.0.get(index as usize) != Some(block))
+    }
+}
+
+/// Lists the voter and the block of each newest vote in the replica's view.
+fn list_view_votes(replica: &Replica, phase: Phase) -> impl Iterator<Item = (NodeId, BlockId)> {
+    let votes = replica.list_newest_votes(phase).map(|vote| (vote.voter, vote.statement.block));
+    votes.filter(|(_, block)| block.view == replica.get_view())
+}
+
+/// Lists the satellites whose newest vote in the replica's view is for a block of `chain` at `height` or above.
+fn list_voters(replica: &Replica, chain: &TipChain, phase: Phase, height: u64) -> impl Iterator<Item = NodeId> {
+    list_view_votes(replica, phase)
+        .filter(move |(_, block)| block.height >= height && !chain.excludes_block(block))
+        .map(|(voter, _)| voter)
 }
 
 pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
     let status = replica.get_status();
     let quorum_size = replica.get_final_state().registry.committee.get_quorum_size() as u32;
     let witnessed_height = replica.get_witnessed_block().map_or(0, |block| block.head.header.height);
-    let count_votes = |phase, height| list_voters(replica, phase, height).count() as u32;
+    let chain = &TipChain::from_replica(replica);
+    let count_votes = |phase, height| list_voters(replica, chain, phase, height).count() as u32;
     let summarize_block = |height| BlockVotes {
         height,
         prepare_count: count_votes(Phase::Prepare, height).max(if height <= status.certified_height {
@@ -62,7 +82,9 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         || replica.get_witnessed_block().is_some_and(|block| index < block.get_anchored_size(log));
     let block = replica.list_tip_chain().find(|(block, _)| !is_final && holds_entry(block.state));
     let height = block.map(|(block, _)| block.id.height);
-    let collect_voters = |phase| height.into_iter().flat_map(|height| list_voters(replica, phase, height)).collect();
+    let chain = &TipChain::from_replica(replica);
+    let collect_voters =
+        |phase| height.into_iter().flat_map(|height| list_voters(replica, chain, phase, height)).collect();
     let registry = &replica.get_final_state().registry;
     let is_cut_off = |center: &NodeId| {
         registry.parameters.has_wan
@@ -88,7 +110,20 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
     }
 }
 
+/// Lists the satellites that have long not voted, and those that vote for blocks outside this gateway's chain.
 pub fn list_non_voting_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
+    let committee = &replica.get_final_state().registry.committee;
+    let lagging = list_lagging_satellites(replica, now);
+    let chain = TipChain::from_replica(replica);
+    let votes = Phase::ALL.into_iter().flat_map(|phase| list_view_votes(replica, phase));
+    let diverging = votes.filter(|(_, block)| chain.excludes_block(block)).map(|(voter, _)| voter);
+    let satellites = BTreeSet::from_iter(diverging.chain(lagging.iter().copied()));
+    // If no quorum would remain, this gateway's chain is the one that diverges or lags.
+    let has_quorum = satellites.len() + committee.get_quorum_size() <= committee.members.len();
+    if has_quorum { Vec::from_iter(satellites) } else { lagging }
+}
+
+fn list_lagging_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
     let committee = &replica.get_final_state().registry.committee;
     let last_heights = BTreeMap::from_iter(list_last_vote_heights(replica));
     let list_satellites_below = |height: u64| -> Vec<NodeId> {

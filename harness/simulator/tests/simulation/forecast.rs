@@ -4,6 +4,7 @@ use super::*;
 use orbital_forecast::{
     Awaited, FleetHealth, Forecast, ForecastInput, NodeState, QuorumState, WindowWarning, compute_forecast,
 };
+use orbital_simulator::ByzantineBehavior;
 
 const CENTER: NodeId = CENTERS[0];
 
@@ -68,6 +69,20 @@ fn warn_once_silent_satellites_leave_no_quorum() {
         forecast_at_hour(&mut Simulation::new(&scenario, &SimulationOptions::default()), &scenario, 22.0);
     assert_eq!(progress.silent_nodes, [NodeId(3), NodeId(4)]);
     assert_eq!((forecast.root_final.expected, forecast.warning), (None, Some(WindowWarning::ExpectedToMissWindow)));
+}
+
+#[test]
+fn count_no_vote_for_forged_block() {
+    let fault = create_fault(FaultKind::SatelliteByzantine { nodes: vec![NodeId(2)] }, 0.0, None);
+    let scenario = create_scenario(&[(2.0, CENTER, 4)], vec![fault]);
+    let options = SimulationOptions { byzantine_behavior: ByzantineBehavior::Hostile, ..SimulationOptions::default() };
+    let mut simulation = Simulation::new(&scenario, &options);
+    let (progress, forecast) = forecast_at_hour(&mut simulation, &scenario, 2.001);
+    assert_eq!(progress.silent_nodes, [NodeId(2)]);
+    assert_eq!(forecast_at_hour(&mut simulation, &scenario, 2.24).0.witness_voters, [NodeId(1)]);
+    let actual_s = simulation.finish_without_violation().commands[0].root_final_s.unwrap();
+    let period = forecast.root_final.expected.unwrap()..=forecast.root_final.late.unwrap();
+    assert!(period.contains(&MissionTime::from_fractional_seconds(actual_s)), "{period:?} against {actual_s} s");
 }
 
 #[test]
