@@ -24,7 +24,10 @@ struct Protocols {
     courier: Courier,
     briefings: Briefings,
     plans: Plans,
-    sessions: BTreeMap<NodeId, Traffic>,
+    /// The peers of the open sessions.
+    peers: BTreeSet<NodeId>,
+    /// Of each peer that has had a session.
+    traffic: BTreeMap<NodeId, Traffic>,
 }
 
 pub struct Relay {
@@ -77,7 +80,8 @@ impl Relay {
                 courier,
                 briefings: Briefings::default(),
                 plans,
-                sessions: BTreeMap::new(),
+                peers: BTreeSet::new(),
+                traffic: BTreeMap::new(),
             },
             setup,
             verifier,
@@ -157,7 +161,7 @@ impl Relay {
 
     /// Lists the peers of all open passes and WAN sessions.
     pub fn list_peers(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.protocols.sessions.keys().copied()
+        self.protocols.peers.iter().copied()
     }
 
     /// Replaces any earlier session with `peer`. The radio opens passes by itself.
@@ -174,11 +178,12 @@ impl Relay {
         self.protocols.courier.open_session(now, peer, kind);
         self.protocols.briefings.open_session(peer, kind);
         self.protocols.plans.open_session(now, peer, kind);
-        self.protocols.sessions.insert(peer, Traffic::new(now));
+        self.protocols.peers.insert(peer);
+        self.protocols.traffic.entry(peer).or_default().start_session(now);
     }
 
     pub fn close_session(&mut self, peer: NodeId) {
-        if self.protocols.sessions.remove(&peer).is_some() {
+        if self.protocols.peers.remove(&peer) {
             self.protocols.replica.close_session(peer);
             self.protocols.courier.close_session(peer);
             self.schedule_courier_write();
@@ -253,7 +258,7 @@ impl Relay {
             })
         });
         for transmit in &transmits {
-            if let Some(traffic) = self.protocols.sessions.get_mut(&transmit.peer) {
+            if let Some(traffic) = self.protocols.traffic.get_mut(&transmit.peer) {
                 traffic.record_frame(transmit.datagram.len());
             }
         }
@@ -380,7 +385,10 @@ impl Protocols {
     /// The priority order: the briefing, the courier's inventory and cancellations, root traffic,
     /// the courier's other data, then plan changes.
     fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
-        let traffic = self.sessions.get_mut(&peer)?;
+        if !self.peers.contains(&peer) {
+            return None;
+        }
+        let traffic = self.traffic.get_mut(&peer)?;
         let head_position = self.replica.get_snapshot().head.header.get_position();
         if let Some(briefing) = self.briefings.poll_briefing(now, peer, &self.courier, head_position) {
             return Some(Message::Briefing(briefing));
@@ -389,15 +397,19 @@ impl Protocols {
         let satellite_count = self.replica.get_final_state().registry.committee.members.len();
         self.replica.set_budget_state(peer, traffic.get_budget_state(satellite_count));
         self.courier.set_pass_budget(peer, traffic.get_remaining_bytes(satellite_count));
+        let is_at_limit = traffic.is_at_limit(satellite_count);
+        self.courier.set_pass_limit(peer, is_at_limit);
+        if is_at_limit {
+            let message = Message::Courier(self.courier.poll_message(now, peer, Urgency::Normal)?);
+            traffic.record_message(&message);
+            return Some(message);
+        }
         let urgency = if traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
             .or_else(|| self.replica.poll_message(now, peer).map(Message::Root))
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))
             .or_else(|| self.plans.poll_message(now, peer).map(Message::Plan))?;
-        *match message {
-            Message::Root(_) => &mut traffic.root_bytes,
-            _ => &mut traffic.courier_bytes,
-        } += codec::get_encoded_size(&message);
+        traffic.record_message(&message);
         Some(message)
     }
 }

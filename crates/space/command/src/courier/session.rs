@@ -3,7 +3,7 @@
 use super::bundles::{HeldBundle, Priority};
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::{Courier, Event, ForwardedReport, Message, Tag, is_overdue};
+use super::{Courier, Event, ForwardedReport, Message, OVERDUE_MS, Tag, is_overdue};
 use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
@@ -67,6 +67,8 @@ pub struct Session {
     cancellation_reserve: usize,
     /// See [`Courier::set_pass_budget`].
     remaining_pass_bytes: usize,
+    /// See [`Courier::set_pass_limit`].
+    is_at_limit: bool,
 }
 
 impl Session {
@@ -122,6 +124,7 @@ impl Courier {
             carriage_budget: CARRIAGE_BUDGET_BYTES,
             cancellation_reserve: CANCELLATION_RESERVE_BYTES,
             remaining_pass_bytes: usize::MAX,
+            is_at_limit: false,
         };
         self.sessions.insert(peer, session);
     }
@@ -166,6 +169,17 @@ impl Courier {
                 session.queue_revision = None;
             }
             session.remaining_pass_bytes = remaining_bytes;
+        }
+    }
+
+    /// Sets whether the pass has reached its limit. It then carries only cancellations, and commands and images for `peer`.
+    /// Of the overdue commands, which `peer` may have ignored in every pass, it carries those that end within 12 hours.
+    pub fn set_pass_limit(&mut self, peer: NodeId, is_at_limit: bool) {
+        if let Some(session) = self.sessions.get_mut(&peer)
+            && session.is_at_limit != is_at_limit
+        {
+            session.is_at_limit = is_at_limit;
+            session.queue_revision = None;
         }
     }
 
@@ -331,6 +345,11 @@ impl Courier {
         if session.remaining_pass_bytes == 0 {
             session.queue.remove_later_rounds(Rank::DirectProof);
         }
+        if session.is_at_limit {
+            session.queue.retain_ranks(|rank| {
+                matches!(rank, Rank::DirectCancellation | Rank::CarriedCancellation | Rank::DirectBundle(_))
+            });
+        }
         session.remove_items_beyond_budget();
         if session.kind == SessionKind::OneWayPass {
             self.infer_blob_requests(peer, session);
@@ -359,9 +378,11 @@ impl Courier {
             return false;
         }
         if target == peer || session.kind == SessionKind::Wan {
-            // A target that takes no command would get its whole backlog from every carrier. Gateways always send it.
+            // A target that takes no command would get its whole backlog from every carrier. Gateways send it up to the limit.
             let is_budgeted = node.is_satellite() && session.kind == SessionKind::TwoWayPass && !is_own_cancellation;
-            return !(is_budgeted && session.remaining_pass_bytes == 0 && is_overdue(now, held));
+            let can_wait = !is_own_cancellation && held.get_order().get_start_deadline() > now.add_ms(OVERDUE_MS);
+            let lacks_room = (is_budgeted && session.remaining_pass_bytes == 0) || (session.is_at_limit && can_wait);
+            return !(lacks_room && is_overdue(now, held));
         }
         // An accepted software load still travels, because it entitles carriers to the image.
         let is_accepted = self.find_copy_kind(command, get_command(&held.bundle)).is_some();
@@ -454,7 +475,7 @@ impl Courier {
 
     fn select_chunk(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
         let is_for_peer = |id| self.is_blob_for_peer(id, peer);
-        let has_budget = session.carriage_budget > 0;
+        let has_budget = session.carriage_budget > 0 && !session.is_at_limit;
         let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
             let index = missing_count.checked_sub(1)?;
             let chunk = self.blobs.get_blob(*id)?.get_chunk(index).filter(|_| has_budget || is_for_peer(*id))?;

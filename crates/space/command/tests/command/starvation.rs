@@ -119,6 +119,23 @@ fn send_every_direct_command_and_few_carried_ones_beyond_pass_budget() {
     }
 }
 
+#[test]
+fn send_only_new_or_ending_direct_commands_beyond_pass_limit() {
+    let mut ledger = Ledger::new();
+    let order = CommandOrder { not_after: from_hours(48), ..create_burn(0) };
+    let bundle = ledger.finalize_order(&order);
+    for (peer, hour, expected) in [(TARGET, 2, true), (TARGET, 20, false), (TARGET, 40, true), (NodeId(1), 40, false)] {
+        let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+        gateway.insert_bundle(START, Source::Local, bundle.clone()).unwrap();
+        gateway.open_session(from_hours(hour), peer, SessionKind::OneWayPass);
+        let [is_sent_at_limit, is_sent_afterwards] = [true, false].map(|is_at_limit| {
+            gateway.set_pass_limit(peer, is_at_limit);
+            gateway.poll_message(from_hours(hour), peer, Urgency::Normal).is_some()
+        });
+        assert_eq!([is_sent_at_limit, is_sent_afterwards], [expected, !expected], "peer {peer} at hour {hour}");
+    }
+}
+
 /// The carrier already has the command, and may meet its target before it meets another gateway.
 #[test]
 fn carry_bounded_number_of_cancellations_beyond_pass_budget() {
