@@ -91,4 +91,4 @@ intact satellites, and there are at most `2f`.
 |---|---|
 | Intact satellites take the base for certified | It always resumes, but an incomplete draft then reverts a checkpoint that `f + 1` intact satellites protect |
 | Merkle links between each lock and the base's checkpoint | Safe, and live for honest logs. It needs a new item and running validators, for a mass wipe during an equivocation, and forked logs still need the next option |
-| **The draft prefers the branch that intact satellites accept, and governance can draft again from the certified block** | Every branch can be final, so the preference loses nothing against the earlier choice by height. The second draft keeps all reported entries |
+| **The draft prefers the branch that intact satellites accept, and governance can draft again from the certified block** | Every branch can be final, so the preference loses nothing against the earlier choice by height. The second draft keeps the reported entries, unless a hidden certificate is for another branch of their log |

@@ -273,8 +273,15 @@ impl Simulation {
         let base = head.state.chain.logs[&log].get_checkpoint(log);
         let Some(committee) = head.find_denying_committee(&self.get_keys().genesis, log) else { return false };
         let members = committee.members.iter().filter(|member| self.context.scenario.is_node_honest(member.id));
-        let relays = members.filter_map(|member| self.get_relay(member.id));
-        let locks = Vec::from_iter(relays.map(|relay| relay.get_replica().get_checkpoint_lock(log)));
+        let mut locks = Vec::new();
+        for member in members {
+            let Some(replica) = self.get_relay(member.id).map(Relay::get_replica) else { continue };
+            // A retired satellite never rejoins, so no unknown lock stands for the one that it has lost.
+            let is_retired = head.state.registry.committee.get_keys(member.id).is_none();
+            if !is_retired || !self.get_observer().has_lost_disk(member.id, MissionTime::ZERO..=MissionTime::MAX) {
+                locks.push(replica.get_checkpoint_lock(log));
+            }
+        }
         let has_quorum = |is_on_branch: &dyn Fn(&Checkpoint) -> bool| {
             let supporting_locks = locks.iter().filter(|lock| match lock {
                 Some(CheckpointLock::Anchor { certificate, .. }) => {

@@ -125,6 +125,8 @@ impl Replica {
             self.enter_view(head.view, None);
         }
         if self.get_final_state().registry.get_hash() != previous_registry {
+            // A retired satellite signs none later, since no peer would reveal a rollback of its disk.
+            self.sign_denials();
             self.apply_registry();
         }
         self.pool.prune_items(&self.context, &self.tree.get_snapshot().state);

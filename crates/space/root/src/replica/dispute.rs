@@ -46,6 +46,10 @@ impl Replica {
         let withheld_logs = disputed_logs.filter(|&log| self.is_view_empty() || !self.has_quorum_for_resolution(log));
         let withheld_logs = withheld_logs.collect();
         self.pool.withhold_resolutions(&self.context, self.now, self.tree.get_tip(), withheld_logs);
+        self.sign_denials();
+    }
+
+    pub(super) fn sign_denials(&mut self) {
         for log in Vec::from_iter(self.list_undecided_tails().map(|(log, _)| log)) {
             self.sign_denial(log);
         }
@@ -106,11 +110,10 @@ impl Replica {
         self.denials.get(&log).is_some_and(|denials| denials.contains_key(&signer))
     }
 
-    /// The closing is final, so no later witness vote of this satellite changes its lock on `log`. A satellite that has
-    /// left the committee since signs too.
+    /// The closing is final, so no later witness vote of this satellite changes its lock on `log`.
     fn sign_denial(&mut self, log: LogId) {
         let node = self.config.node;
-        if self.vote_state.is_rejoining || !self.has_exchanged_state || self.has_denial(log, node) {
+        if !self.is_voting() || self.has_denial(log, node) {
             return;
         }
         let Some(committee) = self.find_denying_committee(log) else { return };

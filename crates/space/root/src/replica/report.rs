@@ -15,9 +15,13 @@ impl Replica {
         let is_active = |lock: &&CheckpointLock| self.get_final_state().get_active_validators(lock.get_log()).is_some();
         let mut locks = self.vote_state.witness.locks.clone();
         if self.vote_state.is_readmitted {
-            // The readmission itself names the other adopted locks.
+            // The readmission itself names the other adopted locks. The rejoin adds one for each dispute that it votes for.
             let unknown_locks = self.adopted_locks.iter().filter(|lock| lock.get_certificate().is_none());
-            locks.extend(unknown_locks.map(|lock| (lock.get_log(), lock.clone())));
+            let prepared = self
+                .find_refused_block()
+                .and_then(|block| self.tree.get_parent(&self.tree.get_parent_id(&block)?.hash));
+            let later_locks = prepared.into_iter().flat_map(CheckpointLock::list_unknown);
+            locks.extend(unknown_locks.cloned().chain(later_locks).map(|lock| (lock.get_log(), lock)));
         }
         let locks = locks.values().filter(is_active).cloned().collect();
         let report = LockReport { committee_epoch: self.get_epoch(), version, locks };

@@ -1,7 +1,8 @@
 //! Wipes two or all three honest satellites in a state of the search, and lets governance readmit them.
 //!
 //! - Safety: no block of a later view can be certified that drops a final block of the base's chain, or a reported
-//!   root-final checkpoint that the base does not contradict. The draft names every other reported final block.
+//!   root-final checkpoint that neither the base nor a certified block contradicts. The draft names every other
+//!   reported final block.
 //! - Resumption: the root resumes from the drafted base. If the intact satellite is locked outside that block's chain, it
 //!   may need a second draft, from the certified block.
 //!
@@ -159,8 +160,8 @@ impl ReadmittedRoot {
                 return Err(format!("the draft from base {base} does not name final block {block}"));
             }
         }
-        let check_anchors = |header, state| {
-            finality_check.check_readmitted_block(histories, &self.reported_blocks, base, header, state)
+        let check_anchors = |certified, header, state| {
+            finality_check.check_readmitted_block(histories, &self.reported_blocks, base, certified, header, state)
         };
         for CertifiableBlock { spec, block, certified_block } in &self.certifiable_blocks {
             if certified_block.is_some_and(|block| !has_quorum(Phase::Prepare, block)) {
@@ -170,9 +171,10 @@ impl ReadmittedRoot {
             if let Some(block) = kept_blocks.iter().find(|&&block| !tree.shape.is_ancestor(block, spec.parent)) {
                 return Err(describe_error(format!("reverts final block {block}")));
             }
-            check_anchors(&block.header, &block.state).map_err(describe_error)?;
+            check_anchors(*certified_block, &block.header, &block.state).map_err(describe_error)?;
         }
         let Some(head) = &self.resumed_head else { return Ok(()) };
-        check_anchors(&head.head.header, &head.state).map_err(|error| format!("after base {base}, the head {error}"))
+        check_anchors(None, &head.head.header, &head.state)
+            .map_err(|error| format!("after base {base}, the head {error}"))
     }
 }

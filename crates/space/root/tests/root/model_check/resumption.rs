@@ -154,11 +154,15 @@ impl<'a> Resumption<'a> {
             && self.gateway.get_tip().state == head
             && self.gateway.list_pending_items().is_empty()
             && self.satellites.iter().all(|satellite| has_head(&satellite.replica))
-            && (!self.tree.has_witness_votes() || (self.is_honest_log_final() && !self.has_decidable_dispute()))
+            && (!self.tree.has_witness_votes() || (self.is_honest_log_settled() && !self.has_decidable_dispute()))
     }
 
-    fn is_honest_log_final(&self) -> bool {
-        get_branch(self.gateway.get_final_state(), get_log(HONEST_CENTER_INDEX)) == HONEST_BRANCH
+    /// More than `f` unknown locks, which only a readmission leaves, stop a disputed log until its closing.
+    fn is_honest_log_settled(&self) -> bool {
+        let log = get_log(HONEST_CENTER_INDEX);
+        let unknown_locks = self.list_replicas().filter(|replica| replica.is_voting() && lacks_lock(replica, log));
+        get_branch(self.gateway.get_final_state(), log) == HONEST_BRANCH
+            || unknown_locks.count() > SATELLITE_COUNT - QUORUM_SIZE
     }
 
     /// An active dispute can always be closed.
@@ -194,7 +198,7 @@ impl<'a> Resumption<'a> {
         let state = &self.gateway.get_final_state().chain.logs[&log];
         if state.is_tail_undecided() {
             FORKED_BRANCHES.into_iter().for_each(|branch| self.answer_resolution_request(log, branch));
-        } else if state.is_disputed() && self.is_honest_log_final() {
+        } else if state.is_disputed() && self.is_honest_log_settled() {
             self.gateway.submit_item(MissionTime::ZERO, create_closing(self.tree.forge));
         }
     }

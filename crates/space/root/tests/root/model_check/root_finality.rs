@@ -80,20 +80,24 @@ impl<'a> FinalityCheck<'a> {
     }
 
     /// Checks a block after a readmission from `base`. It must keep each checkpoint of `reported_blocks` that a child of
-    /// `base` can keep.
+    /// `base` can keep. Outside the chain of `base`, a child of the `certified` block must be able to keep it too.
     pub fn check_readmitted_block(
         &self,
         histories: [&History; 3],
         reported_blocks: &[usize],
         base: usize,
+        certified: Option<usize>,
         header: &BlockHeader,
         state: &RootState,
     ) -> Result<(), String> {
         let mut proofs = self.list_available_proofs(histories);
         // The header of genesis is of no later view, so `base` may omit the checkpoint.
         proofs.retain(|proof| {
+            let blocks = &self.tree.blocks;
+            let can_keep = |block: usize| self.check_head(proof, &blocks[0].header, &blocks[block].state).is_ok();
             reported_blocks.contains(&proof.block)
-                && self.check_head(proof, &self.tree.blocks[0].header, &self.tree.blocks[base].state).is_ok()
+                && can_keep(base)
+                && (self.tree.shape.is_ancestor(proof.block, base) || certified.is_none_or(can_keep))
         });
         proofs.iter().try_for_each(|proof| self.check_head(proof, header, state))
     }

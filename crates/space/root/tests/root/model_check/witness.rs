@@ -160,18 +160,16 @@ fn check_two_logs_in_four_sampled_blocks() {
     check_shapes(Properties::SafetyAndSampledResumption, &space.draw_shapes(&FORGE, 60));
 }
 
-/// The honest log has no claims, after which more than `f` unknown locks would stop it until its closing.
 #[test]
 #[ignore = "takes many CPU-minutes; run after a change to the rules"]
 fn check_readmission_in_two_blocks_and_three_sampled_blocks() {
-    const HONEST_ANCHORS: &[LogChange] = &[&[], &[Anchor("a")], &[Anchor("aa")]];
     let mut shapes = Vec::new();
     for kinds in [&[][..], &[Closing]] {
-        for changes in [[BASIC_FORKED_CHANGES, NO_CHANGES], [NO_CHANGES, HONEST_ANCHORS]] {
+        for changes in [[BASIC_FORKED_CHANGES, NO_CHANGES], [NO_CHANGES, HONEST_CHANGES]] {
             shapes.extend(ShapeSpace { block_count: 2, view_count: 2, kinds, changes }.list_shapes(&FORGE));
         }
         let space =
-            ShapeSpace { block_count: 3, view_count: 3, kinds, changes: [BASIC_FORKED_CHANGES, HONEST_ANCHORS] };
+            ShapeSpace { block_count: 3, view_count: 3, kinds, changes: [BASIC_FORKED_CHANGES, HONEST_CHANGES] };
         shapes.extend(space.draw_shapes(&FORGE, 40));
     }
     check_shapes(Properties::SafetyAndReadmission, &shapes);
