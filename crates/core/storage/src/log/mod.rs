@@ -290,11 +290,14 @@ impl LogReader {
     /// Returns `None` if `directory` holds no log. A validator may keep appending meanwhile.
     pub fn open_read_only(directory: &Directory) -> Result<Option<Self>, StorageError> {
         let directory = &directory.to_read_only();
-        let Some(manifest) = decode_manifest(directory, StateStore::read_state(directory, MANIFEST_NAME)?)? else {
-            return Ok(None);
-        };
-        Ok(Some(Self { branch: open_branches(directory, &manifest, &LogOptions::default(), &Arc::default())?.0 }))
+        let Some(manifest) = read_manifest(directory)? else { return Ok(None) };
+        let cold_records = Arc::new(ColdPrefix { has_other_writer: true, ..ColdPrefix::default() });
+        Ok(Some(Self { branch: open_branches(directory, &manifest, &LogOptions::default(), &cold_records)?.0 }))
     }
+}
+
+fn read_manifest(directory: &Directory) -> Result<Option<Manifest>, StorageError> {
+    decode_manifest(directory, StateStore::read_state(directory, MANIFEST_NAME)?)
 }
 
 fn decode_manifest(directory: &Directory, stored: StoredState) -> Result<Option<Manifest>, StorageError> {

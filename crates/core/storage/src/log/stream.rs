@@ -31,6 +31,8 @@ pub(super) struct ColdPrefix {
     pub archive: OnceLock<LogArchive>,
     /// A multiple of the segment size.
     pub released_offset: AtomicU64,
+    /// Whether another process may release segments, which only its manifest then shows.
+    pub has_other_writer: bool,
 }
 
 impl ColdPrefix {
@@ -139,7 +141,11 @@ impl Stream {
         let mut bytes = Vec::new();
         for (name, part) in self.split_by_file(range.clone()) {
             // A segment is released before it is deleted, so in this order one of the two lookups succeeds.
-            let piece = match (self.find_file(&name)?, self.find_archive(part.start)?) {
+            let file = self.find_file(&name)?;
+            if file.is_none() {
+                self.refresh_released_offset(part.start)?;
+            }
+            let piece = match (file, self.find_archive(part.start)?) {
                 (_, Some(archive)) => archive.read_record_bytes(part.clone())?,
                 (Some(file), _) => {
                     file.read_at(part.start % self.layout.segment_bytes, (part.end - part.start) as usize)?
@@ -263,6 +269,18 @@ impl Stream {
             range.start = end;
         }
         parts
+    }
+
+    /// Learns whether another process has released the segment at `offset`.
+    fn refresh_released_offset(&self, offset: u64) -> Result<(), StorageError> {
+        let cold_prefix = &self.layout.cold_prefix;
+        if cold_prefix.has_other_writer
+            && offset >= cold_prefix.get_released_offset()
+            && let Some(manifest) = super::read_manifest(&self.directory)?
+        {
+            cold_prefix.released_offset.fetch_max(manifest.released_offset, Ordering::Release);
+        }
+        Ok(())
     }
 
     /// Returns the archive if the segment at `offset` has been released.

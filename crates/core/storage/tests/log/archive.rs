@@ -6,7 +6,7 @@ use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::log::{ArchiveProgress, Archiver, decode_records};
-use orbital_storage::{EntryLog, LogRecord, StorageError};
+use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
@@ -280,4 +280,17 @@ fn keep_tail_when_lagging_log_repairs_archive() {
     let mut archiver = open_archiver(&lagging_log, &store);
     run_steps(|| archiver.upload_records(&snapshot)).unwrap();
     assert!(*store.objects.lock() == expected);
+}
+
+#[test]
+fn read_segments_that_the_writer_releases_after_a_read_only_open() {
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(6, 5000);
+    let store = Arc::<MemoryStore>::default();
+    let log = create_log(&disk, &model);
+    let reader = LogReader::open_read_only(&disk.open_directory("/log")).unwrap().unwrap();
+    reader.attach_archive(LogArchive::new(store.clone(), 0));
+    archive_log(&log, &store, &create_snapshot(&model, 5000)).unwrap();
+    assert!(log.get_reader().get_released_offset() > 0);
+    model.assert_matches(&reader);
 }
