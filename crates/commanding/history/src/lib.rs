@@ -23,6 +23,7 @@ pub use proof::*;
 pub use report::{CommandReport, CommandRequest};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;
+pub use statement::{hash_statement, is_execution};
 pub use versions::{SatelliteVersion, SatelliteVersions};
 pub use voiding::{StateChange, VoidingCause};
 

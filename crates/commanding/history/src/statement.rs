@@ -29,3 +29,16 @@ pub(crate) fn verify_statement(keys: FleetKeys<'_>, satellite: NodeId, leaf: &Le
     registries.dedup_by_key(|registry| registry.committee.get_keys(satellite).map(|keys| keys.ed25519));
     registries.into_iter().any(is_signer).then_some(KeyValidity::Removed)
 }
+
+/// Identifies the satellite's statement in `entry`, whichever gateway has received it.
+pub fn hash_statement(entry: &Entry) -> Hash {
+    Hash::compute(&match entry {
+        Entry::ChainHead(received) => codec::encode(&received.signed),
+        entry => codec::encode(entry),
+    })
+}
+
+/// Returns whether `outcome` says that its command ran or may have run.
+pub fn is_execution(outcome: &Outcome) -> bool {
+    outcome.kind == OutcomeKind::Executed || outcome.kind.is_effect_unknown()
+}

@@ -21,6 +21,9 @@ pub struct UnreadLog {
     /// Whether every entry that survives was read: the log's mirror, or the part of the log that is not lost.
     #[serde(skip)]
     pub is_remainder_read: bool,
+    /// Whether only the undecided tail of a closed log may be missing. Gateways log its deliveries and outcomes again.
+    #[serde(skip)]
+    lacks_only_tail: bool,
 }
 
 /// A [`CommandCatalog`] of every log, with the position up to which each has been read. Clones share both.
@@ -93,13 +96,13 @@ impl CommandFollower {
                 Some(Ok(Ok(()) | Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
                 _ => false,
             };
-            let has_undecided_tail =
-                self.client.get_session().get_root_log(log).is_some_and(|state| state.is_tail_undecided());
+            let lacks_only_tail = matches!(result, Some(Ok(Ok(()))))
+                && self.client.get_session().get_root_log(log).is_some_and(|state| state.is_tail_undecided());
             let reason = match result {
                 Some(Ok(Ok(()))) if self.client.get_session().is_contested(log) => {
                     "the log has forked, and the branch that was not read may still win".to_owned()
                 }
-                Some(Ok(Ok(()))) if has_undecided_tail => {
+                Some(Ok(Ok(()))) if lacks_only_tail => {
                     "the log has an undecided tail, and a part of it that was not read may be root-final".to_owned()
                 }
                 Some(Ok(Ok(()))) => return None,
@@ -107,7 +110,7 @@ impl CommandFollower {
                 Some(Err(error)) => error.to_string(),
                 None => format!("the read has not finished within {} ms", timeout.as_millis()),
             };
-            Some(UnreadLog { log, reason, is_remainder_read })
+            Some(UnreadLog { log, reason, is_remainder_read, lacks_only_tail })
         };
         let logs: Vec<_> = self.client.get_session().get_head().state.chain.logs.keys().copied().collect();
         join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().collect()
@@ -193,9 +196,14 @@ impl CommandFollower {
 }
 
 impl UnreadLog {
-    /// Lists the distinct centers of `unread_logs`, which are in order of log.
+    pub fn new(log: LogId, reason: impl ToString) -> Self {
+        Self { log, reason: reason.to_string(), is_remainder_read: false, lacks_only_tail: false }
+    }
+
+    /// Lists the distinct centers that may have logged more about a known command. `unread_logs` are in order of log.
     pub fn list_centers(unread_logs: &[Self]) -> Vec<NodeId> {
-        let mut centers: Vec<_> = unread_logs.iter().map(|unread| unread.log.center).collect();
+        let mut centers: Vec<_> =
+            unread_logs.iter().filter(|unread| !unread.lacks_only_tail).map(|unread| unread.log.center).collect();
         centers.dedup();
         centers
     }

@@ -2,17 +2,28 @@
 
 use super::UnreadLog;
 use crate::{Client, ClientError, ProvenEntry};
-use futures::future::join_all;
-use orbital_history::{HistoryBasis, HistoryDraft, HistoryGap, HistoryProof, HistoryQuery, LoggedEntry};
+use futures::{StreamExt, future::join_all, stream};
+use orbital_history::{
+    HistoryBasis, HistoryDraft, HistoryGap, HistoryProof, HistoryQuery, LoggedEntry, hash_statement, is_execution,
+};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How long before the period the first read of the logs starts. It covers the default validity window.
 const FIRST_LOOKBACK_MS: u64 = 3 * 86_400_000;
 const LOOKBACK_GROWTH_FACTOR: u64 = 16;
 
-/// The relevant root-final entries of one log, and why there may be more.
-type LogEvidence = (Vec<ProvenEntry>, Option<UnreadLog>);
+const CONCURRENT_READ_COUNT: usize = 64;
+
+/// What the logs hold about one satellite.
+#[derive(Default)]
+struct Evidence {
+    /// Each log's first copy of each statement that the satellite has signed. Later also orders and governance entries.
+    entries: Vec<ProvenEntry>,
+    /// Operators can log any number of orders, so only those that ran are read again and kept.
+    order_locations: Vec<(CommandId, EntryLocation)>,
+    unread_logs: Vec<UnreadLog>,
+}
 
 impl Client {
     /// Proves which commands a satellite ran in a period, from the root-final entries of all centers. Also returns the
@@ -39,22 +50,37 @@ impl Client {
     ) -> Result<(HistoryProof, Vec<UnreadLog>), ClientError> {
         let logs: Vec<_> = self.get_session().get_head().state.chain.logs.keys().copied().collect();
         let results = join_all(logs.into_iter().map(|log| self.read_evidence(log, query, start_time))).await;
-        let (evidence, unread_logs): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        let mut evidence = evidence.concat();
-        let mut unread_logs = Vec::from_iter(unread_logs.into_iter().flatten());
-        for LoggedEntry { location, .. } in self.find_governance_entries(&self.list_centers()).await {
-            match self.get_entry(location, None).await {
-                Ok(proven) => evidence.push(proven),
-                Err(error) => unread_logs.push(UnreadLog {
-                    log: location.log,
-                    reason: error.to_string(),
-                    is_remainder_read: false,
-                }),
-            }
+        let mut evidence = Evidence::default();
+        for result in results {
+            evidence.entries.extend(result.entries);
+            evidence.order_locations.extend(result.order_locations);
+            evidence.unread_logs.extend(result.unread_logs);
+        }
+        let mut locations = evidence.list_executed_orders();
+        locations.extend(self.find_governance_entries(&self.list_centers()).await.iter().map(|entry| entry.location));
+        locations.sort_unstable();
+        let reads = locations.chunk_by(|left, right| left.log == right.log).map(|group| self.read_locations(group));
+        for (entries, unread_log) in join_all(reads).await {
+            evidence.entries.extend(entries);
+            evidence.unread_logs.extend(unread_log);
         }
         let client = self.clone();
-        let proof = self.run_computation(move || client.assemble_history(query, evidence)).await;
-        Ok((proof?, unread_logs))
+        let proof = self.run_computation(move || client.assemble_history(query, evidence.entries)).await;
+        Ok((proof?, evidence.unread_logs))
+    }
+
+    /// Reads the entries at `locations`, which are of one log, until one fails.
+    async fn read_locations(&self, locations: &[EntryLocation]) -> (Vec<ProvenEntry>, Option<UnreadLog>) {
+        let reads = stream::iter(locations.to_vec()).map(|location| self.get_entry(location, None));
+        let mut results = reads.buffered(CONCURRENT_READ_COUNT);
+        let mut entries = Vec::new();
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(proven) => entries.push(proven),
+                Err(error) => return (entries, Some(UnreadLog::new(locations[0].log, error))),
+            }
+        }
+        (entries, None)
     }
 
     fn assemble_history(&self, query: HistoryQuery, evidence: Vec<ProvenEntry>) -> Result<HistoryProof, ClientError> {
@@ -77,22 +103,32 @@ impl Client {
         Ok(history)
     }
 
-    async fn read_evidence(&self, log: LogId, query: HistoryQuery, start_time: MissionTime) -> LogEvidence {
+    async fn read_evidence(&self, log: LogId, query: HistoryQuery, start_time: MissionTime) -> Evidence {
         let anchor_size = self.get_session().get_root_final_size(log);
         let mut start = EntryLocation { log, index: self.find_start_index(log, anchor_size, start_time).await };
-        let mut evidence = Vec::new();
+        let mut evidence = Evidence::default();
+        let mut statement_hashes = BTreeSet::new();
         while start.index < anchor_size {
             let page = match self.collect_control_entries(start).await {
                 Ok(page) => page,
                 Err(error) => {
-                    return (evidence, Some(UnreadLog { log, reason: error.to_string(), is_remainder_read: false }));
+                    evidence.unread_logs.push(UnreadLog::new(log, error));
+                    break;
                 }
             };
             start.index = page.last().map_or(anchor_size, |(last, _)| last.index + 1);
-            let entries = page.into_iter().map(|(_, proven)| proven);
-            evidence.extend(entries.filter(|proven| query.is_relevant(&proven.entry.leaf.entry)));
+            for (location, proven) in page.into_iter().filter(|(_, proven)| query.is_relevant(&proven.entry.leaf.entry))
+            {
+                let entry = &proven.entry.leaf.entry;
+                if let Entry::Command(command) = entry {
+                    evidence.order_locations.push((command.order.compute_id(), location));
+                } else if entry.verify_satellite_signature(&self.get_trust().verifier).is_ok() {
+                    let is_new = statement_hashes.insert(hash_statement(entry));
+                    evidence.entries.extend(is_new.then_some(proven));
+                }
+            }
         }
-        (evidence, None)
+        evidence
     }
 
     /// Returns an index up to `size` below which every entry is older than `time`. It is the greatest such index, unless
@@ -108,6 +144,14 @@ impl Client {
             }
         }
         indexes.start
+    }
+}
+
+impl Evidence {
+    fn list_executed_orders(&self) -> Vec<EntryLocation> {
+        let outcomes = self.entries.iter().filter_map(|proven| proven.entry.leaf.entry.get_outcome());
+        let ids = BTreeSet::from_iter(outcomes.filter(|outcome| is_execution(outcome)).map(|outcome| outcome.command));
+        self.order_locations.iter().filter(|(id, _)| ids.contains(id)).map(|(_, location)| *location).collect()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Selects the statements of a satellite's outcome chain that account for a period.
 
-use crate::statement::{KeyValidity, verify_statement};
+use crate::statement::{KeyValidity, hash_statement, verify_statement};
 use crate::{FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -68,11 +68,7 @@ pub(super) fn collect_points<'a>(
         let Some((_, point)) = ChainPoint::from_leaf(&entry.leaf).filter(|(signer, _)| *signer == satellite) else {
             continue;
         };
-        let statement = match &entry.leaf.entry {
-            Entry::ChainHead(received) => codec::encode(&received.signed),
-            link => codec::encode(link),
-        };
-        let is_new = verified_statements.insert(Hash::compute(&statement));
+        let is_new = verified_statements.insert(hash_statement(&entry.leaf.entry));
         if is_new && let Some(validity) = verify_statement(keys, satellite, &entry.leaf) {
             authentic_hashes.extend((validity == KeyValidity::Valid).then_some(point.hash));
             candidates.push((LoggedPoint { point, entry }, validity));

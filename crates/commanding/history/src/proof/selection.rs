@@ -5,7 +5,7 @@ use super::chain::{collect_points, select_points};
 use super::*;
 use crate::FleetKeys;
 use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
-use crate::statement::verify_statement;
+use crate::statement::{is_execution, verify_statement};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -104,7 +104,7 @@ impl<'a> Selection<'a> {
     /// Returns the outcome in `entry` if it says that a command ran or may have run on the satellite.
     fn get_execution(&self, entry: &'a LoggedEntry) -> Option<&'a Outcome> {
         let outcome = entry.leaf.entry.get_outcome().filter(|outcome| outcome.satellite == self.satellite)?;
-        (outcome.kind == OutcomeKind::Executed || outcome.kind.is_effect_unknown()).then_some(outcome)
+        is_execution(outcome).then_some(outcome)
     }
 
     /// `copies` has those of the ledgers before those of the satellite.

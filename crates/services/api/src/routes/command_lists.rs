@@ -193,7 +193,7 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
         let numbers = Vec::from_iter(principals.iter().map(|principal| principal.0));
         let reason =
             format!("principals {numbers:?} exceed their share of this server; their oldest entries are omitted");
-        unread_logs.push(UnreadLog { log: *log, reason, is_remainder_read: false });
+        unread_logs.push(UnreadLog::new(*log, reason));
     }
     unread_logs.sort_by_key(|unread| unread.log);
     let indexed_until = current_log.map(|current_log| {
