@@ -3,6 +3,7 @@
 import socket
 import ssl
 import subprocess
+from contextlib import ExitStack
 from http.client import HTTPConnection
 
 import httpx
@@ -168,3 +169,23 @@ def test_close_unauthenticated_connections_and_keep_authenticated_ones(deploymen
         assert unauthenticated.recv(1) == b""
     assert get_overview_status() == 200
     authenticated.close()
+
+
+def test_leave_subscriptions_to_other_principals(deployment):
+    with ExitStack() as stack:
+        auditor, operator = (stack.enter_context(deployment.open_http(name)) for name in ("auditor", "operator-2"))
+
+        def open_stream(http):
+            return stack.enter_context(http.stream("GET", f"/v1/centers/{CENTER}/events?satellite=999")).status_code
+
+        assert [open_stream(auditor) for _ in range(65)] == [200] * 64 + [503]
+        assert open_stream(operator) == 200
+
+
+def test_leave_upload_space_to_other_operators(private_deployment):
+    def upload_image(name, number):
+        with private_deployment.open_http(name) as http:
+            return http.post("/v1/blobs", content=bytes([number]) * (8 << 20)).is_success
+
+    assert [upload_image("operator-1", number) for number in range(17)] == [True] * 16 + [False]
+    assert upload_image("operator-2", 17)

@@ -2,7 +2,7 @@
 
 use super::center::*;
 use futures::future::try_join_all;
-use orbital_net::ledger::{ClientMessage, Refusal};
+use orbital_net::ledger::{ClientMessage, Refusal, Request};
 use orbital_protocol::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -122,4 +122,28 @@ async fn keep_order_of_each_pipeline_when_submitters_share_a_key() {
     }
     all_indexes.sort();
     assert_eq!(all_indexes, (0..170).collect::<Vec<_>>());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn close_excess_connections_of_one_key_and_serve_other_keys() {
+    const KEY_CONNECTION_COUNT: usize = 4096;
+    assert!(orbital_net::raise_connection_limit(usize::MAX) >= 2 * KEY_CONNECTION_COUNT, "the file limit is too low");
+    let mut center = TestCenter::create();
+    center.start_process(1);
+    let open_connection = async |client| {
+        let mut connection = center.connect_client(client, 1).await;
+        let request = ClientMessage::Request { id: 1, request: Request::GetStatus };
+        connection.0.writer.write_message(&request).await.ok()?;
+        connection.0.reader.read_frame().await.ok()?;
+        Some(connection)
+    };
+    let mut connections = Vec::new();
+    for _ in 0..KEY_CONNECTION_COUNT / 64 {
+        let batch = futures::future::join_all((0..64).map(|_| open_connection(CLIENTS[0]))).await;
+        connections.extend(batch.into_iter().map(Option::unwrap));
+    }
+    assert!(open_connection(CLIENTS[0]).await.is_none());
+    assert!(open_connection(CLIENTS[1]).await.is_some());
+    connections.pop();
+    wait_until("the key may connect again", async || open_connection(CLIENTS[0]).await.is_some()).await;
 }

@@ -101,7 +101,8 @@ impl LoadGenerator {
         cluster: &Cluster,
         validators: Option<&[ValidatorAddress]>,
     ) -> anyhow::Result<Self> {
-        raise_file_limit();
+        // A workload needs one socket per client, and two more where a proxy is in between.
+        orbital_net::raise_connection_limit(usize::MAX);
         // A cluster that the workload has started shares the machine's cores.
         let cores_per_thread = if validators.is_some() { 4 } else { 1 };
         let thread_count =
@@ -215,13 +216,6 @@ impl LoadGenerator {
         let duration = clock.map_or(Duration::ZERO, |clock| clock.get_end());
         LoadRecord { workload, duration, centers, fault_periods: Vec::new(), runtime }
     }
-}
-
-/// A workload needs one socket per client, and two more where a proxy is in between.
-fn raise_file_limit() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _keeps_the_old_limit = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 impl CenterLoad {

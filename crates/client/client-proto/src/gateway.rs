@@ -6,7 +6,7 @@ use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use orbital_protocol::gateway::{GatewayAddress, GatewayRequest, GatewayResponse, GatewayStatus, MAX_BLOB_BYTES};
 use orbital_protocol::ledger::Refusal;
-use orbital_protocol::{BlobId, Ed25519PublicKey, EntryLocation, NodeId, VoteProgress};
+use orbital_protocol::{BlobId, Ed25519PublicKey, EntryLocation, NodeId, PrincipalId, VoteProgress};
 use std::sync::Arc;
 
 /// One request on a connection of its own.
@@ -23,10 +23,21 @@ impl Client {
     /// Uploads a software image or contact plan to every gateway that the client can reach, since any antenna may
     /// carry it. Returns its identifier and the centers that stored it; fails if none did.
     pub async fn upload_blob(&self, bytes: Vec<u8>) -> Result<(BlobId, Vec<NodeId>), ClientError> {
-        let blob = BlobId::from_bytes(&bytes).filter(|_| (1..=MAX_BLOB_BYTES).contains(&bytes.len()));
-        let blob = blob.ok_or(ClientError::InvalidBlobSize { size: bytes.len(), max_size: MAX_BLOB_BYTES })?;
+        self.send_blob(identify_blob(&bytes)?, GatewayRequest::UploadBlob(bytes)).await
+    }
+
+    /// Like [`Self::upload_blob`], in the share of `uploader` if this client has the relay role.
+    pub async fn relay_blob(
+        &self,
+        uploader: PrincipalId,
+        bytes: Vec<u8>,
+    ) -> Result<(BlobId, Vec<NodeId>), ClientError> {
+        self.send_blob(identify_blob(&bytes)?, GatewayRequest::RelayBlob { uploader, bytes }).await
+    }
+
+    async fn send_blob(&self, blob: BlobId, request: GatewayRequest) -> Result<(BlobId, Vec<NodeId>), ClientError> {
         let is_stored = |response| (response == GatewayResponse::BlobStored(blob)).then_some(());
-        let answers = self.query_gateways(GatewayRequest::UploadBlob(bytes), usize::MAX, is_stored).await?;
+        let answers = self.query_gateways(request, usize::MAX, is_stored).await?;
         Ok((blob, answers.into_iter().map(|(center, ())| center).collect()))
     }
 
@@ -118,5 +129,12 @@ impl Client {
             }
         };
         self.limit_request(gateway.center, self.get_timeouts().request, exchange_messages).await
+    }
+}
+
+fn identify_blob(bytes: &[u8]) -> Result<BlobId, ClientError> {
+    match BlobId::from_bytes(bytes) {
+        Some(blob) if (1..=MAX_BLOB_BYTES).contains(&bytes.len()) => Ok(blob),
+        _ => Err(ClientError::InvalidBlobSize { size: bytes.len(), max_size: MAX_BLOB_BYTES }),
     }
 }

@@ -45,6 +45,8 @@ pub enum GatewayRequest {
     GetDictionary(BlobId),
     /// Answered by [`GatewayResponse::LinkReport`].
     GetLinkReport,
+    /// Like [`Self::UploadBlob`]. From a client with the relay role, the blob counts against the share of `uploader`.
+    RelayBlob { uploader: crate::PrincipalId, bytes: Vec<u8> },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,8 @@ use crate::frame::{BufferedSocket, prepare_socket};
 use crate::{FrameReader, FrameWriter, MAX_FRAME_BYTES, NetError, PeerKey, decode_message, tls};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Hash, SecretKeys};
+use rustix::net::sockopt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::pki_types::ServerName;
 use rustls::sign::CertifiedKey;
 use std::net::SocketAddr;
@@ -21,6 +23,7 @@ const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
 /// Further connections wait in the listen backlog.
 const MAX_PENDING_HANDSHAKES: usize = 512;
 const LISTEN_BACKLOG: u32 = 4096;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The message types that a connection carries. One key may use several: a gateway is also a ledger client.
@@ -150,6 +153,7 @@ impl Endpoint {
         authorize_peer: impl FnOnce(&PeerKey, Service) -> Result<Role, String>,
     ) -> Result<(Connection, Role), NetError> {
         limit_handshake(async {
+            enable_keepalive(&socket)?;
             let socket = prepare_socket(socket)?;
             let (peer_key, mut reader, mut writer) = split_stream(self.acceptor.accept(socket).await?.into())?;
             let admission = self.parse_hello(&reader.read_frame().await?).and_then(|service| {
@@ -234,6 +238,21 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
+}
+
+/// Raises the process's limit of open files to its hard limit. Returns how many of them clients may have: half, and at
+/// most `max_count`.
+pub fn raise_connection_limit(max_count: usize) -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _keeps_the_old_limit = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.map_or(max_count, |file_count| max_count.min(file_count as usize / 2))
+}
+
+/// Ends the idle connection of a machine that is gone, which would otherwise count against its key for good.
+fn enable_keepalive(socket: &TcpStream) -> std::io::Result<()> {
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_socket_keepalive(socket, true)?)
 }
 
 fn split_stream(stream: TlsStream<BufferedSocket>) -> Result<(PeerKey, FrameReader, FrameWriter), NetError> {

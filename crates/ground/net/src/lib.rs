@@ -10,6 +10,7 @@
 //! | [`FrameReader`], [`FrameWriter`] | the two halves of a connection |
 //! | [`FrameSender`] | a queue, bounded in bytes, that any thread can write frames to |
 //! | [`ProcessingBudget`] | one peer's share of the thread that handles its messages |
+//! | [`PrincipalQuota`] | each principal's share of a server's connections or requests |
 //! | [`PeerConnection`] | a connection that redials by itself and reports [`PeerEvent`]s |
 //!
 //! [`ledger`] and [`gateway`] have the messages that clients exchange with nodes.
@@ -21,17 +22,19 @@ mod frame;
 mod head_probe;
 mod peer;
 mod queue;
+mod quota;
 mod redial;
 mod tls;
 
 pub use budget::{ProcessingBudget, ProcessingPermit};
-pub use endpoint::{Connection, Endpoint, RemotePeer, Service, WIRE_VERSION, bind_listener};
+pub use endpoint::{Connection, Endpoint, RemotePeer, Service, WIRE_VERSION, bind_listener, raise_connection_limit};
 pub use error::NetError;
 pub use frame::{Frame, FrameReader, FrameWriter, MAX_FRAME_BYTES, decode_message};
 pub use head_probe::HEAD_PROBE_INTERVAL;
 pub use orbital_protocol::{gateway, ledger};
 pub use peer::{PeerConnection, PeerEvent, PeerOptions};
 pub use queue::{FrameSender, SendError};
+pub use quota::{PrincipalQuota, QuotaPermit};
 pub use redial::RedialBackoff;
 
 /// A raw Ed25519 public key.

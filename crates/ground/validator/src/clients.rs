@@ -1,14 +1,18 @@
 //! Serves [`Service::Ledger`] and [`Service::Receipts`]. One task per connection reads requests and writes the answers.
 
 use crate::node::{Node, run_blocking};
+use anyhow::Context;
 use orbital_ledger::SharedSubmission;
 use orbital_net::{
-    Connection, Frame, FrameReader, FrameWriter, PeerKey, Service,
+    Connection, Frame, FrameReader, FrameWriter, PeerKey, PrincipalQuota, Service,
     ledger::{ClientMessage, Refusal, Request, Response, ServerMessage},
+    raise_connection_limit,
 };
 use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId, Registry};
 use orbital_validator_proto::{AnswerEncoder, ClientRead, ReadEffects, SubmissionReply};
+use parking_lot::Mutex;
 use std::{
+    collections::HashMap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -18,6 +22,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 const MAX_FRAME_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
 /// A connection is not read while it has this many requests that read the disk or wait.
 const MAX_REQUEST_COUNT: usize = 64;
+/// The same, for all connections of one key. It bounds that key's share of the threads that read the disk, and the
+/// memory of its unsent responses.
+const MAX_KEY_REQUEST_COUNT: usize = 512;
+/// One key gets at most half.
+const MAX_CONNECTION_COUNT: usize = 8192;
 /// A connection is not read while it has this many submissions without a written answer.
 const MAX_SUBMISSION_COUNT: usize = 8192;
 /// Submissions that arrived together go to consensus together, up to this weight.
@@ -31,7 +40,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 enum Answer {
     Submission(SubmissionReply),
     /// To one request.
-    Response(Frame, OwnedSemaphorePermit),
+    Response(Frame, [OwnedSemaphorePermit; 2]),
 }
 
 /// The way from the consensus thread to one connection. The connection's permits bound its queue.
@@ -48,20 +57,43 @@ impl ReplyAddress {
     }
 }
 
-struct Session {
+/// What the connections of all clients share.
+pub(crate) struct ClientLimits {
+    connections: PrincipalQuota,
+    request_permits: Mutex<HashMap<PrincipalId, Arc<Semaphore>>>,
+}
+
+impl ClientLimits {
+    pub fn new() -> Self {
+        let connections = PrincipalQuota::new(raise_connection_limit(MAX_CONNECTION_COUNT));
+        Self { connections, request_permits: Mutex::default() }
+    }
+
+    fn get_request_permits(&self, client: PrincipalId) -> Arc<Semaphore> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_KEY_REQUEST_COUNT));
+        self.request_permits.lock().entry(client).or_insert_with(create_permits).clone()
+    }
+}
+
+struct ClientConnection {
     node: Arc<Node>,
     client: PrincipalId,
     service: Service,
     reply_address: ReplyAddress,
     request_permits: Arc<Semaphore>,
+    key_request_permits: Arc<Semaphore>,
     submission_permits: Semaphore,
 }
 
 pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client: PrincipalId) -> anyhow::Result<()> {
+    // A refusal in the handshake would read as a revocation. After a closed connection the client tries again.
+    let permit = node.client_limits.connections.acquire_permit(client);
+    let _permit = permit.with_context(|| format!("client {client} has its whole share of the connections"))?;
     let Connection { peer_key, service, mut reader, writer } = connection;
     reader.set_max_frame_bytes(MAX_FRAME_BYTES);
     let (sender, answers) = mpsc::unbounded_channel();
-    let session = Session {
+    let session = ClientConnection {
+        key_request_permits: node.client_limits.get_request_permits(client),
         node,
         client,
         service,
@@ -76,7 +108,7 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
     }
 }
 
-impl Session {
+impl ClientConnection {
     async fn read_until_revoked(&self, reader: FrameReader, key: PeerKey) -> anyhow::Result<()> {
         tokio::select! {
             biased;
@@ -130,6 +162,7 @@ impl Session {
             self.client
         );
         let permit = self.request_permits.clone().acquire_owned().await?;
+        let key_permit = self.key_request_permits.clone().acquire_owned().await?;
         let node = self.node.clone();
         let reply_address = self.reply_address.clone();
         tokio::spawn(async move {
@@ -139,7 +172,7 @@ impl Session {
                 status.available_disk_bytes = node.measure_available_disk_bytes();
             }
             let frame = Frame::encode_message(&ServerMessage::Response { id, result });
-            reply_address.send_answer(Answer::Response(frame, permit));
+            reply_address.send_answer(Answer::Response(frame, [permit, key_permit]));
         });
         Ok(())
     }

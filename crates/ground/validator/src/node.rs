@@ -1,5 +1,6 @@
 //! The state that all threads of a validator share.
 
+use crate::clients::ClientLimits;
 use crate::{
     ConnectionWrapper,
     driver::{ConsensusSigner, DriverHandle, LeaseClock},
@@ -60,6 +61,7 @@ pub(crate) struct Node {
     pub client_registry: watch::Sender<Hashed<Registry>>,
     pub epochs: RwLock<BTreeMap<LogId, Arc<Epoch>>>,
     pub operations: KnownOperations,
+    pub client_limits: ClientLimits,
     pub gateways: Gateways,
     /// Replaces `config.gateways`, since it follows the file.
     pub gateway_addresses: watch::Sender<Vec<GatewayAddress>>,
@@ -93,6 +95,7 @@ impl Node {
         let location = config.archive.as_ref().map(|archive| archive.location.to_string_lossy());
         Ok(Self {
             archive: location.as_deref().map(orbital_storage::object_stores::open_object_store).transpose()?,
+            client_limits: ClientLimits::new(),
             scrub_error_count: AtomicU64::new(0),
             client_registry: watch::Sender::new(head.state.registry.clone()),
             gateway_addresses: watch::Sender::new(config.gateways.clone()),

@@ -7,8 +7,15 @@ use hyper_util::{
     server::conn::auto::Builder,
     service::TowerToHyperService,
 };
+use orbital_net::{PrincipalQuota, QuotaPermit, raise_connection_limit};
+use orbital_protocol::PrincipalId;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -21,6 +28,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 pub(crate) struct ConnectionLimits {
+    /// One principal gets at most half. Its further connections count as unauthenticated.
+    pub max_authenticated_count: usize,
     /// A further connection closes the oldest unauthenticated one. Refusing the new one instead would let idle sockets
     /// lock out every user.
     pub max_unauthenticated_count: usize,
@@ -35,6 +44,7 @@ pub(crate) struct ConnectionLimits {
 impl Default for ConnectionLimits {
     fn default() -> Self {
         Self {
+            max_authenticated_count: 4096,
             max_unauthenticated_count: 512,
             min_eviction_age: Duration::from_millis(500),
             authentication_timeout: Duration::from_secs(5),
@@ -51,12 +61,19 @@ type UnauthenticatedConnections = Mutex<BTreeMap<u64, (Instant, Arc<Notify>)>>;
 pub(crate) struct ConnectionHandle {
     number: u64,
     unauthenticated: Arc<UnauthenticatedConnections>,
+    quota: PrincipalQuota,
+    permit: Arc<OnceLock<QuotaPermit>>,
 }
 
 impl ConnectionHandle {
-    /// Exempts the connection from eviction and from the authentication timeout.
-    pub fn remove_limits(&self) {
-        self.unauthenticated.lock().remove(&self.number);
+    /// Exempts the connection from eviction and from the authentication timeout, within the share of `principal`.
+    pub fn mark_authenticated(&self, principal: PrincipalId) {
+        if self.permit.get().is_none()
+            && let Some(permit) = self.quota.acquire_permit(principal)
+        {
+            self.permit.get_or_init(|| permit);
+            self.unauthenticated.lock().remove(&self.number);
+        }
     }
 
     /// Completes at `deadline` if the connection is still unauthenticated, and otherwise never.
@@ -74,6 +91,7 @@ pub(crate) async fn serve_connections(
     router: Router,
     limits: ConnectionLimits,
 ) -> Infallible {
+    let quota = PrincipalQuota::new(raise_connection_limit(limits.max_authenticated_count));
     let unauthenticated = Arc::default();
     let mut number = 0;
     loop {
@@ -92,7 +110,12 @@ pub(crate) async fn serve_connections(
         let accept_time = Instant::now();
         let eviction = Arc::new(Notify::new());
         unauthenticated.lock().insert(number, (accept_time, Arc::clone(&eviction)));
-        let handle = ConnectionHandle { number, unauthenticated: Arc::clone(&unauthenticated) };
+        let handle = ConnectionHandle {
+            number,
+            unauthenticated: Arc::clone(&unauthenticated),
+            quota: quota.clone(),
+            permit: Arc::default(),
+        };
         let connection = Connection { handle: handle.clone(), router: router.clone(), accept_time, limits };
         let tls = tls.clone();
         tokio::spawn(async move {
@@ -101,7 +124,7 @@ pub(crate) async fn serve_connections(
                 () = eviction.notified() => {}
                 () = handle.wait_for_expiry(accept_time + 2 * limits.authentication_timeout) => {}
             }
-            handle.remove_limits();
+            handle.unauthenticated.lock().remove(&number);
         });
     }
 }
@@ -174,6 +197,7 @@ mod tests {
     const TEST_TIMEOUT: Duration = Duration::from_secs(60);
     const NEVER: Duration = Duration::from_secs(3_600);
     const LIMITS: ConnectionLimits = ConnectionLimits {
+        max_authenticated_count: 4,
         max_unauthenticated_count: 4,
         min_eviction_age: Duration::from_millis(200),
         authentication_timeout: NEVER,
@@ -183,7 +207,8 @@ mod tests {
     async fn start_server(limits: ConnectionLimits) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let authenticate = async |Extension(handle): Extension<ConnectionHandle>| handle.remove_limits();
+        let authenticate =
+            async |Extension(handle): Extension<ConnectionHandle>| handle.mark_authenticated(PrincipalId(1));
         let router = Router::new().route("/private", get(authenticate)).route("/public", get(async || ()));
         tokio::spawn(serve_connections(listener, None, router, limits));
         address
@@ -234,6 +259,19 @@ mod tests {
         futures::future::join_all(inputs.map(async |input| assert_closed(open_connection(address, input).await).await))
             .await;
         assert_served(&mut authenticated, "/private").await;
+    }
+
+    #[tokio::test]
+    async fn close_connections_beyond_the_share_of_their_principal() {
+        let address = start_server(ConnectionLimits { authentication_timeout: Duration::from_secs(1), ..LIMITS }).await;
+        let mut streams = Vec::new();
+        for _ in 0..3 {
+            let mut stream = open_connection(address, "").await;
+            assert_served(&mut stream, "/private").await;
+            streams.push(stream);
+        }
+        assert_closed(streams.pop().unwrap()).await;
+        assert_served(&mut streams[1], "/private").await;
     }
 
     #[tokio::test]

@@ -7,15 +7,18 @@ use crate::{
 use axum_server::tls_rustls::RustlsConfig;
 use orbital_client::{Client, ClientError};
 use orbital_config::{ClientProfile, ConfigError};
+use orbital_net::PrincipalQuota;
 use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
 
 /// The memory for the orders of one submitting principal: about 100,000 small ones.
 const MAX_COMMAND_SHARE_BYTES: usize = 256 << 20;
 
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 512;
-const MAX_CONCURRENT_HISTORY_COUNT: usize = 4;
-const MAX_SUBSCRIPTION_COUNT: usize = 64;
+// One principal gets at most half of each.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 1024;
+const MAX_CONCURRENT_HISTORY_COUNT: usize = 8;
+const MAX_SUBSCRIPTION_COUNT: usize = 128;
+
 /// In mission time. The console and the command line show forecasts to the minute.
 const MAX_FORECAST_AGE: Duration = Duration::from_secs(60);
 /// In wall time. It applies instead on a clock that runs more than 30 times faster.
@@ -97,9 +100,9 @@ impl Server {
             fleet_report: watch::Sender::new(None),
             plan: Default::default(),
             command_alerts: Default::default(),
-            history_permits: Semaphore::new(MAX_CONCURRENT_HISTORY_COUNT),
-            request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
-            subscription_permits: Arc::new(Semaphore::new(MAX_SUBSCRIPTION_COUNT)),
+            history_quota: PrincipalQuota::new(MAX_CONCURRENT_HISTORY_COUNT),
+            request_quota: PrincipalQuota::new(MAX_CONCURRENT_REQUEST_COUNT),
+            subscription_quota: PrincipalQuota::new(MAX_SUBSCRIPTION_COUNT),
         };
         Ok(Self { state: Arc::new(state), listener, address, tls })
     }

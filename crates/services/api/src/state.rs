@@ -12,6 +12,7 @@ use crate::{
 use orbital_client::{Client, CommandFollower, CommandProgress};
 use orbital_config::{MissionClock, UtcScale};
 use orbital_contact_plan::{ContactPlan, FleetPlan};
+use orbital_net::PrincipalQuota;
 use orbital_orders::Dictionaries;
 use orbital_protocol::{CommandOrder, Hash, Hashed, LogId, NodeId, Registry, codec::hash_value};
 use parking_lot::Mutex;
@@ -42,13 +43,13 @@ pub(crate) struct ServerState {
     pub plan: Mutex<Option<(Hash, Arc<FleetPlan>)>>,
     pub command_alerts: Mutex<Option<Arc<CommandAlerts>>>,
     pub commands: CommandFollower,
-    pub history_permits: Semaphore,
+    pub history_quota: PrincipalQuota,
     pub forecasts: ForecastCache<CommandProgress>,
     pub opportunity_path: OnceLock<PathBuf>,
     pub expediting_gains: ForecastCache<ExpeditingGain>,
     pub expediting_permits: Semaphore,
-    pub request_permits: Semaphore,
-    pub subscription_permits: Arc<Semaphore>,
+    pub request_quota: PrincipalQuota,
+    pub subscription_quota: PrincipalQuota,
 }
 
 impl ServerState {

@@ -1,7 +1,7 @@
 //! Pages of commands, of one center or of all, and the history proof of a satellite.
 
 use super::{
-    Caller, Path, Query, SharedState,
+    Caller, Path, Query, SharedState, attach_permit,
     commands::{CommandBody, describe_commands},
 };
 use crate::{
@@ -9,9 +9,13 @@ use crate::{
     position::Position,
     state::ServerState,
 };
-use axum::{Extension, Json, extract::State};
+use axum::{
+    Extension, Json,
+    extract::State,
+    response::{IntoResponse, Response},
+};
 use orbital_client::{CommandReport, CommandStage, UnreadLog};
-use orbital_history::{CommandCatalog, HistoryProof, HistoryQuery};
+use orbital_history::{CommandCatalog, HistoryQuery};
 use orbital_protocol::*;
 use orbital_search::{EntryKind, Filter, Order};
 use serde::{Deserialize, Serialize};
@@ -228,14 +232,14 @@ pub(super) struct HistoryParameters {
 
 pub(super) async fn prove_history(
     State(state): SharedState,
+    Extension(caller): Extension<Caller>,
     Path(satellite): Path<NodeId>,
     Query(HistoryParameters { from_ms: from, to_ms: to }): Query<HistoryParameters>,
-) -> ApiResult<Json<HistoryProof>> {
-    let permit = state.history_permits.try_acquire();
-    let _permit = permit.map_err(|_| ApiError::from_temporary_failure("too many history proofs are being built"))?;
+) -> ApiResult<Response> {
+    let permit = caller.acquire_permit(&state.history_quota, "history proofs in progress")?;
     let (proof, unread_logs) = state.client.prove_history(HistoryQuery { satellite, from, to }).await?;
     for UnreadLog { log, reason, .. } in unread_logs {
         tracing::warn!(%log, reason, "built a history proof without all entries of a log");
     }
-    Ok(Json(proof))
+    Ok(attach_permit(Json(proof).into_response(), permit).await)
 }

@@ -1,7 +1,7 @@
 //! Subscriptions as server-sent events. An event's identifier is the cursor from which to resume.
 
 use super::{
-    Path, Query, SharedState,
+    Caller, Path, Query, SharedState,
     entries::EntryBody,
     search::{SearchParameters, encode_batch},
     verify_token,
@@ -39,6 +39,7 @@ pub(super) enum EventFormat {
 
 pub(super) async fn subscribe_entries(
     State(state): SharedState,
+    Extension(caller): Extension<Caller>,
     Extension(token): Extension<AccessToken>,
     Extension(format): Extension<EventFormat>,
     Path(center): Path<NodeId>,
@@ -50,8 +51,7 @@ pub(super) async fn subscribe_entries(
         headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
     let cursor = last_event_id.as_deref().or(parameters.cursor.as_deref()).unwrap_or(FIRST_CURSOR);
     let cursor = SubscriptionCursor::parse_text(center, cursor).map_err(ApiError::from_invalid_request)?;
-    let permit = Arc::clone(&state.subscription_permits).try_acquire_owned();
-    let permit = permit.map_err(|_| ApiError::from_temporary_failure("too many subscriptions"))?;
+    let permit = caller.acquire_permit(&state.subscription_quota, "subscriptions")?;
     let subscription = state.client.resume_subscription(cursor);
     let mut source = EventSource { state, token, format, filter: parameters.create_filter(), subscription };
     let events = async_stream::stream! {

@@ -23,6 +23,7 @@ use crate::{
 };
 use axum::{
     Extension, Router,
+    body::{Bytes, HttpBody},
     extract::{
         DefaultBodyLimit, FromRequest, FromRequestParts, RawPathParams, Request, State,
         rejection::RawPathParamsRejection,
@@ -35,6 +36,7 @@ use axum::{
 pub(crate) use commands::forecast_reports;
 use events::EventFormat;
 use orbital_config::get_unix_time;
+use orbital_net::{PrincipalQuota, QuotaPermit};
 use orbital_protocol::{
     AccessToken, MAX_BLOB_BYTES, MAX_CAMPAIGN_COMMAND_COUNT, MAX_COMMAND_PACKET_BYTES, MAX_SUBMISSION_BYTES,
     PrincipalId, TokenError,
@@ -52,6 +54,36 @@ type SharedState = State<Arc<ServerState>>;
 /// The authenticated principal.
 #[derive(Clone, Copy)]
 struct Caller(PrincipalId);
+
+impl Caller {
+    fn acquire_permit(self, quota: &PrincipalQuota, resource_name: &str) -> ApiResult<QuotaPermit> {
+        let create_error =
+            || ApiError::from_temporary_failure(format!("principal {} has too many {resource_name}", self.0));
+        quota.acquire_permit(self.0).ok_or_else(create_error)
+    }
+}
+
+/// A response body that counts as a request until the connection has sent it.
+struct CountedBody {
+    bytes: Bytes,
+    _permit: QuotaPermit,
+}
+
+impl AsRef<[u8]> for CountedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Without this, a caller that reads no response could keep any number of them in memory. A stream is not counted.
+async fn attach_permit(response: Response, permit: QuotaPermit) -> Response {
+    if response.body().size_hint().exact().is_none() {
+        return response;
+    }
+    let (parts, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, usize::MAX).await.expect("a body of known size is in memory");
+    Response::from_parts(parts, Bytes::from_owner(CountedBody { bytes, _permit: permit }).into())
+}
 
 // These extractors differ from axum's only in that they reject with an `ApiError`.
 #[derive(FromRequestParts)]
@@ -167,15 +199,12 @@ async fn admit_request(
     }
     let caller = verify_token(&state, &token)?;
     if let Some(connection) = request.extensions().get::<ConnectionHandle>() {
-        connection.remove_limits();
+        connection.mark_authenticated(caller.0);
     }
-    let _permit = state
-        .request_permits
-        .try_acquire()
-        .map_err(|_| ApiError::from_temporary_failure("too many concurrent requests"))?;
+    let permit = caller.acquire_permit(&state.request_quota, "concurrent requests")?;
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(token);
-    Ok(next.run(request).await)
+    Ok(attach_permit(next.run(request).await, permit).await)
 }
 
 fn parse_token(request: &Request) -> Result<AccessToken, TokenError> {

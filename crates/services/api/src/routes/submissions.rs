@@ -133,5 +133,5 @@ pub(super) async fn upload_blob(
     if !head.state.registry.get_client(caller.0).is_some_and(|(_, roles)| roles.contains(&Role::Operator)) {
         return Err(ApiError::from_forbidden(format!("client {} lacks the operator role", caller.0)));
     }
-    Ok(Json(state.client.upload_blob(bytes?.into()).await?.0))
+    Ok(Json(state.client.relay_blob(caller.0, bytes?.into()).await?.0))
 }

@@ -16,7 +16,7 @@ use orbital_link::modem::FromModem;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
 use orbital_net::{Frame, ProcessingPermit};
 use orbital_protocol::{
-    Hash, LogId, MissionTime, NodeId, PrincipalId, RootSnapshot, RootUpdate, ToGateway, ValidatorId,
+    Hash, LogId, MissionTime, NodeId, PrincipalId, Role, RootSnapshot, RootUpdate, ToGateway, ValidatorId,
 };
 use orbital_relay::driver::{Host, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
@@ -267,10 +267,20 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 None => GatewayResponse::Refused("this gateway does not have the dictionary".into()),
             },
             GatewayRequest::GetLinkReport => GatewayResponse::LinkReport(self.node.get_link_report(now)),
-            GatewayRequest::UploadBlob(bytes) => match self.node.upload_blob(now, principal, &bytes) {
-                Ok(blob) => GatewayResponse::BlobStored(blob),
-                Err(error) => GatewayResponse::Refused(error.to_string()),
-            },
+            GatewayRequest::UploadBlob(bytes) => self.store_blob(now, principal, &bytes),
+            GatewayRequest::RelayBlob { uploader, bytes } => {
+                let registry = self.node.get_snapshot().state.registry.clone();
+                let is_relayed = registry.principals.contains_key(&uploader)
+                    && registry.get_client(principal).is_some_and(|(_, roles)| roles.contains(&Role::Relay));
+                self.store_blob(now, if is_relayed { uploader } else { principal }, &bytes)
+            }
+        }
+    }
+
+    fn store_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> GatewayResponse {
+        match self.node.upload_blob(now, uploader, bytes) {
+            Ok(blob) => GatewayResponse::BlobStored(blob),
+            Err(error) => GatewayResponse::Refused(error.to_string()),
         }
     }
 
