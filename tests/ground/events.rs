@@ -1,33 +1,57 @@
-//! Server-sent events of the HTTP API while the root orphans entries.
+//! Server-sent events and searches of the HTTP API while the root orphans entries.
 
-use super::{center::*, epochs::TestGateway};
+use super::{
+    audit::get_data_path,
+    center::*,
+    epochs::TestGateway,
+    maintenance::{commit_records, replace_log},
+};
 use orbital_api::{Server, ServerOptions};
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_protocol::*;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use orbital_storage::LogRecord;
+use std::net::SocketAddr;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::TcpStream;
 
-async fn open_event_stream(center: &TestCenter) -> Lines<BufReader<TcpStream>> {
+async fn start_server(center: &TestCenter) -> SocketAddr {
     let name = &center.fleet.genesis.registry.principals[&CLIENTS[1]].name;
     let profile = ClientProfile::read_file(&center.cluster.get_profile_path(name)).unwrap();
     let server = Server::bind(ServerOptions { profile, listen: ([127, 0, 0, 1], 0).into(), tls: None }).await.unwrap();
-    let mut stream = TcpStream::connect(server.get_url().trim_start_matches("http://")).await.unwrap();
+    let address = server.get_address();
     tokio::spawn(server.serve_requests());
+    address
+}
+
+async fn send_request(center: &TestCenter, server: SocketAddr, path: &str) -> BufReader<TcpStream> {
+    let mut stream = TcpStream::connect(server).await.unwrap();
     let keys = center.get_secret_keys(KeyOwner::Principal(CLIENTS[1]));
     let token = orbital_protocol::AccessToken::create(&center.fleet.context, &keys, CLIENTS[1], u64::MAX);
     // The response to HTTP/1.0 has no chunked encoding.
-    let request = format!("GET /v1/centers/{CENTER}/events HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let request = format!("GET /v1/centers/{CENTER}/{path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
     stream.write_all(request.as_bytes()).await.unwrap();
-    BufReader::new(stream).lines()
+    BufReader::new(stream)
 }
 
-/// Returns the `event` field of the next event, and the position in its `id`.
+/// Returns the number of entries of `client`, once the search is current.
+async fn count_entries(center: &TestCenter, server: SocketAddr, client: PrincipalId) -> usize {
+    wait_for_value("a current search", async || {
+        let mut response = String::new();
+        let mut stream = send_request(center, server, &format!("entries?client={client}")).await;
+        stream.read_to_string(&mut response).await.unwrap();
+        let page: serde_json::Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+        (page["is_current"] == true).then(|| page["items"].as_array().unwrap().len())
+    })
+    .await
+}
+
+/// Returns the `event` and `id` fields of the next event.
 async fn read_event(lines: &mut Lines<BufReader<TcpStream>>) -> String {
     let mut fields = Vec::new();
     loop {
         let line = tokio::time::timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap().unwrap();
         if line.starts_with("event:") || line.starts_with("id:") {
-            fields.extend(line.split('~').next().map(str::to_owned));
+            fields.push(line);
         } else if line.is_empty() && !fields.is_empty() {
             return fields.join(", ");
         }
@@ -38,7 +62,9 @@ async fn read_event(lines: &mut Lines<BufReader<TcpStream>>) -> String {
 async fn report_orphaned_entries_to_subscriber() {
     let mut center = TestCenter::start_processes().await;
     let mut gateway = TestGateway::start(&center);
-    let mut lines = open_event_stream(&center).await;
+    let server = start_server(&center).await;
+    let mut lines = send_request(&center, server, "events").await.lines();
+    let mut last_event = String::new();
     for sequence in 0..2 {
         let signed = center.sign_submission(LOG, CLIENTS[0], sequence, 1, 0);
         assert_eq!(center.connect_client(CLIENTS[0], 1).await.submit_signed(&signed).await, Ok(sequence));
@@ -47,8 +73,32 @@ async fn report_orphaned_entries_to_subscriber() {
         for number in NUMBERS {
             wait_until("the anchor is final", async || center.get_status(number).await.root_final_size == 1).await;
         }
-        assert_eq!(read_event(&mut lines).await, format!("event: entry, id: 0:{sequence}"));
+        last_event = read_event(&mut lines).await;
+        assert_eq!(last_event.split('~').next().unwrap(), format!("event: entry, id: 0:{sequence}"));
     }
     gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
     assert_eq!(read_event(&mut lines).await, "event: orphaned, id: 0:0");
+    let path = format!("events?cursor={}", last_event.split_once("id: ").unwrap().1);
+    assert_eq!(read_event(&mut send_request(&center, server, &path).await.lines()).await, "event: orphaned, id: 0:0");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn search_winning_branch_of_epoch_that_ends_without_evidence() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    let server = start_server(&center).await;
+    commit_records(&center, 1, 2).await;
+    assert_eq!(count_entries(&center, server, CLIENTS[0]).await, 2);
+
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let signed = center.sign_submission(LOG, CLIENTS[2], 0, 3, 0);
+    let records = [LogRecord { first_index: 0, time: MissionTime::ZERO, signed }];
+    let readers = Vec::from_iter(NUMBERS.map(|number| replace_log(&mut center, number, &records)));
+    center.head = center.fleet.finalize_log(&center.head, &readers[0], LOG);
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    for number in NUMBERS {
+        orbital_validator::write_stored_head(&get_data_path(&center, number), LOG, center.head.clone()).unwrap();
+        center.start_process(number);
+    }
+    assert_eq!(count_entries(&center, server, CLIENTS[2]).await, 3);
 }

@@ -8,9 +8,16 @@ use orbital_protocol::{Checkpoint, LogId};
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{task::block_in_place, time::sleep};
 
+const DIRECTORY_PREFIX: &str = "branch-";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 struct BranchIndex {
@@ -127,6 +134,11 @@ impl BranchIndexer {
                 branches.into_iter().flatten().map(|branch| self.open_index(branch)).collect::<Result<_, _>>()?;
             *self.known.lock() = KnownBranches { anchor: Some(trees.anchor), indexes, is_stalled };
             *compared_trees = (!is_stalled).then_some(trees);
+            if !is_stalled {
+                let branches = Vec::from_iter(self.known.lock().indexes.iter().map(|index| index.branch));
+                let result = block_in_place(|| remove_other_indexes(&self.directory, &branches));
+                result.map_err(|cause| SearchError::Io { path: self.directory.clone(), cause })?;
+            }
         }
         let indexes = self.known.lock().indexes.clone();
         let mut result = Ok(());
@@ -140,8 +152,42 @@ impl BranchIndexer {
         if let Some(index) = self.known.lock().indexes.iter().find(|index| index.branch == branch) {
             return Ok(Arc::clone(index));
         }
-        let path = self.directory.join(format!("branch-{}-{}", branch.first_index, branch.tree.root));
+        let path = self.directory.join(format_directory_name(&branch));
         let index = SearchIndex::open(&path, DEFAULT_BLOCK_SIZE)?;
         Ok(Arc::new(BranchIndex { branch, index, repair_offset: u64::MAX.into() }))
+    }
+}
+
+fn format_directory_name(branch: &LogBranch) -> String {
+    format!("{DIRECTORY_PREFIX}{}-{}", branch.first_index, branch.tree.root)
+}
+
+/// A branch gets a new index whenever it grows or the anchor moves.
+fn remove_other_indexes(directory: &Path, branches: &[LogBranch]) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(DIRECTORY_PREFIX) && !branches.iter().any(|branch| format_directory_name(branch) == name) {
+            fs::remove_dir_all(directory.join(name))?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_protocol::Hash;
+
+    #[test]
+    fn remove_only_indexes_of_replaced_branches() {
+        let directory = tempfile::tempdir().unwrap();
+        let tree = Checkpoint { log: TestFleet::LOG, size: 9, root: Hash::default() };
+        let [replaced, current] = [1, 2].map(|first_index| LogBranch { tree, first_index });
+        let names = [format_directory_name(&replaced), format_directory_name(&current), "0000000000.block".into()];
+        let paths = names.map(|name| directory.path().join(name));
+        paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+        remove_other_indexes(directory.path(), &[current]).unwrap();
+        assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
     }
 }

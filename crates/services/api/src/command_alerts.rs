@@ -1,10 +1,13 @@
 //! The hazardous commands that need an operator, for the metrics and the console.
 
-use crate::{routes::forecast_reports, state::ServerState};
+use crate::{
+    routes::{add_evicted_logs, forecast_reports},
+    state::ServerState,
+};
 use orbital_client::{CommandProgress, CommandReport, CommandStage, UnreadLog};
 use orbital_protocol::{CommandClass, CommandId, MissionTime, NodeId, OutcomeKind};
 use serde::Serialize;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// In mission time.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
@@ -16,7 +19,7 @@ const MIN_ON_TIME_PROBABILITY: f64 = 0.9;
 const REPORTED_PERIOD_MS: u64 = 86_400_000;
 /// An order that awaits approval, or has no forecast, is reported from this long before its last start time.
 const WARNING_PERIOD_MS: u64 = 12 * 3_600_000;
-/// This many commands are forecast, those with the first deadlines.
+/// This many commands are forecast, of each author those with the first deadlines.
 const MAX_FORECAST_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -64,13 +67,15 @@ async fn collect_alerts(state: &ServerState) -> CommandAlerts {
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
     unread_logs.retain(|unread| !unread.is_remainder_read);
     let catalog = state.commands.lock_catalog().await;
+    add_evicted_logs(&mut unread_logs, &catalog);
     let now = state.clock.get_time();
     let mut reports = Vec::from_iter(catalog.list_reports().filter(|report| is_watched(report, now)).cloned());
     drop(catalog);
     reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));
     let due_count = reports.partition_point(|report| report.command.order.get_start_deadline() < now);
-    let forecast_end = reports.len().min(due_count + MAX_FORECAST_COUNT);
-    let results = forecast_reports(state, &reports[due_count..forecast_end]).await;
+    let get_author = |report: &CommandReport| report.signers.first().map(|signer| signer.principal);
+    let results =
+        forecast_reports(state, &select_round_robin(&reports[due_count..], get_author, MAX_FORECAST_COUNT)).await;
     let unread_centers = UnreadLog::list_centers(&unread_logs);
     let mut alerts = CommandAlerts { items: Vec::new(), unread_centers, probabilities: Vec::new() };
     for report in &reports {
@@ -85,6 +90,21 @@ async fn collect_alerts(state: &ServerState) -> CommandAlerts {
         }
     }
     alerts
+}
+
+/// Returns up to `max_count` of `items`, in their order: the first of each key, then the second of each, and so on.
+fn select_round_robin<T: Clone, Key: Ord>(items: &[T], get_key: impl Fn(&T) -> Key, max_count: usize) -> Vec<T> {
+    let mut counts = BTreeMap::<Key, usize>::new();
+    let mut ranks = Vec::new();
+    for (index, item) in items.iter().enumerate() {
+        let count = counts.entry(get_key(item)).or_default();
+        *count += 1;
+        ranks.push((*count, index));
+    }
+    ranks.sort_unstable();
+    ranks.truncate(max_count);
+    ranks.sort_unstable_by_key(|(_, index)| *index);
+    ranks.into_iter().map(|(_, index)| items[index].clone()).collect()
 }
 
 /// A cancellation or confirmation is watched through the command that it names.
@@ -125,5 +145,16 @@ fn classify_command(report: &CommandReport, progress: &CommandProgress, now: Mis
                 .map_or(is_near, |probability| probability < MIN_ON_TIME_PROBABILITY)
                 .then_some(AlertKind::AtRisk)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forecast_late_command_of_one_author_despite_early_ones_of_another() {
+        let commands = ["a1", "a2", "a3", "a4", "b1"];
+        assert_eq!(select_round_robin(&commands, |command| command.as_bytes()[0], 3), ["a1", "a2", "b1"]);
     }
 }

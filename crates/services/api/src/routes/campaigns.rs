@@ -3,7 +3,7 @@
 use super::{
     Caller, Path, SharedState,
     actions::CampaignActions,
-    command_lists::READ_TIMEOUT,
+    command_lists::{READ_TIMEOUT, add_evicted_logs},
     commands::{CommandBody, describe_commands},
     submissions::{IdParameter, SubmissionRequest, SubmissionResponse},
 };
@@ -46,13 +46,14 @@ struct CampaignCommand {
 }
 
 pub(super) async fn list_campaigns(State(state): SharedState) -> Json<CampaignList> {
-    let unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
+    let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
     let catalog = state.commands.lock_catalog().await;
+    add_evicted_logs(&mut unread_logs, &catalog);
     let campaigns = tokio::task::block_in_place(|| catalog.list_campaigns(state.clock.get_time()));
     Json(CampaignList {
         total_count: campaigns.len(),
         items: campaigns.into_iter().rev().take(MAX_LISTED_CAMPAIGN_COUNT).collect(),
-        is_complete: unread_logs.is_empty() && catalog.get_evicted_principals().is_empty(),
+        is_complete: unread_logs.is_empty(),
         unread_logs,
     })
 }
@@ -77,8 +78,10 @@ pub(super) async fn get_campaign(
 async fn read_reports(state: &ServerState, id: CommandId) -> ApiResult<Vec<CommandReport>> {
     let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(READ_TIMEOUT).await);
     let catalog = state.commands.lock_catalog().await;
-    let known = catalog.get_campaign(id).ok().filter(|_| catalog.get_evicted_principals().is_empty());
-    let mut reports = Vec::from_iter(known.into_iter().flatten().cloned());
+    let mut reports = Vec::new();
+    if catalog.get_evicted_principals().is_empty() {
+        reports.extend(catalog.get_campaign(id).into_iter().flatten().cloned());
+    }
     drop(catalog);
     reports.iter_mut().for_each(|report| report.unread_centers.clone_from(&unread_centers));
     if reports.is_empty() {

@@ -3,6 +3,7 @@
 use super::{
     Caller, Path, Query, SharedState, attach_permit,
     commands::{CommandBody, describe_commands},
+    search::{MAX_PAGE_SIZE, check_limit},
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -21,8 +22,6 @@ use orbital_search::{EntryKind, Filter, Order};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-const DEFAULT_PAGE_SIZE: usize = 100;
-const MAX_PAGE_SIZE: usize = 1000;
 /// After this time a page names the logs that are still being read, so that a dead center delays it no further.
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -112,10 +111,7 @@ impl PageRequest {
         if parameters.kind.is_some_and(|kind| kind != EntryKind::Command) {
             return Err("kind must be \"command\" in a list of commands; search /entries for other kinds".to_owned());
         }
-        let limit = parameters.limit.unwrap_or(DEFAULT_PAGE_SIZE);
-        if !(1..=MAX_PAGE_SIZE).contains(&limit) {
-            return Err(format!("limit {limit} is outside 1..={MAX_PAGE_SIZE}"));
-        }
+        let limit = check_limit(parameters.limit, MAX_PAGE_SIZE)?;
         let id_prefix = parameters.id_prefix.map(|prefix| prefix.to_ascii_lowercase());
         if let Some(prefix) = &id_prefix
             && (!(1..=64).contains(&prefix.len()) || !prefix.bytes().all(|digit| digit.is_ascii_hexdigit()))
@@ -188,11 +184,8 @@ pub(super) async fn list_center_commands(
     read_page(&state, caller, ListParameters { center: Some(center), ..parameters }).await.map(Json)
 }
 
-async fn read_page(state: &ServerState, caller: Caller, parameters: ListParameters) -> ApiResult<CommandPage> {
-    let request = PageRequest::from_parameters(parameters).map_err(ApiError::from_invalid_request)?;
-    let current_log = request.center.map(|center| state.client.get_session().get_current_log(center)).transpose()?;
-    let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
-    let catalog = state.commands.lock_catalog().await;
+/// Adds the logs of which `catalog` has evicted entries.
+pub(crate) fn add_evicted_logs(unread_logs: &mut Vec<UnreadLog>, catalog: &CommandCatalog) {
     for (log, principals) in catalog.get_evicted_principals() {
         let numbers = Vec::from_iter(principals.iter().map(|principal| principal.0));
         let reason =
@@ -200,6 +193,14 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
         unread_logs.push(UnreadLog::new(*log, reason));
     }
     unread_logs.sort_by_key(|unread| unread.log);
+}
+
+async fn read_page(state: &ServerState, caller: Caller, parameters: ListParameters) -> ApiResult<CommandPage> {
+    let request = PageRequest::from_parameters(parameters).map_err(ApiError::from_invalid_request)?;
+    let current_log = request.center.map(|center| state.client.get_session().get_current_log(center)).transpose()?;
+    let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
+    let catalog = state.commands.lock_catalog().await;
+    add_evicted_logs(&mut unread_logs, &catalog);
     let indexed_until = current_log.map(|current_log| {
         let first_unread = unread_logs.iter().find(|unread| unread.log.center == current_log.center);
         let log = first_unread.map_or(current_log, |unread| unread.log);

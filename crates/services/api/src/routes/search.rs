@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
-const MAX_PAGE_SIZE: usize = 1000;
+pub(super) const MAX_PAGE_SIZE: usize = 1000;
 const MAX_BATCH_PAGE_SIZE: usize = 32_768;
 
 #[derive(Deserialize)]
@@ -95,7 +95,7 @@ async fn find_batches(
     parameters: &SearchParameters,
     max_limit: usize,
 ) -> ApiResult<Page<BatchProof>> {
-    let limit = check_limit(parameters.limit, max_limit)?;
+    let limit = check_limit(parameters.limit, max_limit).map_err(ApiError::from_invalid_request)?;
     let filter = parameters.create_filter();
     let order = parameters.order;
     let wait_for_index = async |epoch| {
@@ -184,10 +184,10 @@ fn find_positions(
     Ok(positions)
 }
 
-fn check_limit(limit: Option<usize>, max_limit: usize) -> ApiResult<usize> {
+pub(super) fn check_limit(limit: Option<usize>, max_limit: usize) -> Result<usize, String> {
     let limit = limit.unwrap_or(DEFAULT_PAGE_SIZE);
     if !(1..=max_limit).contains(&limit) {
-        return Err(ApiError::from_invalid_request(format!("limit {limit} is outside 1..={max_limit}")));
+        return Err(format!("limit {limit} is outside 1..={max_limit}"));
     }
     Ok(limit)
 }
@@ -211,7 +211,7 @@ pub(super) async fn read_range(
     Path((center, start)): Path<(NodeId, Position)>,
     Query(parameters): Query<RangeParameters>,
 ) -> ApiResult<Json<RangeBody>> {
-    let limit = check_limit(parameters.limit, MAX_BATCH_PAGE_SIZE)?;
+    let limit = check_limit(parameters.limit, MAX_BATCH_PAGE_SIZE).map_err(ApiError::from_invalid_request)?;
     let current_epoch = state.get_current_log(center)?.epoch;
     if start.epoch > current_epoch {
         return Ok(Json(RangeBody { items: Vec::new(), next_position: None }));
