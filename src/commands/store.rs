@@ -3,14 +3,18 @@
 use super::center_copy::{CenterCopy, open_object_store};
 use anyhow::{Context, bail, ensure};
 use orbital_audit::{Cause, LogCopy, LogReport};
-use orbital_config::{ConfigFile, ValidatorConfig};
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::{Genesis, RootSnapshot, RootVerifier, StandardScheme};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver};
-use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, StorageError};
+use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogRecord, StorageError};
 use orbital_validator::{get_log_directory, write_matching_head, write_stored_state};
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 const STAGING_NAME: &str = "restoring";
 
@@ -93,7 +97,7 @@ fn back_up_logs(config: &ValidatorConfig, location: &str) -> anyhow::Result<()> 
 }
 
 fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: bool) -> anyhow::Result<()> {
-    let verifier = RootVerifier::new(genesis, Arc::new(StandardScheme::default()));
+    let verifier = create_verifier(genesis);
     copy.heads.iter().try_for_each(|head| verifier.verify_snapshot(head))?;
     let mut heads = [&copy.heads[..], &[genesis.create_snapshot()]].concat();
     heads.sort_by_key(|head| std::cmp::Reverse(head.head.header.get_position()));
@@ -170,6 +174,46 @@ fn describe_extent(LogReport { log, entry_count, root_final_count, finding, .. }
     format!("{log}: {root_final_count} root-final entries and {} later ones are intact", entry_count - root_final_count)
 }
 
+struct RestoredLog {
+    writer: EntryLog,
+    /// With the bytes to retain, if the source is the validator's own archive. The log may then exceed the local disk.
+    archiver: Option<(Archiver, u64)>,
+}
+
+impl RestoredLog {
+    fn open_log(
+        data_directory: &Path,
+        source: &LogCopy,
+        own_archive: Option<&ArchiveConfig>,
+        genesis: &Genesis,
+    ) -> Result<Self, StorageError> {
+        let log = source.get_log_id();
+        let writer =
+            EntryLog::open(&Directory::open(get_log_directory(data_directory, log))?, log, LogOptions::default())?;
+        let (LogCopy::Archive { archive, .. }, Some(config)) = (source, own_archive) else {
+            return Ok(Self { writer, archiver: None });
+        };
+        let reader = writer.get_reader();
+        reader.attach_archive(archive.clone());
+        let archiver = Archiver::open(reader, archive.clone(), &create_verifier(genesis))?;
+        Ok(Self { writer, archiver: Some((archiver, config.retained_bytes)) })
+    }
+
+    fn append_records(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
+        self.writer.append_records(records, &[], |_| true)?;
+        let syncer = self.writer.get_syncer();
+        syncer.sync_log()?;
+        if let Some((archiver, retained_bytes)) = &mut self.archiver {
+            run_steps(|| archiver.release_segment(&syncer, *retained_bytes))?;
+        }
+        Ok(())
+    }
+}
+
+fn create_verifier(genesis: &Genesis) -> RootVerifier {
+    RootVerifier::new(genesis, Arc::new(StandardScheme::default()))
+}
+
 fn restore_logs(
     config: &ValidatorConfig,
     location: &str,
@@ -199,17 +243,18 @@ fn restore_logs(
     if staging_directory.exists() {
         fs::remove_dir_all(&staging_directory)?;
     }
-    let mut writers = BTreeMap::new();
-    let (reports, head) = copy.audit_logs(&config.node.read_genesis()?, None, |log, records| {
-        let writer = match writers.entry(log) {
+    let genesis = config.node.read_genesis()?;
+    let own_archive = config.archive.as_ref().filter(|archive| archive.location == Path::new(location));
+    let mut restored_logs = BTreeMap::new();
+    let (reports, head) = copy.audit_logs(&genesis, None, |log, records| {
+        let restored = match restored_logs.entry(log) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let directory = Directory::open(get_log_directory(&staging_directory, log))?;
-                entry.insert(EntryLog::open(&directory, log, LogOptions::default())?)
+                let source = &copy.logs[log.epoch as usize];
+                entry.insert(RestoredLog::open_log(&staging_directory, source, own_archive, &genesis)?)
             }
         };
-        writer.append_records(records, &[], |_| true)?;
-        writer.get_syncer().sync_log().map(drop)
+        restored.append_records(records)
     })?;
     if let Some(report) = reports
         .iter()

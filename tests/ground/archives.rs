@@ -4,7 +4,7 @@
 use super::{audit::*, center::*, epochs::TestGateway, maintenance::*};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::*;
-use orbital_storage::{Directory, EntryLog, LogOptions};
+use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};
 use serde_json::Value;
 use std::{fs, path::PathBuf};
 
@@ -155,4 +155,32 @@ async fn back_up_ground_final_entries_and_write_damaged_objects_again() {
     assert!(read_stored_records(&center, 2).unwrap() == records);
     let (_, receipts) = orbital_validator::read_stored_state(&get_data_path(&center, 2), LOG).unwrap().unwrap();
     assert_eq!(receipts[0].checkpoint.size, 500);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leave_old_segments_in_own_archive_during_restore() {
+    let mut center = TestCenter::create();
+    let signer = center.fleet.create_signer(KeyOwner::Principal(CLIENTS[0]));
+    let entries = vec![Entry::OperatorAction { bytes: vec![7; 64_000] }; 4];
+    let record_count = LogOptions::default().segment_bytes / 250_000;
+    let records = Vec::from_iter((0..record_count).map(|sequence| {
+        let submission =
+            Submission { log: LOG, client: CLIENTS[0], sequence, stream: Default::default(), entries: entries.clone() };
+        let signed = submission.sign(&center.fleet.context, &*signer);
+        LogRecord { first_index: 4 * sequence, time: MissionTime::ZERO, signed }
+    }));
+    let reader = replace_log(&mut center, 1, &records);
+    let data_path = get_data_path(&center, 1);
+    orbital_validator::write_stored_head(&data_path, LOG, center.fleet.finalize_log(&center.head, &reader, LOG))
+        .unwrap();
+    let location = create_location(&center);
+    run_store(&center, 1, "backup", &location).unwrap();
+
+    center.cluster.wipe_data(get_process_id(1)).unwrap();
+    let archive = ArchiveConfig { location: location.clone().into(), retained_bytes: 0 };
+    ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();
+    run_store(&center, 1, "restore", &location).unwrap();
+    assert!(!get_log_path(&center, 1).join("records-0-000000").exists());
+    let report = audit_source(&center, &[&data_path, &"--archive", &location]).unwrap();
+    assert_eq!(report["root_final_count"], 4 * record_count);
 }
