@@ -29,7 +29,7 @@ pub(crate) enum AlertKind {
     Held,
     /// It is not likely enough to start in time.
     AtRisk,
-    /// Its cancellation is not expected on board before it starts.
+    /// Its cancellation is not expected on board before it starts, or has failed.
     CancellationAtRisk,
     /// Its last start time has passed, and its target has reported neither that it has it nor an outcome.
     Overdue,
@@ -124,13 +124,18 @@ fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
 fn classify_command(report: &CommandReport, progress: &CommandProgress, now: MissionTime) -> Option<AlertKind> {
     let order = &report.command.order;
     let deadline = order.get_start_deadline();
-    if let Some(cancellation) = report.find_authorized_cancellation() {
+    if let Some(cancellation) = report.find_open_cancellation().filter(|request| request.is_authorized) {
         let is_late = match progress.cancellation_arrival {
             Some(arrival) => arrival > order.execute_at?,
             None => order.execute_at?.get_ms_since(now) < WARNING_PERIOD_MS,
         };
         let is_open = report.is_authorized && report.stage.is_under_way() && cancellation.stage.awaits_delivery();
         return (is_open && is_late).then_some(AlertKind::CancellationAtRisk);
+    }
+    if report.find_authorized_cancellation().is_some() {
+        // The cancellation has ended. Unless the command has too, nothing stops it.
+        let is_open = report.is_authorized && !report.is_terminal && now <= deadline;
+        return is_open.then_some(AlertKind::CancellationAtRisk);
     }
     let is_near = deadline.get_ms_since(now) < WARNING_PERIOD_MS;
     match report.stage {
@@ -151,6 +156,43 @@ fn classify_command(report: &CommandReport, progress: &CommandProgress, now: Mis
 #[cfg(test)]
 mod tests {
     use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
+    use orbital_protocol::*;
+
+    /// Returns the alert of an accepted burn whose cancellation has the outcome `kind`.
+    fn classify_cancelled_burn(kind: OutcomeKind) -> Option<AlertKind> {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let satellite = NodeId(1);
+        let burn = TestFleet::create_order(satellite, BURN_APID, 0);
+        let cancellation = burn.create_cancellation([0; 16]);
+        let mut entries = Vec::new();
+        for (order, kind) in [(burn.clone(), OutcomeKind::Accepted), (cancellation, kind)] {
+            let command = order.compute_id();
+            let outcome = Outcome { command, center: TestFleet::LOG.center, satellite, kind, time: MissionTime::ZERO };
+            let signer = fleet.create_signer(KeyOwner::Satellite(satellite));
+            let operators = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+            entries.push(Entry::Command(Box::new(fleet.sign_command(order, &operators))));
+            entries.push(Entry::Outcome(Box::new(outcome.sign(&fleet.context, &*signer))));
+        }
+        let mut catalog = CommandCatalog::default();
+        for (entry, index) in entries.into_iter().zip(0..) {
+            let location = EntryLocation { log: TestFleet::LOG, index };
+            let leaf = TestFleet::create_leaf(MissionTime::ZERO, entry);
+            catalog.add_entry(LoggedEntry { location, status: EntryStatus::RootFinal, leaf });
+        }
+        let registry = fleet.genesis.create_snapshot().state.registry;
+        let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &registry, []);
+        let keys = FleetKeys { verifier: &fleet.create_verifier(), registries: &registries };
+        let report = catalog.create_report(keys, burn.compute_id()).unwrap();
+        classify_command(&report, &CommandProgress::default(), MissionTime::ZERO)
+    }
+
+    #[test]
+    fn raise_alert_for_burn_whose_cancellation_was_refused() {
+        assert_eq!(classify_cancelled_burn(OutcomeKind::Executed), None);
+        assert_eq!(classify_cancelled_burn(OutcomeKind::Unauthorized), Some(AlertKind::CancellationAtRisk));
+    }
 
     #[test]
     fn forecast_late_command_of_one_author_despite_early_ones_of_another() {
