@@ -67,6 +67,7 @@ were not measured with it.
 | | [flight-upgrade](flight-upgrade.md) | Satellites' versions in the boot identifier, and a loss that pinning the release revealed |
 | Clients | [shared-keys](shared-keys.md) | Streams, which keep the order of processes that share a key |
 | | [client-trust](client-trust.md) | What a client verifies, and how many unproven answers it needs |
+| | [documented-limits](documented-limits.md) | A verdict on each limit in the docs; subscription cursors; receipts for a revoked key |
 | | [client-machine](client-machine.md) | One client for processes and for the simulator |
 | | [client-latency](client-latency.md) | Slow validators, and one submission through each interface |
 | | [client-speed](client-speed.md) | Pacing, the choice of validator, and overload |

@@ -29,7 +29,7 @@ only witnessed makes a command wait and does not refuse it, because a refusal is
 ## Subscriptions
 
 Waiting at an undecided tail can last for ever, and skipping it leaves a gap if a ruling advances the log. A subscription skips it, and rewinds
-into the old epoch if part of it wins. One that is created after the ruling from a later position cannot know of the gap.
+into the old epoch if part of it wins. One that is created after the ruling from a later position cannot know of the gap, which led to [cursors](documented-limits.md#cursors).
 
 ## Wrong guesses
 
