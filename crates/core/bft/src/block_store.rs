@@ -1,6 +1,6 @@
 //! The blocks and commit certificates that a replica holds in memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use crate::config::BUFFERED_HEIGHT_COUNT;
@@ -33,6 +33,9 @@ pub(crate) struct PendingBlock<P> {
     pub validity: Validity,
     /// The sync that makes the block durable; `None` until it is appended to the write-ahead log.
     pub sync_id: Option<SyncId>,
+    /// The block is known not to descend from the committed one. After a fork, every step would otherwise walk the other
+    /// branch once per certificate.
+    is_conflicting: bool,
 }
 
 /// A committed block. It has no certificate if a descendant's certificate committed it.
@@ -97,7 +100,29 @@ impl<P: Payload> BlockStore<P> {
     }
 
     pub fn insert_block(&mut self, id: BlockId, block: Arc<Block<P>>) -> &mut PendingBlock<P> {
-        self.pending_blocks.entry(id).or_insert(PendingBlock { block, validity: Validity::Unknown, sync_id: None })
+        let is_conflicting = self.is_conflicting(block.parent);
+        let pending = PendingBlock { block, validity: Validity::Unknown, sync_id: None, is_conflicting };
+        self.pending_blocks.entry(id).or_insert(pending);
+        if is_conflicting {
+            self.mark_conflicting_blocks();
+        }
+        self.pending_blocks.get_mut(&id).expect("the block was just inserted")
+    }
+
+    fn is_conflicting(&self, id: BlockId) -> bool {
+        match self.get_block(&id) {
+            Some(pending) => pending.is_conflicting,
+            None => id.height <= self.get_committed_height() && id != self.committed.vote.block,
+        }
+    }
+
+    fn mark_conflicting_blocks(&mut self) {
+        let parents = Vec::from_iter(self.pending_blocks.iter().map(|(id, pending)| (*id, pending.block.parent)));
+        for (id, parent) in parents {
+            if self.is_conflicting(parent) {
+                self.pending_blocks.entry(id).and_modify(|pending| pending.is_conflicting = true);
+            }
+        }
     }
 
     pub fn get_block(&self, id: &BlockId) -> Option<&PendingBlock<P>> {
@@ -124,6 +149,9 @@ impl<P: Payload> BlockStore<P> {
 
     /// Returns the blocks after the committed block up to and including `tip`, oldest first.
     pub fn get_chain(&self, tip: BlockId) -> Result<Vec<BlockId>, LinkError> {
+        if self.is_conflicting(tip) {
+            return Err(LinkError::Conflict);
+        }
         let mut chain: Vec<_> = self.iterate_ancestry(tip).collect();
         match chain.pop() {
             Some(oldest) if oldest == self.committed.vote.block => {
@@ -187,6 +215,7 @@ impl<P: Payload> BlockStore<P> {
         self.pending_blocks.retain(|id, _| id.height > tip.height);
         self.commit_certificates.retain(|height, _| *height > tip.height);
         self.committed = certificate;
+        self.mark_conflicting_blocks();
     }
 
     fn take_commit(&mut self, id: &BlockId) -> Option<Certificate> {
@@ -196,7 +225,7 @@ impl<P: Payload> BlockStore<P> {
     /// Forgets every verdict, and every pending block that neither `tips` nor a commit certificate leads to.
     pub fn prune_blocks(&mut self, tips: impl Iterator<Item = BlockId>) {
         let tips = tips.chain(self.commit_certificates.values().map(|certificate| certificate.vote.block));
-        let referenced_ids: std::collections::BTreeSet<_> = tips.flat_map(|tip| self.iterate_ancestry(tip)).collect();
+        let referenced_ids: BTreeSet<_> = tips.flat_map(|tip| self.iterate_ancestry(tip)).collect();
         self.pending_blocks.retain(|id, pending| {
             pending.validity = Validity::Unknown;
             referenced_ids.contains(id)
