@@ -22,10 +22,11 @@ use std::time::Duration;
 /// The default of one second would dominate a run of days.
 const MONITOR_INTERVAL: Duration = Duration::from_secs(900);
 /// A client retries through an outage of hours. After this many timeouts without a submission, a result or a change of
-/// conditions, each further one fires 10 s later than the last, up to `MAX_TIMER_SLACK_MS`. A validator's
-/// [`Refusal::NotReady`] ends its wait for a lease, so it counts as a timeout, and is then handled with the next one.
+/// conditions, each further one fires 10 s later than the last, up to `MAX_TIMER_SLACK_MS`.
 const PUNCTUAL_TIMEOUT_COUNT: u64 = 100;
 const MAX_TIMER_SLACK_MS: u64 = 600_000;
+/// After this time, a [`Refusal::NotReady`] of a center without a quorum counts as a timeout, and is handled with the next.
+const PUNCTUAL_RETRY_MS: u64 = 30_000;
 
 /// A center's operator, auditor or gateway. In a fork, each branch has an operator process, with the same key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +67,8 @@ pub(super) struct ClientProcess {
     pub submitters: BTreeMap<NodeId, Arc<Submitter>>,
     pub subscriber: Option<Arc<Mutex<SubscriberState>>>,
     pub signals: Arc<ClientSignals>,
-    pub idle_timeout_count: u64,
+    activity_time: MissionTime,
+    idle_timeout_count: u64,
     pub machine: ClientMachine,
     timer: Timer,
     /// Each with the process that accepted it and that one's start count.
@@ -104,7 +106,24 @@ impl ClientProcess {
         let (client, mut machine) = Client::new(session, signer);
         let subscriber = has_subscriber.then(|| SubscriberState::start_subscriber(&client, &mut machine, id.center));
         let (submitters, timer, connections) = Default::default();
-        Self { key, client, submitters, subscriber, signals, idle_timeout_count: 0, machine, timer, connections }
+        Self {
+            key,
+            client,
+            submitters,
+            subscriber,
+            signals,
+            activity_time: context.now,
+            idle_timeout_count: 0,
+            machine,
+            timer,
+            connections,
+        }
+    }
+
+    /// Makes the next timeouts punctual.
+    pub fn record_activity(&mut self, now: MissionTime) {
+        self.activity_time = now;
+        self.idle_timeout_count = 0;
     }
 }
 
@@ -129,11 +148,16 @@ impl Ground {
             }
             ClientEvent::FromValidator(number, message) => {
                 let Some((connection, _)) = process.connections.get(&number) else { return Ok(()) };
-                let is_not_ready = matches!(*message, ServerMessage::Response { result: Err(Refusal::NotReady), .. });
+                let center = connection.validator.center;
+                let is_retry = context.now.get_ms_since(process.activity_time) > PUNCTUAL_RETRY_MS
+                    && matches!(*message, ServerMessage::Response { result: Err(Refusal::NotReady), .. });
                 connection.handle_message(*message);
-                process.idle_timeout_count += u64::from(is_not_ready);
-                if is_not_ready && process.idle_timeout_count > PUNCTUAL_TIMEOUT_COUNT {
-                    return Ok(());
+                if is_retry && !self.is_accepting(context, id, center) {
+                    let process = self.clients.get_mut(&id).expect("the client is running");
+                    process.idle_timeout_count += 1;
+                    if process.idle_timeout_count > PUNCTUAL_TIMEOUT_COUNT {
+                        return Ok(());
+                    }
                 }
             }
         }
@@ -142,7 +166,7 @@ impl Ground {
 
     /// Closes and completes connections to match the current conditions.
     pub(super) fn update_client_connections(&mut self, context: &mut Context) -> anyhow::Result<()> {
-        self.clients.values_mut().for_each(|process| process.idle_timeout_count = 0);
+        self.clients.values_mut().for_each(|process| process.record_activity(context.now));
         Vec::from_iter(self.clients.keys().copied()).into_iter().try_for_each(|id| self.poll_client(context, id))
     }
 

@@ -158,7 +158,7 @@ impl Ground {
         let process = self.clients.entry(id).or_insert_with(|| ClientProcess::new(context, id, signer, has_subscriber));
         process.signals.results.lock().extend(results);
         process.signals.now_ms.store(context.now.0, Relaxed);
-        process.idle_timeout_count = 0;
+        process.record_activity(context.now);
         process
     }
 
@@ -192,13 +192,14 @@ impl Ground {
         let previous_stalls = std::mem::take(&mut self.stall_starts);
         for (id, center) in waits {
             let is_accepting = self.is_accepting(context, id, center);
-            let is_split = self.is_split(self.get_current_log(center));
+            let log = self.get_current_log(center);
+            let has_one_branch = !self.forks.contains_key(&log) || (id.branch == Branch::First && !self.is_split(log));
             let has_failed = self.is_refused(context, id, center);
             let process = self.clients.get_mut(&id).expect("the key is from the map");
             if has_failed {
                 process.submitters.remove(&center);
-            } else if is_accepting && id.branch == Branch::First && !is_split {
-                process.idle_timeout_count = 0;
+            } else if is_accepting && has_one_branch {
+                process.record_activity(context.now);
                 let start = previous_stalls.get(&(id, center)).copied().unwrap_or(context.now);
                 if context.now.get_ms_since(start) < MAX_STALL_MS {
                     self.stall_starts.insert((id, center), start);
@@ -239,7 +240,7 @@ impl Ground {
     }
 
     /// Tests whether the client can reach a quorum that takes submissions to the current log of `center`.
-    fn is_accepting(&self, context: &Context, id: ClientId, center: NodeId) -> bool {
+    pub(super) fn is_accepting(&self, context: &Context, id: ClientId, center: NodeId) -> bool {
         let log = self.get_current_log(center);
         // Validators rightly stop at a certificate that someone else has signed with their keys.
         let may_stop = context.observer.has_log_forked(log, context.now);
@@ -252,7 +253,7 @@ impl Ground {
                     && epoch.holds_root_final_anchor()
                     && !(may_stop && lacks_certified_entries)
             });
-            is_serving && validator.branch == id.branch && !validator.is_isolated
+            is_serving && (validator.branch == id.branch || !self.forks.contains_key(&log)) && !validator.is_isolated
         });
         context.are_centers_linked(id.center, center) && serving.count() >= compute_quorum_size(VALIDATOR_COUNT.into())
     }
