@@ -418,7 +418,11 @@ impl Replicator {
         assert!(self.effects.write.is_none(), "poll_effects must be called after each input");
         match write {
             Some(LogWrite::Repair(_)) => self.damage = None,
-            Some(LogWrite::DetachBranch { .. }) => (self.config.has_orphaned_branch, self.certified_size) = (true, 0),
+            Some(LogWrite::DetachBranch { fork_index }) => {
+                self.config.has_orphaned_branch = true;
+                self.certified_size = 0;
+                self.damage.take_if(|(_, end)| end.size > fork_index);
+            }
             Some(LogWrite::Append(_) | LogWrite::CatchUp(_)) | None => {}
         }
         self.effects.write = write;

@@ -20,10 +20,11 @@ impl Replicator {
             Some((start, end)) if self.fetch.is_none() && !self.defers_repair => {
                 self.fetch = Some(Fetch::new(FetchGoal::Repair(Vec::new()), start, end));
             }
-            _ => {
+            Some(_) => {
                 self.defers_repair = false;
                 self.plan_fetch(now, view)?;
             }
+            None => self.plan_fetch(now, view)?,
         }
         self.verify_copies(now, view);
         let max_chunk_count = self.advance_exchange(now);

@@ -171,15 +171,16 @@ impl Replicator {
                 self.finish_step(write);
                 self.resume_at = Some(now);
             } else {
-                // A span that cannot be repaired must not stop the growth of the log.
-                self.defers_repair = matches!(fetch.goal, FetchGoal::Repair(_)) && self.is_following();
                 self.abandon_fetch(now + RETRY_DELAY);
             }
         }
     }
 
     pub(super) fn abandon_fetch(&mut self, resume_at: Duration) {
-        self.fetch = None;
+        // A span that cannot be repaired must not stop the growth of the log, or its change of branch.
+        if self.fetch.take().is_some_and(|fetch| matches!(fetch.goal, FetchGoal::Repair(_))) {
+            self.defers_repair = self.is_following();
+        }
         self.resume_at = Some(resume_at);
     }
 

@@ -2,6 +2,7 @@
 
 use crate::network::{Role, *};
 use orbital_fixtures::MemoryLog;
+use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use orbital_transfer::*;
 use std::{sync::Arc, time::Duration};
@@ -133,6 +134,22 @@ fn keep_a_member_on_its_branch_until_the_root_closes_the_epoch() {
     network.run_for(SETTLING_TIME);
     assert_eq!(network.fork_indexes, [40]);
     assert!(network.replicator.is_settled() && list_records(&network.local.log) == list_records(&winner));
+}
+
+#[test]
+fn leave_a_losing_branch_whose_damaged_span_no_source_has() {
+    let mut network = Network::new(Role::Member);
+    let [winner, loser] = create_branches(&network);
+    network.replicator.handle_damage(network.now, CompactRange::default(), compute_checkpoint(&loser));
+    network.local.log = loser;
+    network.set_logs(1..=6, &winner);
+    network.finalize_log(&winner);
+    network.finalize_action(GovernanceAction::CloseEpoch { log: LOG });
+    network.run_for(SETTLING_TIME);
+    assert!(list_records(&network.local.log) == list_records(&winner));
+    network.faults.clear();
+    network.run_for(SETTLING_TIME);
+    assert!(network.faults.is_empty(), "{:?}", network.faults);
 }
 
 #[test]
