@@ -3,6 +3,7 @@
 //! They follow the procedure of `docs/gate.md`: confirm a held command only if neither the ledger nor telemetry shows a
 //! run, and the outcome chain has no defect that could hide one. Otherwise they cancel it.
 
+use crate::Scenario;
 use orbital_protocol::{
     BootId, ChainPoint, CommandClass, CommandId, CommandOrder, Hash, Leaf, MissionTime, NodeId, OutcomeKind,
     RootVerifier, SignedLink, check_chain,
@@ -42,6 +43,21 @@ struct LoggedLink {
 }
 
 impl Operators {
+    /// Records and returns the result of [`Scenario::create_order`]. Its predecessor keeps the incarnation of its own issue.
+    pub fn issue_order(
+        &mut self,
+        scenario: &Scenario,
+        index: usize,
+        incarnation: u32,
+    ) -> (CommandOrder, Option<Vec<u8>>) {
+        let (mut order, image) = scenario.create_order(index, incarnation);
+        if let Some(predecessor) = scenario.commands[index].predecessor.and_then(|index| self.commands.get(&index)) {
+            order.predecessor = Some(predecessor.id);
+        }
+        self.record_order(index, order.clone());
+        (order, image)
+    }
+
     /// Records the order of the scenario's command with `index`.
     pub fn record_order(&mut self, index: usize, order: CommandOrder) {
         let command =

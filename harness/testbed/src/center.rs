@@ -255,8 +255,7 @@ impl CenterClient {
         let session = self.get_client().get_session();
         let scenario = &self.context.scenario;
         let incarnation = session.get_head().state.get_incarnation(scenario.commands[index].satellite);
-        let (order, image) = scenario.create_order(index, incarnation);
-        self.context.operators.lock().record_order(index, order.clone());
+        let (order, image) = self.context.operators.lock().issue_order(scenario, index, incarnation);
         let signer_count = if scenario.commands[index].kind == CommandKind::Routine { 1 } else { 2 };
         (self.sign_command(order, &OPERATORS[..signer_count]), image)
     }

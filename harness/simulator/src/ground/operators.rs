@@ -29,7 +29,7 @@ impl Ground {
         let command = context.scenario.commands[index];
         let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
         let incarnation = self.client_heads[&center].state.get_incarnation(command.satellite);
-        let (order, image) = context.scenario.create_order(index, incarnation);
+        let (order, image) = self.operators.issue_order(&context.scenario, index, incarnation);
         tracing::debug!(now = %context.now, index, command = ?order.compute_id(), "operators issue a command");
         let [request, approval] = [1, 2].map(|count| context.keys.sign_command(order.clone(), &OPERATORS[..count]));
         if let Some((cancel_time, cancellation)) = context.scenario.create_cancellation(index, &order) {
@@ -50,7 +50,6 @@ impl Ground {
         if self.options.has_command_reviews {
             self.schedule_reviews(context, branch, index, &order)?;
         }
-        self.operators.record_order(index, order);
         Ok(())
     }
 

@@ -78,3 +78,13 @@ fn execute_burn_after_outage_despite_partition_of_gateways() {
         assert_eq!(report.commands[0].outcome, Some(Executed), "split_index {split_index}");
     }
 }
+
+#[test]
+fn execute_successor_of_command_from_before_a_rejoin() {
+    let rollback = create_fault(FaultKind::SatelliteRollback { nodes: vec![NodeId(1)] }, 8.0, Some(8.1));
+    let mut scenario = create_scenario(&[(1.0, CENTERS[0], 1), (16.0, CENTERS[0], 1)], vec![rollback]);
+    scenario.commands[1].predecessor = Some(0);
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [CommandStatus::Executed; 2]);
+    assert_eq!(simulation.get_client_head(CENTERS[0]).state.get_incarnation(NodeId(1)), 1);
+}
