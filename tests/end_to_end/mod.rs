@@ -4,6 +4,7 @@
 //! misses passes and takes longer, but gets the same result.
 
 mod arm_satellite;
+mod external_ground;
 mod mission_gate;
 mod planner;
 mod scenarios;

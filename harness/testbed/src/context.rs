@@ -18,8 +18,8 @@ pub(crate) struct Context {
     pub clock: MissionClock,
     /// Lists the direct address of every validator and gateway.
     pub profile: ClientProfile,
-    /// The principals that write to the two branches of a fork.
-    pub branch_principals: [PrincipalId; 2],
+    /// The principals that write to the two branches of a fork. `None` if the user runs the ground nodes.
+    pub branch_principals: Option<[PrincipalId; 2]>,
     pub observer: Mutex<Observer>,
     pub operators: Mutex<Operators>,
     /// Per log, the followed entries that were read as orphaned.

@@ -138,7 +138,12 @@ impl Fork {
         }
 
         let branch_clients = [0, 1].map(|branch| {
-            CenterClient::new(context, center, context.branch_principals[branch], branches[branch].clone())
+            CenterClient::new(
+                context,
+                center,
+                context.branch_principals.expect("join_cluster refuses a scenario with a fork")[branch],
+                branches[branch].clone(),
+            )
         });
         let mut tasks = JoinSet::new();
         let switches = [&branch_partition, &outer_partition].map(|partition| partition.switch.clone());

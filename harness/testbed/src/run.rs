@@ -1,16 +1,19 @@
 //! `orbital scenario run --mode cluster`.
 
-use crate::{RunOptions, Testbed};
+use crate::Testbed;
 use indicatif::{ProgressBar, ProgressStyle};
 use orbital_protocol::MissionTime;
 use orbital_scenario::{Report, Scenario};
 
-/// Runs the whole scenario on a new local cluster. A terminal on standard error shows the progress.
-pub fn run_scenario(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<Report> {
+/// Runs the whole scenario on the result of `start_testbed`. A terminal on standard error shows the progress.
+pub fn run_scenario(
+    scenario: &Scenario,
+    start_testbed: impl FnOnce() -> anyhow::Result<Testbed>,
+) -> anyhow::Result<Report> {
     let style = ProgressStyle::with_template("{bar:30} {percent:>3}% {msg}")?;
     let progress = ProgressBar::new(scenario.duration.0).with_style(style).with_message("starting the processes");
     progress.tick();
-    let mut testbed = Testbed::start_cluster(scenario, options)?;
+    let mut testbed = start_testbed()?;
     testbed.schedule_submissions();
     testbed.run_until(|testbed| {
         progress.set_position(testbed.get_time().0);

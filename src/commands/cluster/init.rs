@@ -9,7 +9,7 @@ use orbital_cluster::{ClusterOptions, create_cluster};
 use orbital_config::{ClockConfig, LinkConditions, MissionClock};
 use orbital_contact_plan::{ContactPlan, UtcScale, parse_timestamp};
 use orbital_protocol::NodeId;
-use orbital_protocol::{FinalityMode, Hash, MAX_CENTER_COUNT, Role, RoutineRule};
+use orbital_protocol::{FinalityMode, MAX_CENTER_COUNT, Role, RoutineRule};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -152,7 +152,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     options.spec.governance_threshold = arguments.governance_threshold;
     options.spec.mission_start_unix_ms = clock.origin_unix_ms;
     if let Some(text) = arguments.insecure_key_seed {
-        options.key_seed = Hash::compute(text.as_bytes()).0;
+        options.key_seed = orbital_cluster::derive_insecure_key_seed(&text);
     }
     let cluster = create_cluster(directory, &options)?;
     println!("Created {} nodes in {}.", cluster.get_process_ids().len(), directory.display());

@@ -3,10 +3,12 @@
 mod random;
 
 use anyhow::ensure;
+use orbital_cluster::{Cluster, derive_insecure_key_seed};
 use orbital_protocol::MAX_CENTER_COUNT;
 use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
 use orbital_scenario::{FleetSize, Report, Scenario};
 use orbital_simulator::SimulationOptions;
+use orbital_testbed::Testbed;
 use std::path::PathBuf;
 
 /// Run or generate a scenario: days of passes, faults and hazardous commands.
@@ -49,6 +51,14 @@ struct RunArguments {
     /// Keeps the cluster's data and logs in this new directory, in cluster mode.
     #[arg(long)]
     directory: Option<PathBuf>,
+    /// In cluster mode, runs only the satellites and the link emulator of this cluster, on its clock. Its ground nodes
+    /// must be running, and may be on other machines.
+    #[arg(long, value_name = "DIRECTORY", requires = "insecure_key_seed")]
+    #[arg(conflicts_with_all = ["speed", "workload", "directory"])]
+    cluster: Option<PathBuf>,
+    /// The text with which `cluster init` created that cluster's keys.
+    #[arg(long, value_name = "TEXT", requires = "cluster")]
+    insecure_key_seed: Option<String>,
     /// Replaces the scenario's seed.
     #[arg(long)]
     seed: Option<u64>,
@@ -102,6 +112,7 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
                 arguments.workload.is_none(),
                 "--workload needs --mode cluster; a simulated log is filled without clients"
             );
+            ensure!(arguments.cluster.is_none(), "--cluster needs --mode cluster");
             let mut options = SimulationOptions::default();
             for setting in &arguments.settings {
                 options.apply_setting(setting)?;
@@ -123,13 +134,20 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
 
 fn run_on_cluster(scenario: &Scenario, arguments: &RunArguments) -> anyhow::Result<Report> {
     orbital_config::initialize_logging();
+    let executable = std::env::current_exe()?;
+    if let (Some(directory), Some(seed_text)) = (&arguments.cluster, &arguments.insecure_key_seed) {
+        let cluster = Cluster::open_directory(&std::path::absolute(directory)?)?;
+        let join_cluster =
+            || Testbed::join_cluster(scenario, &executable, cluster, derive_insecure_key_seed(seed_text));
+        return orbital_testbed::run_scenario(scenario, join_cluster);
+    }
     let options = orbital_testbed::RunOptions {
-        executable: std::env::current_exe()?,
+        executable,
         speed: arguments.speed,
         workload: arguments.workload.as_deref().map(orbital_workload::Workload::read_file).transpose()?,
         directory: arguments.directory.clone(),
     };
-    orbital_testbed::run_scenario(scenario, &options)
+    orbital_testbed::run_scenario(scenario, || Testbed::start_cluster(scenario, &options))
 }
 
 fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()> {

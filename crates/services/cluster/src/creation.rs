@@ -14,7 +14,7 @@ use orbital_config::{
 };
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::{
-    Fleet, FleetSpec, Genesis, KeyOwner, LogId, NodeId, StandardScheme, ValidatorId, create_standard_signer,
+    Fleet, FleetSpec, Genesis, Hash, KeyOwner, LogId, NodeId, StandardScheme, ValidatorId, create_standard_signer,
 };
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr};
@@ -75,6 +75,11 @@ impl ClusterOptions {
     pub fn create_fleet(&self) -> Fleet {
         Fleet::new(self.key_seed, create_standard_signer)
     }
+}
+
+/// Returns the [`ClusterOptions::key_seed`] for `cluster init --insecure-key-seed TEXT`.
+pub fn derive_insecure_key_seed(text: &str) -> [u8; 32] {
+    Hash::compute(text.as_bytes()).0
 }
 
 /// Writes a cluster into `directory`, which must be empty or absent. The result holds the lock on its ports.

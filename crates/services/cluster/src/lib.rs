@@ -35,7 +35,7 @@ mod supervisor;
 pub use addresses::Placement;
 pub use cleanup::{ChildProcess, TemporaryDirectory};
 pub use cluster::Cluster;
-pub use creation::{ClusterOptions, create_cluster};
+pub use creation::{ClusterOptions, create_cluster, derive_insecure_key_seed};
 pub use error::ClusterError;
 pub use planner_files::{OpportunitySource, PlannerFiles};
 pub use ports::PortReservation;

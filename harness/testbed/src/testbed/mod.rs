@@ -1,5 +1,6 @@
 //! A running cluster under a scenario's links and faults.
 
+mod external_ground;
 mod report;
 
 use crate::center::CenterClient;
@@ -22,7 +23,7 @@ use orbital_workload::{LoadGenerator, Workload, create_rng, flip_stored_bit};
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Runtime;
@@ -78,18 +79,33 @@ pub struct Testbed {
     /// Per center, the newest log and its validators' keys, once every submitted operation is final.
     validator_sets: BTreeMap<NodeId, (LogId, orbital_protocol::ValidatorSet)>,
     governance_sequence: u64,
-    _directory: TemporaryDirectory,
+    temporary_directory: Option<TemporaryDirectory>,
 }
 
 impl Testbed {
     /// Creates a cluster, starts its processes and the workload, and returns shortly before mission time 0.
     pub fn start_cluster(scenario: &Scenario, options: &RunOptions) -> anyhow::Result<Self> {
         let directory = TemporaryDirectory::create_directory()?;
-        let context = Arc::new(create_context(scenario, options, &directory)?);
+        let context = create_context(scenario, options, &directory)?;
+        let process_ids = context.cluster.get_process_ids();
+        let mut testbed = Self::start_processes(context, &options.executable, process_ids)?;
+        testbed.temporary_directory = Some(directory);
+        let connect_clients = |workload| LoadGenerator::connect_clients(workload, testbed.get_cluster(), None);
+        testbed.generator = options.workload.as_ref().map(connect_clients).transpose()?;
+        testbed.apply_steps(MissionTime::ZERO)?;
+        testbed.generator.as_mut().map(|generator| generator.start_load(None));
+        Ok(testbed)
+    }
+
+    /// Starts the processes with `process_ids`, and a client at each center.
+    fn start_processes(context: Context, executable: &Path, process_ids: Vec<ProcessId>) -> anyhow::Result<Self> {
+        let context = Arc::new(context);
+        let scenario = &context.scenario;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let guard = runtime.enter();
-        let wan = Wan::install_proxies(&context)?;
-        let mut processes = ProcessGroup::new(&context.cluster, &options.executable, context.cluster.get_process_ids());
+        let has_ground_nodes = process_ids.iter().any(|id| id.get_center().is_some());
+        let wan = if has_ground_nodes { Wan::install_proxies(&context)? } else { Wan::default() };
+        let mut processes = ProcessGroup::new(&context.cluster, executable, process_ids);
         processes.start_processes(&scenario.compute_conditions(MissionTime::ZERO))?;
         processes.supervisor.wait_until_listening(START_TIMEOUT)?;
         let mut centers = BTreeMap::new();
@@ -104,27 +120,22 @@ impl Testbed {
             validator_sets.insert(center, (LogId { center, epoch: 0 }, (*keys.epochs[0]).clone()));
         }
         drop(guard);
-        let connect_clients = |workload| LoadGenerator::connect_clients(workload, &context.cluster, None);
-        let generator = options.workload.as_ref().map(connect_clients).transpose()?;
-        let mut testbed = Self {
+        Ok(Self {
+            steps: list_steps(scenario),
             tasks,
-            generator,
+            generator: None,
             centers,
             forks: BTreeMap::new(),
             wan,
             runtime,
             processes,
             context,
-            executable: options.executable.clone(),
-            steps: list_steps(scenario),
+            executable: executable.to_owned(),
             step_time: MissionTime::ZERO,
             validator_sets,
             governance_sequence: 0,
-            _directory: directory,
-        };
-        testbed.apply_steps(MissionTime::ZERO)?;
-        testbed.generator.as_mut().map(|generator| generator.start_load(None));
-        Ok(testbed)
+            temporary_directory: None,
+        })
     }
 
     pub fn get_cluster(&self) -> &Cluster {
@@ -353,7 +364,7 @@ fn create_context(
         fleet: cluster_options.create_fleet(),
         clock: cluster.reset_clock(BASE_START_DELAY + start_cpu_time / core_count as u32)?,
         profile: ClientProfile::read_file(&cluster.get_profile_path(&cluster_options.spec.principals[0].0))?,
-        branch_principals,
+        branch_principals: Some(branch_principals),
         observer: Mutex::new(create_observer(scenario, &genesis)),
         operators: Mutex::default(),
         orphaned_counts: Mutex::default(),
