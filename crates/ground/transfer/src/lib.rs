@@ -19,6 +19,7 @@ mod message;
 mod replicator;
 mod rotation;
 mod trust;
+mod window;
 
 pub use chunk::{ChunkRequest, IndexedLog, LogRecord, RecordChunk, RecordSource};
 pub use control::{ControlEffects, ControlFollower};

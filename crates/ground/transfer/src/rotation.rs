@@ -1,11 +1,11 @@
-//! Decides which sources are asked for data, and how many at once.
+//! Decides which sources are asked for data, and when.
 //!
 //! The sources take turns. A request is repeated to an idle source once it has lasted twice as long as that source's
 //! own requests do, or as an honest source's. So one honest holder suffices to bound what any other can delay. A source
 //! that is overtaken, or sends less than it should, gets no new work for eight such timeouts. No source can earn a
 //! lasting preference.
 
-use crate::SourceId;
+use crate::{SourceId, window::MAX_WINDOW_CHUNK_COUNT};
 use orbital_protocol::{NodeId, compute_quorum_size};
 use std::time::Duration;
 
@@ -20,16 +20,11 @@ const SCHEDULING_ALLOWANCE: Duration = Duration::from_millis(20);
 const CONGESTION_BACKOFF_FACTOR: u32 = 8;
 const SUSPENSION_TIMEOUT_COUNT: u32 = 8;
 const MAX_SUSPENSION: Duration = Duration::from_secs(30);
-/// The window grows while whole chunks arrive within this time, so it holds about this much of the link's capacity.
-const TARGET_REQUEST_DURATION: Duration = Duration::from_secs(1);
-const MAX_WINDOW_CHUNK_COUNT: usize = 7;
 
 struct SourceTiming {
     id: SourceId,
     /// When its unanswered request was sent.
     requested_at: Option<Duration>,
-    /// The window at that time.
-    window_chunk_count: usize,
     /// Of its recent requests. It follows a rise at once, and at most halves per request.
     duration: Option<Duration>,
     /// Of its last poll, which is about a round trip.
@@ -42,12 +37,11 @@ pub(crate) struct SourceRotation {
     own_center: NodeId,
     /// In the order of their turns.
     queue: Vec<SourceTiming>,
-    window_chunk_count: usize,
 }
 
 impl SourceRotation {
     pub fn new(own_center: NodeId) -> Self {
-        Self { own_center, queue: Vec::new(), window_chunk_count: 1 }
+        Self { own_center, queue: Vec::new() }
     }
 
     pub fn add_source(&mut self, id: SourceId) {
@@ -56,7 +50,6 @@ impl SourceRotation {
             self.queue.push(SourceTiming {
                 id,
                 requested_at: None,
-                window_chunk_count: 0,
                 duration: None,
                 poll_duration: INITIAL_POLL_DURATION,
                 turn_request_count: 0,
@@ -72,9 +65,14 @@ impl SourceRotation {
         validator_count.saturating_sub(compute_quorum_size(validator_count))
     }
 
-    /// Returns how many different chunks may be requested at once.
-    pub fn get_window_chunk_count(&self) -> usize {
-        self.window_chunk_count
+    /// Returns the least time between two requests for full chunks to `center`. Chunks that share a link and start
+    /// together also end together, and the link would then be idle for a round trip.
+    pub fn compute_pacing_interval(&self, center: NodeId) -> Duration {
+        if center == self.own_center {
+            return Duration::ZERO;
+        }
+        let shortest_duration = self.list_durations(center).first().copied().unwrap_or_default();
+        shortest_duration / (MAX_WINDOW_CHUNK_COUNT as u32 + 1)
     }
 
     /// Returns whether the source is suspended, or has left a request unanswered beyond its own timeout.
@@ -108,10 +106,8 @@ impl SourceRotation {
     }
 
     pub fn start_request(&mut self, now: Duration, source: SourceId) {
-        let window_chunk_count = self.window_chunk_count;
         let timing = self.get_timing(source);
         timing.requested_at = Some(now);
-        timing.window_chunk_count = window_chunk_count;
         timing.turn_request_count += 1;
         if timing.turn_request_count == MAX_TURN_REQUEST_COUNT {
             self.end_turn(source);
@@ -125,23 +121,11 @@ impl SourceRotation {
         // A failure shows only that an answer would have taken longer.
         let earlier_duration = timing.duration.map(|earlier| if is_answered { earlier / 2 } else { earlier });
         timing.duration = earlier_duration.max(Some(duration));
-        if duration > TARGET_REQUEST_DURATION {
-            // Each late answer of one window gives the same result, so together they shrink it only once.
-            let fitting_count = timing.window_chunk_count as f64 * TARGET_REQUEST_DURATION.div_duration_f64(duration);
-            self.window_chunk_count = (fitting_count as usize).clamp(1, self.window_chunk_count);
-        }
         Some(duration)
     }
 
     pub fn record_poll(&mut self, source: SourceId, duration: Duration) {
         self.get_timing(source).poll_duration = duration;
-    }
-
-    /// Takes the duration of a request whose answer had the full size of a chunk.
-    pub fn record_full_chunk(&mut self, duration: Duration) {
-        if duration <= TARGET_REQUEST_DURATION {
-            self.window_chunk_count = (self.window_chunk_count + 1).min(MAX_WINDOW_CHUNK_COUNT);
-        }
     }
 
     pub fn end_turn(&mut self, source: SourceId) {

@@ -3,7 +3,11 @@
 //! Each chunk comes with the certificate of its tree, so peers need not agree on a target. They are asked
 //! independently, so none can delay another.
 
-use super::{LogWrite, Replicator, sources::Source};
+use super::{
+    LogWrite, Replicator,
+    fetch::{Fetch, FetchGoal, RequestLimit},
+    sources::Source,
+};
 use crate::*;
 use orbital_merkle::CompactRange;
 use orbital_protocol::*;
@@ -28,34 +32,60 @@ pub(super) struct PeerExchange {
 }
 
 impl Replicator {
-    /// Asks peers for the records of a fetch that needs the WAN. Returns how many chunks the fetch may request at once.
-    pub(super) fn advance_exchange(&mut self, now: Duration) -> usize {
-        let Some(fetch) = self.fetch.as_ref().filter(|fetch| fetch.certificate.is_some()) else { return usize::MAX };
-        let size = fetch.frontier.get_end();
-        let target_size = fetch.target.size;
-        let is_remote_holder =
-            |source: &Source| source.id.center != self.config.own_center && source.get_size() >= target_size;
-        let needs_wan = self.sources.list.iter().any(is_remote_holder) && !self.is_held_by_honest_peer(target_size);
-        if !needs_wan || !self.may_follow_peers(size) || self.list_peers().next().is_none() {
-            return usize::MAX;
+    /// Asks peers for the records of a fetch that needs the WAN. Returns what the fetch may request, if anything.
+    pub(super) fn advance_exchange(&mut self, now: Duration) -> Option<RequestLimit> {
+        let fetch = self.fetch.as_ref()?;
+        let owner_limit = RequestLimit { chunk_count: self.window.get_chunk_count(), known_until: now };
+        if !self.is_shared_with_peers(fetch) {
+            return Some(owner_limit);
         }
+        let size = fetch.frontier.get_end();
+        let target_size = fetch.get_last_target().tree.size;
+        let is_searching = fetch.is_searching();
+        self.stripes.record_missing_tree(now - fetch.get_first_target().known_at, fetch.is_first_target_distant());
         self.poll_peers(now, size);
         let own_rank = self.compute_rank(self.config.own_number);
         let is_predecessor = |peer: &&Source| !peer.has_failed() && self.compute_rank(peer.id.number) < own_rank;
         let predecessor_count =
             self.list_peers().filter(is_predecessor).count().max(self.is_held_by_honest_peer(size + 1).into());
         let takeover_at = self.stripes.await_size(now, size, target_size, predecessor_count);
-        if now < takeover_at {
-            self.schedule_step(takeover_at);
+        // Beside the owner's requests, the link may be full.
+        let is_supplier = predecessor_count == 0 || self.stripes.is_ahead_of_peers();
+        let chunk_count = if is_supplier { owner_limit.chunk_count } else { 1 };
+        if is_searching || now >= takeover_at {
+            return Some(RequestLimit { chunk_count, known_until: now });
         }
+        self.schedule_step(takeover_at);
+        Some(RequestLimit { chunk_count, known_until: self.find_overdue_time(now, predecessor_count)? })
+    }
+
+    /// Returns whether the records of `fetch` must cross the WAN, and a peer may fetch them instead.
+    fn is_shared_with_peers(&self, fetch: &Fetch) -> bool {
+        let target = fetch.get_first_target();
+        let is_remote_holder =
+            |source: &Source| source.id.center != self.config.own_center && source.get_size() >= target.tree.size;
+        target.certificate.is_some()
+            && self.sources.list.iter().any(is_remote_holder)
+            && !self.is_held_by_honest_peer(fetch.get_last_target().tree.size)
+            && self.may_follow_peers(fetch.frontier.get_end())
+            && self.list_peers().next().is_some()
+    }
+
+    /// Returns the time up to which the known receipts are overdue, if this validator is to fetch those.
+    fn find_overdue_time(&mut self, now: Duration, predecessor_count: usize) -> Option<Duration> {
+        let fetch = self.fetch.as_ref()?;
         let may_be_first_honest = predecessor_count <= self.rotation.get_fault_count(self.config.own_center);
-        let is_probing = predecessor_count > 0 && may_be_first_honest && self.probe.is_running(now);
-        match now >= takeover_at || is_probing {
-            false => 0,
-            true if predecessor_count == 0 || self.stripes.is_ahead_of_peers() => usize::MAX,
-            // The link may be full.
-            true => 1,
+        // On a congested link a second copy would only take capacity from the owner.
+        let is_congested = self.sources.count_late_origins(now) > self.rotation.get_fault_count(self.config.log.center);
+        if fetch.goal != FetchGoal::Receipts || !may_be_first_honest || is_congested {
+            return None;
         }
+        let timeout = self.stripes.get_receipt_timeout(predecessor_count)?;
+        let overdue_time = now.checked_sub(timeout)?;
+        if let Some(known_at) = fetch.find_next_target_time(overdue_time) {
+            self.schedule_step(known_at + timeout);
+        }
+        Some(overdue_time)
     }
 
     pub(super) fn handle_peer_chunk(
@@ -90,9 +120,12 @@ impl Replicator {
             return Ok(());
         }
         self.sources.find_source(id).expect("the source had a request").record_progress();
-        self.stripes.record_peer_chunk(now, frontier.get_end(), codec::get_encoded_size(&chunk.records));
+        let chunk_bytes = codec::get_encoded_size(&chunk.records);
+        self.stripes.record_peer_chunk(now, frontier.get_end(), chunk_bytes);
+        self.window.record_arrival(now, chunk_bytes);
         self.exchange.supplier = Some((id, now));
         if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_appending()) {
+            fetch.estimate_stride(frontier.get_end() - size, chunk_bytes);
             fetch.advance_frontier(frontier);
         }
         match &*certificate {
@@ -102,7 +135,7 @@ impl Replicator {
             _ => self.exchange.due_peers.extend([id]),
         }
         self.effects.extension = Some(TreeExtension::new(certificate, &chunk));
-        self.finish_step(Some(LogWrite::Append(chunk.records)));
+        self.finish_step(now, Some(LogWrite::Append(chunk.records)));
         Ok(())
     }
 

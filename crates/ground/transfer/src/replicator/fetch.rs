@@ -2,28 +2,67 @@
 //!
 //! Only the source knows where a chunk ends. So each request ahead starts a little before the estimated end of the chunk
 //! before it, and the overlap is discarded.
+//!
+//! A fetch of a growing log takes further receipts as targets while it runs. So the newest records are requested as soon as
+//! they are known, and its rate does not depend on the duration of a request.
 
 use super::LogWrite;
 use crate::{chunk::CHUNK_BYTES, *};
 use orbital_merkle::CompactRange;
 use orbital_protocol::*;
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 /// Consecutive requests are planned to overlap by one part in this many, since a gap wastes a whole chunk.
 const OVERLAP_DIVISOR: u64 = 32;
 /// Bounds the memory of chunks that wait for an earlier one.
 const MAX_ATTEMPT_COUNT: usize = 24;
+/// The receipts of 8 s. In a longer backlog, a further one is taken only when the oldest is reached.
+const MAX_TARGET_COUNT: usize = 32;
+/// Fewer bytes of records say too little about the size of an entry.
+const MIN_SAMPLE_BYTES: usize = CHUNK_BYTES / 8;
 
 #[derive(PartialEq)]
 pub(super) enum FetchGoal {
     /// A root-final tree, for which a differing local branch is set aside.
     Anchor,
-    /// A ground-final tree, which must extend the local log.
-    Receipt(Arc<Receipt>),
+    /// Ground-final trees, which must extend the local log.
+    Receipts,
     /// A tree that consensus has committed, which must extend the local log.
     CatchUp,
     /// The end of a damaged span, with the records that have been fetched.
     Repair(Vec<LogRecord>),
+}
+
+#[derive(Clone)]
+pub(super) struct FetchTarget {
+    pub tree: Checkpoint,
+    /// Of `tree`, if the records are to be offered to peers.
+    pub certificate: Option<Arc<CheckpointCertificate>>,
+    pub known_at: Duration,
+}
+
+impl FetchTarget {
+    pub fn from_tree(now: Duration, tree: Checkpoint) -> Self {
+        Self { tree, certificate: None, known_at: now }
+    }
+
+    pub fn from_certificate(now: Duration, certificate: CheckpointCertificate) -> Self {
+        Self { tree: *certificate.get_checkpoint(), certificate: Some(Arc::new(certificate)), known_at: now }
+    }
+}
+
+/// What a fetch may request.
+#[derive(Clone, Copy)]
+pub(super) struct RequestLimit {
+    /// The size of the window.
+    pub chunk_count: usize,
+    /// Targets that became known after this time are left out.
+    pub known_until: Duration,
 }
 
 /// A chunk that is not verified yet.
@@ -48,6 +87,8 @@ pub(super) enum ChunkSize {
 /// One request, to as many sources as it takes.
 pub(super) struct Attempt {
     pub request: LogRequest,
+    /// The tree against which the answer is verified.
+    pub target: FetchTarget,
     pub asked_sources: BTreeSet<SourceId>,
     /// Each with the time of its request, oldest first.
     pub unanswered_sources: Vec<(SourceId, Duration)>,
@@ -60,9 +101,21 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    fn new(request: LogRequest, expected_indexes: Range<u64>) -> Self {
-        let (asked_sources, unanswered_sources, copies, tally) = Default::default();
-        Self { request, asked_sources, unanswered_sources, expected_indexes, copies, tally, untrusted_copy: None }
+    fn new(request: LogRequest, target: FetchTarget, expected_indexes: Range<u64>) -> Self {
+        Self {
+            request,
+            target,
+            asked_sources: BTreeSet::new(),
+            unanswered_sources: Vec::new(),
+            expected_indexes,
+            copies: Vec::new(),
+            tally: CopyTally::default(),
+            untrusted_copy: None,
+        }
+    }
+
+    pub fn expects_full_chunk(&self) -> bool {
+        self.expected_indexes.end < self.target.tree.size
     }
 
     pub fn has_untrusted_copy(&self) -> bool {
@@ -85,76 +138,131 @@ impl Attempt {
 
 pub(super) struct Fetch {
     pub goal: FetchGoal,
-    pub target: Checkpoint,
-    /// Of `target`, if the records are to be offered to peers.
-    pub certificate: Option<Arc<CheckpointCertificate>>,
+    /// In ascending order of size and time. Only [`FetchGoal::Receipts`] has more than one.
+    targets: VecDeque<FetchTarget>,
     /// Follows the records that were accepted last.
     pub extension: Option<TreeExtension>,
     pub attempts: Vec<Attempt>,
     pub is_finished: bool,
-    /// Whether the sources were polled again because too few of them offered the target.
+    /// Whether the sources were polled again because too few of them offered the first target.
     pub has_surveyed: bool,
     /// The tree before the next record.
     pub frontier: CompactRange,
+    /// The distance in entries between consecutive requests. While it is unknown, one chunk is requested at a time.
+    pub stride: Option<u64>,
+    /// No further chunk is requested before this time.
+    pub paced_until: Duration,
     /// Runs before any record is requested.
     search: Option<ForkSearch>,
-    /// The distance in entries between consecutive requests. `None` until a full chunk is verified.
-    stride: Option<u64>,
     largest_chunk_bytes: usize,
 }
 
 impl Fetch {
-    pub fn new(goal: FetchGoal, frontier: CompactRange, target: Checkpoint) -> Self {
+    pub fn new(goal: FetchGoal, frontier: CompactRange, target: FetchTarget) -> Self {
         let search = match goal {
-            FetchGoal::Anchor => ForkSearch::start_search(frontier.get_end(), target),
+            FetchGoal::Anchor => ForkSearch::start_search(frontier.get_end(), target.tree),
             _ => None,
         };
         assert!(
-            search.is_some() || frontier.get_end() < target.size,
+            search.is_some() || frontier.get_end() < target.tree.size,
             "target size {} leaves nothing to fetch",
-            target.size
+            target.tree.size
         );
         Self {
             goal,
-            target,
-            certificate: None,
+            targets: [target].into(),
             extension: None,
             attempts: Vec::new(),
             is_finished: false,
             has_surveyed: false,
             frontier,
-            search,
             stride: None,
+            paced_until: Duration::ZERO,
+            search,
             largest_chunk_bytes: 0,
         }
     }
 
+    pub fn get_first_target(&self) -> &FetchTarget {
+        self.targets.front().expect("an unfinished fetch has a target")
+    }
+
+    pub fn get_last_target(&self) -> &FetchTarget {
+        self.targets.back().expect("an unfinished fetch has a target")
+    }
+
+    /// Returns when the first target after `time` became known.
+    pub fn find_next_target_time(&self, time: Duration) -> Option<Duration> {
+        self.targets.iter().map(|target| target.known_at).find(|known_at| *known_at > time)
+    }
+
+    /// Returns whether the first target is further away than all attempts together can reach.
+    pub fn is_first_target_distant(&self) -> bool {
+        let missing_count = self.get_first_target().tree.size.saturating_sub(self.frontier.get_end());
+        self.stride.is_some_and(|stride| missing_count > stride.saturating_mul(MAX_ATTEMPT_COUNT as u64))
+    }
+
+    pub fn add_receipt(&mut self, now: Duration, receipt: &Receipt) {
+        assert!(self.goal == FetchGoal::Receipts, "only a fetch of receipts has several targets");
+        if receipt.checkpoint.size > self.get_last_target().tree.size && self.targets.len() < MAX_TARGET_COUNT {
+            self.targets.push_back(FetchTarget::from_certificate(now, CheckpointCertificate::Receipt(receipt.clone())));
+        }
+    }
+
+    pub fn take_reached_target(&mut self) -> Option<FetchTarget> {
+        self.targets.pop_front_if(|target| self.search.is_none() && target.tree.size <= self.frontier.get_end())
+    }
+
     /// Returns the indexes in `attempts` of those that need an answer, in the order of the log, and the first request
     /// that is still to be made.
-    pub fn plan_attempts(&self, window_chunk_count: usize) -> (Vec<usize>, Option<Attempt>) {
+    pub fn plan_attempts(&self, limit: RequestLimit) -> (Vec<usize>, Option<Attempt>) {
         if let Some(search) = &self.search {
-            let new_attempt = self.attempts.is_empty().then(|| Attempt::new(search.get_request(), 0..u64::MAX));
-            return ((0..self.attempts.len()).collect(), new_attempt);
+            let create_attempt = || Attempt::new(search.get_request(), self.get_first_target().clone(), 0..u64::MAX);
+            return ((0..self.attempts.len()).collect(), self.attempts.is_empty().then(create_attempt));
         }
         let mut open_indexes = Vec::new();
+        let mut open_entry_count = 0;
         let mut from_index = self.frontier.get_end();
         while let Some(index) = self.find_covering_attempt(from_index) {
+            let end_index = self.attempts[index].get_indexes().end;
             if self.attempts[index].copies.is_empty() {
                 open_indexes.push(index);
+                open_entry_count += end_index - from_index;
             }
-            from_index = self.attempts[index].get_indexes().end;
+            from_index = end_index;
         }
-        let has_room = open_indexes.len() < window_chunk_count && self.attempts.len() < MAX_ATTEMPT_COUNT;
-        if from_index >= self.target.size || !(has_room || from_index == self.frontier.get_end()) {
+        // A request that was made under a slightly smaller stride still counts as a chunk.
+        let window_entry_count =
+            self.stride.map_or(0, |stride| stride.saturating_mul(limit.chunk_count as u64) - stride / 4);
+        let has_room = open_entry_count < window_entry_count && self.attempts.len() < MAX_ATTEMPT_COUNT;
+        if !has_room && from_index != self.frontier.get_end() {
             return (open_indexes, None);
         }
+        (open_indexes, self.create_attempt(from_index, limit.known_until))
+    }
+
+    /// Requests the smallest tree that fills the chunk, since the most sources are known to hold that one.
+    fn create_attempt(&self, from_index: u64, known_until: Duration) -> Option<Attempt> {
+        let mut targets =
+            self.targets.iter().filter(|target| from_index < target.tree.size && target.known_at <= known_until);
+        let filling_size = self.stride.map_or(u64::MAX, |stride| from_index.saturating_add(stride));
+        let target = targets.clone().find(|target| target.tree.size >= filling_size).or_else(|| targets.next_back())?;
+        let tree_size = target.tree.size;
         // The answer starts with the whole record that holds `from_index`, so it may close a small gap before it.
         let expected_indexes = match self.stride {
-            Some(stride) => from_index.saturating_sub(stride / 2)..from_index.saturating_add(stride),
+            Some(stride) => from_index.saturating_sub(stride / 2)..filling_size.min(tree_size),
             None => from_index..u64::MAX,
         };
-        let request = LogRequest::Records(ChunkRequest { from_index, tree_size: self.target.size });
-        (open_indexes, Some(Attempt::new(request, expected_indexes)))
+        let request = LogRequest::Records(ChunkRequest { from_index, tree_size });
+        Some(Attempt::new(request, target.clone(), expected_indexes))
+    }
+
+    /// Estimates the stride from verified records that need not fill a chunk.
+    pub fn estimate_stride(&mut self, entry_count: u64, byte_count: usize) {
+        if byte_count >= MIN_SAMPLE_BYTES {
+            let chunk_entry_count = entry_count.saturating_mul(CHUNK_BYTES as u64) / byte_count.min(CHUNK_BYTES) as u64;
+            self.stride = Some(chunk_entry_count - chunk_entry_count / (OVERLAP_DIVISOR / 2));
+        }
     }
 
     pub fn is_searching(&self) -> bool {
@@ -162,7 +270,7 @@ impl Fetch {
     }
 
     pub fn is_appending(&self) -> bool {
-        matches!(self.goal, FetchGoal::Anchor | FetchGoal::Receipt(_))
+        matches!(self.goal, FetchGoal::Anchor | FetchGoal::Receipts)
     }
 
     pub fn awaits_source(&self, source: SourceId) -> bool {
@@ -195,7 +303,7 @@ impl Fetch {
             self.attempts.clear();
             let SearchStep::Finished(fork_index) = step else { return Ok((None, None)) };
             self.search = None;
-            self.is_finished = fork_index.is_some() || self.frontier.get_end() >= self.target.size;
+            self.is_finished = fork_index.is_some() || self.frontier.get_end() >= self.get_last_target().tree.size;
             return Ok((None, fork_index.map(|fork_index| LogWrite::DetachBranch { fork_index })));
         }
         let LogResponse::Records(chunk) = response else { return Err(SourceFault::UnexpectedResponse.into()) };
@@ -241,26 +349,28 @@ impl Fetch {
         registry: &Registry,
         ReceivedCopy { request, key, mut chunk, size, .. }: ReceivedCopy,
     ) -> Result<Option<LogWrite>, SourceFault> {
+        let attempt_index = self.attempts.iter().position(|attempt| attempt.request == request);
+        let attempt_index = attempt_index.expect("the copy was taken from an attempt");
+        let tree = self.attempts[attempt_index].target.tree;
         let claimed_count = chunk.get_end_index() - chunk.get_indexes().start;
         chunk.discard_records_before(self.frontier.get_end());
-        let frontier = chunk.extend_sparse_frontier(&self.frontier, &self.target, |range, end| {
-            view.append_skipped_leaves(range, end)
-        })?;
-        let ends_at_anchor = self.goal == FetchGoal::Anchor && frontier.get_end() >= self.target.size;
-        if frontier.get_end() > self.target.size && !ends_at_anchor {
-            return Err(SourceFault::TreeMismatch { tree_size: self.target.size });
+        let frontier =
+            chunk.extend_sparse_frontier(&self.frontier, &tree, |range, end| view.append_skipped_leaves(range, end))?;
+        let ends_at_anchor = self.goal == FetchGoal::Anchor && frontier.get_end() >= tree.size;
+        if frontier.get_end() > tree.size && !ends_at_anchor {
+            return Err(SourceFault::TreeMismatch { tree_size: tree.size });
         }
         if size == ChunkSize::Full {
             // The discarded records are not verified.
             let entry_count = claimed_count.min((frontier.get_end() - chunk.request.from_index).saturating_mul(2));
             self.stride = Some(entry_count - entry_count / OVERLAP_DIVISOR);
+        } else {
+            self.estimate_stride(frontier.get_end() - self.frontier.get_end(), codec::get_encoded_size(&chunk.records));
         }
-        let attempt = self.attempts.iter_mut().find(|attempt| attempt.request == request);
-        let attempt = attempt.expect("the copy was taken from an attempt");
-        let verdict =
-            attempt.tally.add_copy(context, registry, self.target.log, key, &chunk.records, ends_at_anchor)?;
+        let attempt = &mut self.attempts[attempt_index];
+        let verdict = attempt.tally.add_copy(context, registry, tree.log, key, &chunk.records, ends_at_anchor)?;
         if verdict == CopyVerdict::Confirmed || (verdict == CopyVerdict::Signed && !ends_at_anchor) {
-            return Ok(self.accept_chunk(*chunk, frontier));
+            return Ok(self.accept_chunk(attempt_index, *chunk, frontier));
         }
         if attempt.untrusted_copy.as_ref().is_none_or(|(best_verdict, ..)| *best_verdict == CopyVerdict::Unconfirmed) {
             attempt.untrusted_copy = Some((verdict, chunk, frontier));
@@ -272,12 +382,13 @@ impl Fetch {
     pub fn accept_untrusted_copy(&mut self, attempt_index: usize) -> Option<LogWrite> {
         let copy = self.attempts[attempt_index].untrusted_copy.take();
         let (_, chunk, frontier) = copy.expect("has_acceptable_copy was true");
-        self.accept_chunk(*chunk, frontier)
+        self.accept_chunk(attempt_index, *chunk, frontier)
     }
 
     /// Takes the tree after further verified records, from this fetch or from a peer.
     pub fn advance_frontier(&mut self, frontier: CompactRange) {
-        self.is_finished = frontier.get_end() >= self.target.size;
+        self.is_finished = frontier.get_end() >= self.get_last_target().tree.size;
+        self.has_surveyed &= frontier.get_end() < self.get_first_target().tree.size;
         self.frontier = frontier;
         self.attempts.retain(|attempt| attempt.untrusted_copy.is_none());
         self.discard_outdated_attempts();
@@ -287,15 +398,16 @@ impl Fetch {
         self.attempts.retain(|attempt| attempt.get_indexes().end > self.frontier.get_end());
     }
 
-    fn accept_chunk(&mut self, chunk: RecordChunk, frontier: CompactRange) -> Option<LogWrite> {
+    fn accept_chunk(&mut self, attempt_index: usize, chunk: RecordChunk, frontier: CompactRange) -> Option<LogWrite> {
+        let certificate = self.attempts[attempt_index].target.certificate.clone();
         self.attempts
             .retain(|attempt| attempt.request != LogRequest::Records(chunk.request) || !attempt.copies.is_empty());
         self.advance_frontier(frontier);
-        self.extension = self.certificate.clone().map(|certificate| TreeExtension::new(certificate, &chunk));
+        self.extension = certificate.map(|certificate| TreeExtension::new(certificate, &chunk));
         let span_records = match &mut self.goal {
             FetchGoal::Repair(span_records) => span_records,
             FetchGoal::CatchUp => return Some(LogWrite::CatchUp(chunk.records)),
-            FetchGoal::Anchor | FetchGoal::Receipt(_) => return Some(LogWrite::Append(chunk.records)),
+            FetchGoal::Anchor | FetchGoal::Receipts => return Some(LogWrite::Append(chunk.records)),
         };
         span_records.extend(chunk.records);
         if self.is_finished { Some(LogWrite::Repair(std::mem::take(span_records))) } else { None }

@@ -5,7 +5,7 @@
 //! 1. the end of a damaged span;
 //! 2. the root's anchor, after setting a losing branch aside;
 //! 3. the anchor of an older root head, if the newest one is lost;
-//! 4. the largest receipt.
+//! 4. the largest receipt, and each larger one that appears meanwhile.
 //!
 //! A log that consensus writes gets only the first, and the tree to which its ledger catches up. Its validator must not
 //! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork. For such a
@@ -30,7 +30,7 @@ mod stripes;
 pub use mirror_monitor::{MirrorProgress, SURVEY_TIMEOUT};
 pub use stripes::STRIPE_DURATION;
 
-use crate::{rotation::SourceRotation, *};
+use crate::{rotation::SourceRotation, window::TransferWindow, *};
 use exchange::PeerExchange;
 use fetch::{Fetch, FetchGoal};
 use mirror_monitor::MirrorMonitor;
@@ -38,7 +38,7 @@ use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::*;
 use sources::Sources;
 use std::{sync::Arc, time::Duration};
-use stripes::{BacklogProbe, StripeSchedule};
+use stripes::StripeSchedule;
 
 /// The pause after a local error, and after a fetch for which the sources had too few copies.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -110,7 +110,9 @@ pub struct Replicator {
     rotation: SourceRotation,
     mirrors: MirrorMonitor,
     stripes: StripeSchedule,
-    probe: BacklogProbe,
+    window: TransferWindow,
+    /// The [`Fetch::stride`] at the end of the log.
+    stride: Option<u64>,
     exchange: PeerExchange,
     fetch: Option<Fetch>,
     /// When the fetch needs a step although no reply has arrived.
@@ -138,7 +140,8 @@ impl Replicator {
             catch_up_target: None,
             defers_repair: false,
             stripes: StripeSchedule::new(),
-            probe: BacklogProbe::default(),
+            window: TransferWindow::new(),
+            stride: None,
             exchange: PeerExchange::default(),
             fetch: None,
             step_at: None,
@@ -188,7 +191,8 @@ impl Replicator {
     /// Sets the tree that consensus needs. `size` is that of the log with each [`LogWrite::CatchUp`] that is still to
     /// be appended. Repeat the call if one is refused.
     pub fn handle_catch_up_target(&mut self, now: Duration, size: u64, target: Option<Checkpoint>) {
-        let is_current = |fetch: &Fetch| Some(fetch.target) == target && fetch.frontier.get_end() == size;
+        let is_current =
+            |fetch: &Fetch| Some(fetch.get_last_target().tree) == target && fetch.frontier.get_end() == size;
         self.fetch.take_if(|fetch| fetch.goal == FetchGoal::CatchUp && !is_current(fetch));
         if target.is_some() && target != self.catch_up_target {
             self.sources.start_survey(now);
@@ -208,7 +212,8 @@ impl Replicator {
 
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
     pub fn handle_reply(&mut self, now: Duration, view: &dyn LogView, id: SourceId, reply: Option<SourceReply>) {
-        let Some((request, sent_at)) = self.sources.find_source(id).and_then(sources::Source::finish_request) else {
+        let Some((request, sent_at)) = self.sources.find_source(id).and_then(|source| source.finish_request(now))
+        else {
             return;
         };
         let is_poll = matches!(request, LogRequest::Summary | LogRequest::CertifiedRecords { .. });
@@ -250,7 +255,7 @@ impl Replicator {
             self.resume_at = Some(now);
         }
         if self.needs_sources() {
-            self.effects.requests.extend(self.sources.start_polls(now, self.is_growing()));
+            self.effects.requests.extend(self.sources.start_polls(now, self.needs_new_receipts()));
         }
         if self.is_written_by_consensus() {
             for id in self.mirrors.list_due_sources(now) {
@@ -263,7 +268,8 @@ impl Replicator {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        let poll_at = self.sources.get_poll_deadline(self.is_growing()).filter(|_| self.needs_sources());
+        let poll_at =
+            if self.needs_sources() { self.sources.get_poll_deadline(self.needs_new_receipts()) } else { None };
         let fetch_at = self.resume_at.or(self.step_at);
         let mirror_at =
             self.is_written_by_consensus().then(|| self.mirrors.get_deadline(|id| self.sources.is_idle(id)));
@@ -316,6 +322,11 @@ impl Replicator {
 
     fn is_growing(&self) -> bool {
         !self.config.is_member && self.get_log_state().status.is_active()
+    }
+
+    /// A poll occupies a source for a round trip, which a long backlog needs for its chunks.
+    fn needs_new_receipts(&self) -> bool {
+        self.is_growing() && !self.fetch.as_ref().is_some_and(Fetch::is_first_target_distant)
     }
 
     /// Returns whether a single branch of ground-final entries may exist above the anchor.
@@ -414,7 +425,7 @@ impl Replicator {
         self.step_at = Some(self.step_at.map_or(time, |earlier| earlier.min(time)));
     }
 
-    fn finish_step(&mut self, write: Option<LogWrite>) {
+    fn finish_step(&mut self, now: Duration, write: Option<LogWrite>) {
         assert!(self.effects.write.is_none(), "poll_effects must be called after each input");
         match write {
             Some(LogWrite::Repair(_)) => self.damage = None,
@@ -426,13 +437,21 @@ impl Replicator {
             Some(LogWrite::Append(_) | LogWrite::CatchUp(_)) | None => {}
         }
         self.effects.write = write;
-        if let Some(extension) = self.fetch.as_mut().and_then(|fetch| fetch.extension.take()) {
+        let Some(fetch) = &mut self.fetch else { return };
+        if let Some(extension) = fetch.extension.take() {
             self.effects.extension = Some(extension);
         }
-        match self.fetch.take_if(|fetch| fetch.is_finished).map(|fetch| fetch.goal) {
-            Some(FetchGoal::Receipt(receipt)) => self.fetched_receipts.push(receipt),
-            Some(FetchGoal::CatchUp) => self.catch_up_target = None,
-            _ => {}
+        if fetch.is_appending() {
+            self.stride = fetch.stride;
+        }
+        while let Some(target) = fetch.take_reached_target() {
+            if let Some(CheckpointCertificate::Receipt(receipt)) = target.certificate.as_deref() {
+                self.fetched_receipts.push(Arc::new(receipt.clone()));
+                self.stripes.record_fetched_receipt(now - target.known_at);
+            }
+        }
+        if self.fetch.take_if(|fetch| fetch.is_finished).is_some_and(|fetch| fetch.goal == FetchGoal::CatchUp) {
+            self.catch_up_target = None;
         }
     }
 }

@@ -2,14 +2,14 @@
 
 use super::{
     Replicator,
-    fetch::{Fetch, FetchGoal},
+    fetch::{Fetch, FetchGoal, FetchTarget},
     holds_checkpoint,
     sources::Source,
 };
 use crate::{LogRequest, SourceId};
 use orbital_merkle::{CompactRange, MerkleError};
-use orbital_protocol::{Checkpoint, CheckpointCertificate, LogView};
-use std::{sync::Arc, time::Duration};
+use orbital_protocol::{Checkpoint, CheckpointCertificate, LogView, Receipt};
+use std::time::Duration;
 
 impl Replicator {
     pub(super) fn advance_replication(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
@@ -18,7 +18,7 @@ impl Replicator {
         match self.damage.clone().filter(|(_, end)| self.is_offered(end)) {
             _ if is_repairing => {}
             Some((start, end)) if self.fetch.is_none() && !self.defers_repair => {
-                self.fetch = Some(Fetch::new(FetchGoal::Repair(Vec::new()), start, end));
+                self.fetch = Some(Fetch::new(FetchGoal::Repair(Vec::new()), start, FetchTarget::from_tree(now, end)));
             }
             Some(_) => {
                 self.defers_repair = false;
@@ -27,8 +27,9 @@ impl Replicator {
             None => self.plan_fetch(now, view)?,
         }
         self.verify_copies(now, view);
-        let max_chunk_count = self.advance_exchange(now);
-        self.request_data(now, max_chunk_count);
+        if let Some(limit) = self.advance_exchange(now) {
+            self.request_data(now, limit);
+        }
         Ok(())
     }
 
@@ -39,7 +40,7 @@ impl Replicator {
     fn plan_fetch(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
         if self.is_following() {
             self.match_anchors(view)?;
-            self.match_receipts(now, view)?;
+            self.match_receipts(view)?;
         }
         if !self.is_following() {
             self.is_settled = true;
@@ -49,31 +50,40 @@ impl Replicator {
                 .catch_up_target
                 .filter(|target| self.fetch.is_none() && size < target.size && self.is_offered(target))
             {
-                self.fetch = Some(Fetch::new(FetchGoal::CatchUp, CompactRange::read(view, 0, size)?, target));
+                self.start_fetch(view, size, FetchGoal::CatchUp, FetchTarget::from_tree(now, target))?;
             }
-        } else if self.fetch.is_none() {
-            match self.select_target(view) {
-                Some((goal, target)) => {
-                    let mut fetch = Fetch::new(goal, CompactRange::read(view, 0, view.get_size())?, target);
-                    fetch.certificate = self.find_certificate(&fetch).map(Arc::new);
-                    self.fetch = Some(fetch);
-                }
-                None if !self.sources.is_survey_finished(now) => {}
-                None => self.request_older_head(now),
+        } else if let Some(mut fetch) = self.fetch.take() {
+            // Without further receipts the fetch ends, so that a repair or an anchor gets its turn.
+            let has_other_work = self.damage.is_some() || self.find_offered_anchor(now).is_some();
+            if fetch.goal == FetchGoal::Receipts
+                && !has_other_work
+                && let Some(receipt) = self.select_receipt(view)
+            {
+                fetch.add_receipt(now, receipt);
             }
+            self.fetch = Some(fetch);
+        } else if let Some(anchor) = self.find_offered_anchor(now) {
+            self.start_fetch(view, view.get_size(), FetchGoal::Anchor, anchor)?;
+        } else if let Some(receipt) = self.select_receipt(view) {
+            let target = FetchTarget::from_certificate(now, CheckpointCertificate::Receipt(receipt.clone()));
+            self.start_fetch(view, view.get_size(), FetchGoal::Receipts, target)?;
+        } else if self.sources.is_survey_finished(now) {
+            self.request_older_head(now);
         }
         Ok(())
     }
 
-    /// The anchor of an older head has none. It is fetched only after a loss, and is not worth sharing.
-    fn find_certificate(&self, fetch: &Fetch) -> Option<CheckpointCertificate> {
-        match &fetch.goal {
-            FetchGoal::Receipt(receipt) => Some(CheckpointCertificate::Receipt((**receipt).clone())),
-            _ if fetch.target == self.get_anchor() => {
-                self.get_log_state().certificate.clone().map(CheckpointCertificate::Anchor)
-            }
-            _ => None,
-        }
+    /// Starts to append to the first `size` entries of `view`.
+    fn start_fetch(
+        &mut self,
+        view: &dyn LogView,
+        size: u64,
+        goal: FetchGoal,
+        target: FetchTarget,
+    ) -> Result<(), MerkleError> {
+        let fetch = self.fetch.insert(Fetch::new(goal, CompactRange::read(view, 0, size)?, target));
+        fetch.stride = self.stride;
+        Ok(())
     }
 
     fn match_anchors(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
@@ -90,7 +100,7 @@ impl Replicator {
     }
 
     /// Compares the sources' receipts with the log, as far as it reaches.
-    fn match_receipts(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
+    fn match_receipts(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
         let summaries = self.sources.list.iter_mut().filter_map(|source| source.summary.as_mut());
         let size = view.get_size();
         let reached =
@@ -106,27 +116,33 @@ impl Replicator {
             }
         }
         self.sources.match_claims(self.certified_size);
-        let offered_size = self.sources.find_largest_receipt().map_or(0, |receipt| receipt.checkpoint.size);
-        self.probe.record_sizes(now, size, offered_size);
         Ok(())
     }
 
-    fn select_target(&self, view: &dyn LogView) -> Option<(FetchGoal, Checkpoint)> {
-        if !self.holds_anchor() {
-            let mut anchors = [self.get_anchor()].into_iter().chain(self.get_older_anchor());
-            if let Some(anchor) = anchors.find(|anchor| self.is_offered(anchor)) {
-                return Some((FetchGoal::Anchor, anchor));
-            }
-            // A receipt could lead back onto the branch that was set aside, or further along one that has lost.
-            if self.config.has_orphaned_branch || view.get_size() >= self.get_anchor().size {
-                return None;
-            }
-        }
-        if !self.may_have_tail() {
+    /// Returns the newest anchor that the log lacks and a source offers. That of an older head is fetched only after a
+    /// loss and is not worth sharing, so it gets no certificate.
+    fn find_offered_anchor(&self, now: Duration) -> Option<FetchTarget> {
+        if self.holds_anchor() {
             return None;
         }
-        let receipt = self.sources.find_largest_receipt()?;
-        Some((FetchGoal::Receipt(receipt.clone()), receipt.checkpoint))
+        let mut anchors = [self.get_anchor()].into_iter().chain(self.get_older_anchor());
+        let anchor = anchors.find(|anchor| self.is_offered(anchor))?;
+        Some(match &self.get_log_state().certificate {
+            Some(certificate) if certificate.statement.checkpoint == anchor => {
+                FetchTarget::from_certificate(now, CheckpointCertificate::Anchor(certificate.clone()))
+            }
+            _ => FetchTarget::from_tree(now, anchor),
+        })
+    }
+
+    fn select_receipt(&self, view: &dyn LogView) -> Option<&Receipt> {
+        // A receipt could lead back onto the branch that was set aside, or further along one that has lost.
+        let may_have_lost =
+            !self.holds_anchor() && (self.config.has_orphaned_branch || view.get_size() >= self.get_anchor().size);
+        if may_have_lost || !self.may_have_tail() {
+            return None;
+        }
+        self.sources.find_largest_receipt()
     }
 
     /// No source offers a target. If the newest anchor is lost, an older head can still prove a part of the log.

@@ -2,12 +2,15 @@
 
 use super::{
     RETRY_DELAY, Replicator,
-    fetch::{Attempt, ChunkSize, Fetch, FetchGoal},
+    fetch::{Attempt, ChunkSize, Fetch, FetchGoal, RequestLimit},
     sources::Source,
 };
-use crate::{SourceFault, SourceId, SourceReply, TransferError};
-use orbital_protocol::LogView;
+use crate::{LogResponse, SourceFault, SourceId, SourceReply, TransferError};
+use orbital_protocol::{LogView, codec};
 use std::time::Duration;
+
+/// How long the request for a new receipt's records waits for a holder that is not suspended.
+const HOLDER_TIMEOUT: Duration = Duration::from_millis(750);
 
 enum Assignment {
     Source(SourceId),
@@ -29,16 +32,21 @@ impl Replicator {
         duration: Duration,
     ) -> Result<(), TransferError> {
         let Some(fetch) = &mut self.fetch else { return reply.map(drop).ok_or(SourceFault::Unavailable.into()) };
+        if fetch.awaits_source(id) {
+            let byte_count = match reply.as_ref().map(|reply| &reply.response) {
+                Some(LogResponse::Records(chunk)) => codec::get_encoded_size(&chunk.records),
+                _ => 0,
+            };
+            self.window.record_request(now, duration, byte_count);
+        }
         let (size, write) = fetch.handle_reply(view, id, reply)?;
         if size.is_some() && id.center != self.config.own_center {
             self.stripes.record_remote_chunk(duration, size == Some(ChunkSize::Full));
         }
-        match size {
-            Some(ChunkSize::Full) => self.rotation.record_full_chunk(duration),
-            Some(ChunkSize::Short) => self.rotation.suspend_source(now, id),
-            Some(ChunkSize::Last) | None => {}
+        if size == Some(ChunkSize::Short) {
+            self.rotation.suspend_source(now, id);
         }
-        self.finish_step(write);
+        self.finish_step(now, write);
         Ok(())
     }
 
@@ -58,7 +66,7 @@ impl Replicator {
                         self.stripes.record_own_chunk();
                     }
                     overtaken_sources.into_iter().for_each(|source| self.rotation.suspend_source(now, source));
-                    self.finish_step(write);
+                    self.finish_step(now, write);
                 }
                 Err(fault) => {
                     fetch.discard_copies(id);
@@ -68,14 +76,9 @@ impl Replicator {
         }
     }
 
-    /// Repeats the requests that have failed, and the first one if it is late. Then it fills the window, up to
-    /// `max_chunk_count`.
-    pub(super) fn request_data(&mut self, now: Duration, max_chunk_count: usize) {
-        let Some(fetch) = self.fetch.as_ref().filter(|fetch| max_chunk_count > 0 || fetch.is_searching()) else {
-            return;
-        };
-        let window_chunk_count = self.rotation.get_window_chunk_count().min(max_chunk_count);
-        let (open_indexes, _) = fetch.plan_attempts(window_chunk_count);
+    /// Repeats the requests that have failed, and the first one if it is late. Then it fills the window.
+    pub(super) fn request_data(&mut self, now: Duration, limit: RequestLimit) {
+        let (open_indexes, _) = self.get_fetch().plan_attempts(limit);
         for &index in &open_indexes {
             let attempt = &self.get_fetch().attempts[index];
             let is_first = index == open_indexes[0];
@@ -89,11 +92,19 @@ impl Replicator {
                 Assignment::Busy | Assignment::Exhausted => {}
             }
         }
-        while let (_, Some(attempt)) = self.get_fetch().plan_attempts(window_chunk_count) {
+        while let (_, Some(attempt)) = self.get_fetch().plan_attempts(limit) {
             let index = self.get_fetch().attempts.len();
+            let paced_until = self.get_fetch().paced_until;
+            if now < paced_until {
+                return self.schedule_step(paced_until);
+            }
             match self.assign_attempt(now, &attempt) {
                 Assignment::Source(source) => {
-                    self.fetch.as_mut().expect("a fetch runs").attempts.push(attempt);
+                    let fetch = self.fetch.as_mut().expect("a fetch runs");
+                    if attempt.expects_full_chunk() {
+                        fetch.paced_until = now + self.rotation.compute_pacing_interval(source.center);
+                    }
+                    fetch.attempts.push(attempt);
                     self.send_attempt(now, index, source);
                 }
                 Assignment::Exhausted if index == 0 => return self.abandon_fetch(now),
@@ -107,7 +118,7 @@ impl Replicator {
     }
 
     fn assign_attempt(&self, now: Duration, attempt: &Attempt) -> Assignment {
-        let target_size = self.get_fetch().target.size;
+        let target_size = attempt.target.tree.size;
         let is_holder =
             |source: &&Source| source.get_size() >= target_size && !attempt.asked_sources.contains(&source.id);
         let mut holders: Vec<_> = self.sources.list.iter().filter(is_holder).collect();
@@ -122,7 +133,15 @@ impl Replicator {
         let is_usable = |source: &&Source| !self.rotation.is_suspended(now, source.id);
         let is_awaited =
             |source: &&Source| is_usable(source) && (source.is_idle() || self.get_fetch().awaits_source(source.id));
-        if attempt.asked_sources.is_empty() && holders.iter().any(is_awaited) {
+        // Three honest validators hold what a receipt covers, and the next polls of a growing log find them.
+        let is_polled_origin = |source: &Source| {
+            source.id.center == self.config.log.center && source.summary.is_some() && is_usable(&source)
+        };
+        let expects_holders = self.is_growing()
+            && self.get_fetch().goal == FetchGoal::Receipts
+            && now < attempt.target.known_at + HOLDER_TIMEOUT
+            && self.sources.list.iter().any(is_polled_origin);
+        if attempt.asked_sources.is_empty() && (expects_holders || holders.iter().any(is_awaited)) {
             holders.retain(is_usable);
         }
         let mut candidates: Vec<_> = holders.iter().filter(|source| source.is_idle()).map(|source| source.id).collect();
@@ -152,8 +171,8 @@ impl Replicator {
 
     /// Decides on the next chunk once every holder has been asked for it.
     fn end_attempt(&mut self, now: Duration, index: usize) {
-        let is_last_copy =
-            !self.get_log_state().status.is_active() && self.is_missing_at_quorum(self.get_fetch().target.size);
+        let target_size = self.get_fetch().attempts[index].target.tree.size;
+        let is_last_copy = !self.get_log_state().status.is_active() && self.is_missing_at_quorum(target_size);
         let fetch = self.fetch.as_mut().expect("a fetch runs");
         let attempt = &fetch.attempts[index];
         let is_answered = attempt.unanswered_sources.is_empty();
@@ -168,7 +187,7 @@ impl Replicator {
         } else if is_answered && self.sources.is_survey_finished(now) {
             if attempt.has_acceptable_copy(is_last_copy) {
                 let write = fetch.accept_untrusted_copy(index);
-                self.finish_step(write);
+                self.finish_step(now, write);
                 self.resume_at = Some(now);
             } else {
                 self.abandon_fetch(now + RETRY_DELAY);

@@ -2,10 +2,14 @@
 
 use crate::{LogRequest, LogSummary, SourceId};
 use orbital_protocol::{NodeId, Receipt, compute_quorum_size};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 /// One validator of a growing log is polled per interval, in turn. Two that withhold receipts add two intervals of lag.
 const ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A chunk takes less, even on an idle connection, unless the link is full or has failed.
+const LATE_REPLY_DURATION: Duration = Duration::from_millis(1_500);
+/// How long a late reply counts as a sign of congestion.
+const CONGESTION_DURATION: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(15);
 
@@ -31,6 +35,8 @@ pub(super) struct Source {
     request: Option<(LogRequest, Duration)>,
     /// When the newest finished request for a summary was sent.
     polled_at: Option<Duration>,
+    /// When its last late request ended.
+    late_at: Option<Duration>,
     poll_backoff: Backoff,
     fault_backoff: Backoff,
     /// The local log holds everything that the source had certified at this time.
@@ -60,10 +66,13 @@ impl Source {
     }
 
     /// Returns the request that has just been answered or has failed, and when it was sent.
-    pub fn finish_request(&mut self) -> Option<(LogRequest, Duration)> {
+    pub fn finish_request(&mut self, now: Duration) -> Option<(LogRequest, Duration)> {
         let (request, sent_at) = self.request.take()?;
         if request == LogRequest::Summary {
             self.polled_at = Some(sent_at);
+        }
+        if now >= sent_at + LATE_REPLY_DURATION {
+            self.late_at = Some(now);
         }
         Some((request, sent_at))
     }
@@ -111,6 +120,7 @@ impl Sources {
                 summary: None,
                 request: None,
                 polled_at: None,
+                late_at: None,
                 poll_backoff: Backoff::default(),
                 fault_backoff: Backoff::default(),
                 matched_at: None,
@@ -127,9 +137,15 @@ impl Sources {
         self.list.iter().any(|source| source.id == id && source.is_idle())
     }
 
-    pub fn find_largest_receipt(&self) -> Option<&Arc<Receipt>> {
-        let receipts = self.list.iter().filter_map(|source| source.summary.as_ref()?.receipt.as_ref());
+    pub fn find_largest_receipt(&self) -> Option<&Receipt> {
+        let receipts = self.list.iter().filter_map(|source| source.summary.as_ref()?.receipt.as_deref());
         receipts.max_by_key(|receipt| receipt.checkpoint.size)
+    }
+
+    /// Counts the validators of the origin that have recently answered late.
+    pub fn count_late_origins(&self, now: Duration) -> usize {
+        let origins = self.list.iter().filter(|source| source.id.center == self.origin);
+        origins.filter_map(|source| source.late_at).filter(|late_at| now < *late_at + CONGESTION_DURATION).count()
     }
 
     pub fn has_request(&self, request: &LogRequest) -> bool {

@@ -1,59 +1,30 @@
 //! Decides when this validator fetches records from another center.
 //!
 //! Time is divided into stripes, which the validators of a center own in turn. The owner fetches over the WAN, and its
-//! peers copy from it. Whatever two faulty owners do, five stripes of seven remain. Within a stripe, the next owners
-//! fetch too, one by one, if their peers deliver almost nothing.
+//! peers copy from it. Two rules limit what faulty owners can delay:
 //!
-//! An owner that is only a little too slow looks like a full link. So when a backlog begins, the next owners try the WAN
-//! once. If that ends the backlog, they try again at the next one.
+//! - The lag: the next two owners fetch whichever receipt has been missing for too long. That repeats only late records.
+//! - The rate: in a backlog every receipt is late, and a slow owner looks like a full link. So the next owners take over,
+//!   one by one, only if their peers deliver almost nothing. Whatever two faulty owners do, five stripes of seven remain.
 
 use crate::chunk::CHUNK_BYTES;
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 /// A change of owner leaves the link idle for some round trips, so stripes are long.
 pub const STRIPE_DURATION: Duration = Duration::from_secs(20);
-/// Exceeds the time for which the owner's window can delay a chunk.
+/// An owner supplies a receipt's records within one poll interval, and five round trips on an idle connection.
+const RECEIPT_TIMEOUT: Duration = Duration::from_millis(1_250);
+/// The second successor waits this much longer, for the request of the first.
+const RECEIPT_TIMEOUT_STEP: Duration = Duration::from_millis(750);
+/// A log has a backlog once a receipt has been missing for this time, until one arrives within [`RECEIPT_TIMEOUT`].
+const BACKLOG_AGE: Duration = Duration::from_secs(5);
+/// Per predecessor. It exceeds the time for which the owner's window can delay a chunk.
 const MIN_TAKEOVER_TIMEOUT: Duration = Duration::from_millis(2_500);
-/// The second successor waits only this much longer, so that two faulty owners cause less than 5 s of lag.
-const SECOND_TAKEOVER_DELAY: Duration = Duration::from_secs(1);
 /// A full chunk from a peer postpones the takeover by this time.
 const CHUNK_CREDIT: Duration = Duration::from_secs(10);
 /// A validator that has fetched this many chunks in a row before any peer is the one that supplies the center.
 const LEADING_CHUNK_COUNT: u32 = 2;
 const MAX_DRAIN_DURATION: Duration = Duration::from_millis(500);
-/// A probe starts when entries have been missing for this time, and lasts as long.
-const PROBE_DURATION: Duration = Duration::from_secs(3);
-
-/// Detects the beginning of a backlog.
-#[derive(Default)]
-pub(super) struct BacklogProbe {
-    /// Certified sizes that the log lacks, each with the time at which it became known. Old ones are dropped.
-    missing_sizes: VecDeque<(u64, Duration)>,
-    /// Whether the log has been up to date since the last probe started.
-    is_armed: bool,
-    probe_end: Duration,
-}
-
-impl BacklogProbe {
-    /// Takes the size of the log, and the largest certified size that a source offers.
-    pub fn record_sizes(&mut self, now: Duration, size: u64, offered_size: u64) {
-        while let Some((_, known_at)) = self.missing_sizes.pop_front_if(|(missing_size, _)| *missing_size <= size) {
-            self.is_armed |= now < known_at + PROBE_DURATION / 2;
-        }
-        while self.missing_sizes.pop_front_if(|(_, known_at)| now >= *known_at + PROBE_DURATION).is_some() {
-            if std::mem::take(&mut self.is_armed) {
-                self.probe_end = now + PROBE_DURATION;
-            }
-        }
-        if offered_size > self.missing_sizes.back().map_or(size, |(missing_size, _)| *missing_size) {
-            self.missing_sizes.push_back((offered_size, now));
-        }
-    }
-
-    pub fn is_running(&self, now: Duration) -> bool {
-        now < self.probe_end
-    }
-}
 
 pub(super) struct StripeSchedule {
     /// Counts the stripes on the clock that the center's validators share.
@@ -66,6 +37,7 @@ pub(super) struct StripeSchedule {
     drain_duration: Duration,
     /// The chunks that this validator has fetched since a peer last supplied one.
     own_chunk_count: u32,
+    has_backlog: bool,
 }
 
 impl StripeSchedule {
@@ -77,6 +49,7 @@ impl StripeSchedule {
             takeover_timeout: MIN_TAKEOVER_TIMEOUT,
             drain_duration: Duration::ZERO,
             own_chunk_count: 0,
+            has_backlog: false,
         }
     }
 
@@ -104,12 +77,25 @@ impl StripeSchedule {
             // No peer has supplied it, so a takeover continues.
             *awaited_size = target_size;
         }
-        let start_time = *since
-            + match predecessor_count as u32 {
-                count @ (0 | 1) => self.takeover_timeout * count,
-                count => self.takeover_timeout * (count - 1) + SECOND_TAKEOVER_DELAY,
-            };
+        let start_time = *since + self.takeover_timeout * predecessor_count as u32;
         if start_time.max(now) + self.drain_duration < self.stripe_end { start_time } else { self.stripe_end }
+    }
+
+    /// Takes the time for which the oldest missing tree has been known. A distant one shows a backlog at once.
+    pub fn record_missing_tree(&mut self, age: Duration, is_distant: bool) {
+        self.has_backlog |= is_distant || age >= BACKLOG_AGE;
+    }
+
+    /// Takes the time for which a receipt was missing.
+    pub fn record_fetched_receipt(&mut self, age: Duration) {
+        self.has_backlog &= age >= RECEIPT_TIMEOUT;
+    }
+
+    /// Returns for how long a receipt may be missing before this validator fetches it, if `predecessor_count` peers come
+    /// first. There is no such time for the owner, or in a backlog.
+    pub fn get_receipt_timeout(&self, predecessor_count: usize) -> Option<Duration> {
+        let step_count = predecessor_count.checked_sub(1)? as u32;
+        (!self.has_backlog).then_some(RECEIPT_TIMEOUT + RECEIPT_TIMEOUT_STEP * step_count)
     }
 
     pub fn record_remote_chunk(&mut self, duration: Duration, is_full: bool) {

@@ -6,4 +6,5 @@ mod network;
 mod replication;
 mod slow_sources;
 mod stripes;
+mod tcp_link;
 mod trust;

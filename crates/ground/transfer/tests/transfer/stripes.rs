@@ -1,6 +1,7 @@
 //! The seven validators of a mirror behind one link of limited capacity.
 
 use crate::network::{Role, *};
+use crate::tcp_link::TcpLink;
 use orbital_fixtures::MemoryLog;
 use orbital_ledger::LedgerLog;
 use orbital_protocol::*;
@@ -43,6 +44,10 @@ struct MirrorCenter {
     now: Duration,
     link_mbit_s: f64,
     link_free_at: Duration,
+    /// Without it, the link sends one response after the other at its full rate.
+    tcp_link: Option<TcpLink>,
+    /// Whether the faulty validators of the log's center answer polls.
+    has_answering_sources: bool,
     wan_bytes: usize,
     replies: BTreeMap<(Duration, usize, SourceId), Option<SourceReply>>,
 }
@@ -79,6 +84,8 @@ impl MirrorCenter {
             now: Duration::ZERO,
             link_mbit_s,
             link_free_at: Duration::ZERO,
+            tcp_link: None,
+            has_answering_sources: false,
             wan_bytes: 0,
             replies: BTreeMap::new(),
         }
@@ -90,6 +97,24 @@ impl MirrorCenter {
         self.origin_log = self.network.append_submissions(&self.origin_log, submission_count, &entries);
         self.origin_receipt =
             Some(Arc::new(self.network.fleet.sign_receipt(compute_checkpoint(&self.origin_log), 1..=5)));
+    }
+
+    fn with_tcp(self, idle_timeout: Duration) -> Self {
+        Self { tcp_link: Some(TcpLink::new(WAN_ROUND_TRIP, idle_timeout)), ..self }
+    }
+
+    /// Logs 7 Mbit/s for `duration`, and returns the largest lag.
+    fn log_entries(&mut self, duration: Duration) -> Duration {
+        let end = self.now + duration;
+        let interval = Duration::from_millis(100);
+        let mut largest_lag = Duration::ZERO;
+        while self.now < end {
+            self.extend_origin_log(4);
+            self.run_for(interval);
+            let missing_count = self.origin_log.get_size() - self.get_smallest_size();
+            largest_lag = largest_lag.max(interval * missing_count.div_ceil(40) as u32);
+        }
+        largest_lag
     }
 
     fn publish_head(&mut self) {
@@ -110,6 +135,11 @@ impl MirrorCenter {
         let end = self.now + duration;
         while self.now < end {
             self.now += STEP;
+            if let Some(link) = &mut self.tcp_link {
+                for (arrival_time, (index, source), reply) in link.send_bytes(self.now, STEP, self.link_mbit_s) {
+                    self.replies.insert((arrival_time, index, source), Some(reply));
+                }
+            }
             self.validators
                 .iter_mut()
                 .for_each(|validator| validator.replicator.set_shared_time(self.now, self.now + STRIPE_DURATION / 2));
@@ -158,21 +188,28 @@ impl MirrorCenter {
 
     fn send_request(&mut self, index: usize, source: SourceId, request: &LogRequest) {
         let is_remote = source.center == LOG.center;
-        if self.is_faulty(source.number.get_index()) && (is_remote || self.fault == PeerFault::Silence) {
+        let is_silent = match is_remote {
+            true => !(self.has_answering_sources && *request == LogRequest::Summary),
+            false => self.fault == PeerFault::Silence,
+        };
+        if self.is_faulty(source.number.get_index()) && is_silent {
             self.replies.insert((self.now + REQUEST_TIMEOUT, index, source), None);
             return;
         }
         let response = self.answer_request(source, request);
+        let owner = KeyOwner::Validator(if is_remote { LOG } else { MIRROR_LOG }, source.number);
+        let key = self.network.fleet.create_signer(owner).get_ed25519_key();
         let mut arrival_time = self.now + STEP;
         if is_remote {
             let byte_count = codec::get_encoded_size(&response);
             self.wan_bytes += byte_count;
+            if let Some(link) = &mut self.tcp_link {
+                return link.start_transfer(self.now, (index, source), byte_count, SourceReply { key, response });
+            }
             self.link_free_at =
                 self.link_free_at.max(self.now) + Duration::from_secs_f64(byte_count as f64 * 8e-6 / self.link_mbit_s);
             arrival_time = self.link_free_at + WAN_ROUND_TRIP;
         }
-        let owner = KeyOwner::Validator(if is_remote { LOG } else { MIRROR_LOG }, source.number);
-        let key = self.network.fleet.create_signer(owner).get_ed25519_key();
         self.replies.insert((arrival_time, index, source), Some(SourceReply { key, response }));
     }
 
@@ -202,7 +239,7 @@ impl MirrorCenter {
     fn falsify_chunk(&self, CertifiedChunk { mut certificate, mut chunk }: CertifiedChunk) -> LogResponse {
         match self.fault {
             PeerFault::LateRecords if chunk.request.from_index < self.origin_log.get_size() * 6 / 10 => {}
-            PeerFault::LateRecords => return LogResponse::Unavailable,
+            PeerFault::LateRecords | PeerFault::NoRecords => return LogResponse::Unavailable,
             PeerFault::AlteredRecords => chunk.records[0].time = MissionTime(1),
             PeerFault::ForgedSignatures => chunk.records[0].signed.signature.0[0] ^= 1,
             PeerFault::OwnBranch => {
@@ -212,7 +249,7 @@ impl MirrorCenter {
                 certificate = Arc::new(CheckpointCertificate::Receipt(receipt));
                 chunk = ChunkRequest { from_index, tree_size: branch.get_size() }.read_chunk(&branch).unwrap();
             }
-            PeerFault::None | PeerFault::Silence | PeerFault::NoRecords => unreachable!("they have no records"),
+            PeerFault::None | PeerFault::Silence => unreachable!("they falsify no answer"),
         }
         LogResponse::CertifiedRecords(Box::new(CertifiedChunk { certificate, chunk }))
     }
@@ -221,14 +258,7 @@ impl MirrorCenter {
 /// Logs 7 Mbit/s during parts of three stripes behind 20 Mbit/s. Returns the largest lag, and the result of `finish_transfer`.
 fn follow_growing_log(fault: PeerFault) -> (Duration, f64) {
     let mut center = MirrorCenter::new(20.0, fault);
-    let interval = Duration::from_millis(100);
-    let mut largest_lag = Duration::ZERO;
-    while center.now < STRIPE_DURATION * 7 / 4 {
-        center.extend_origin_log(4);
-        center.run_for(interval);
-        let missing_count = center.origin_log.get_size() - center.get_smallest_size();
-        largest_lag = largest_lag.max(interval * missing_count.div_ceil(40) as u32);
-    }
+    let largest_lag = center.log_entries(STRIPE_DURATION * 7 / 4);
     let copy_count = center.finish_transfer();
     println!("{fault:?}: largest lag {largest_lag:?}, {copy_count:.2} copies");
     (largest_lag, copy_count)
@@ -247,6 +277,62 @@ fn follow_a_growing_log_despite_two_faulty_validators_on_each_side() {
         let (largest_lag, copy_count) = follow_growing_log(fault);
         assert!(largest_lag < Duration::from_secs(5) && copy_count < 2.5, "{fault:?}");
     }
+}
+
+/// One request at a time carries less than the log's rate on such connections.
+#[test]
+fn follow_a_growing_log_although_every_response_starts_slowly() {
+    let mut center = MirrorCenter::new(20.0, PeerFault::None).with_tcp(Duration::ZERO);
+    center.log_entries(Duration::from_secs(3));
+    let largest_lag = center.log_entries(STRIPE_DURATION * 3 / 2);
+    let copy_count = center.finish_transfer();
+    println!("largest lag {largest_lag:?}, {copy_count:.2} copies");
+    assert!(largest_lag < Duration::from_secs(2) && copy_count < 1.2);
+}
+
+/// The link has room for the copies that the faulty owners fetch for themselves.
+#[test]
+fn bound_the_lag_with_slow_starts_faulty_owners_and_sources_that_withhold_records() {
+    for fault in [PeerFault::Silence, PeerFault::NoRecords, PeerFault::LateRecords] {
+        let mut center = MirrorCenter::new(40.0, PeerFault::None).with_tcp(Duration::ZERO);
+        center.log_entries(Duration::from_secs(3));
+        center.fault = fault;
+        center.has_answering_sources = true;
+        let largest_lag = center.log_entries(STRIPE_DURATION * 3 / 2);
+        println!("{fault:?}: largest lag {largest_lag:?}, {:.2} copies", center.finish_transfer());
+        assert!(largest_lag < Duration::from_secs(5), "{fault:?}");
+    }
+}
+
+/// During the outage the next owners request the same records, which must not keep the link full afterwards.
+#[test]
+fn catch_up_after_an_outage_of_the_link() {
+    for outage in [1000, 1500, 2000, 2500, 3000, 4000, 6000].map(Duration::from_millis) {
+        let mut center = MirrorCenter::new(20.0, PeerFault::None).with_tcp(Duration::from_secs(2));
+        center.log_entries(Duration::from_secs(3));
+        center.link_mbit_s = 0.0;
+        center.log_entries(outage);
+        center.link_mbit_s = 20.0;
+        let largest_lag = center.log_entries(Duration::from_secs(12));
+        let final_lag = center.log_entries(Duration::from_secs(1));
+        println!("outage of {outage:?}: largest lag {largest_lag:?}, then {final_lag:?}");
+        assert!(
+            largest_lag < outage + Duration::from_millis(2_500) && final_lag < Duration::from_secs(2),
+            "{outage:?}"
+        );
+    }
+}
+
+#[test]
+fn keep_a_shared_link_busy_between_the_requests_of_a_backlog() {
+    let mut center = MirrorCenter::new(100.0, PeerFault::None).with_tcp(Duration::from_secs(2));
+    center.extend_origin_log(3_500);
+    center.run_for(Duration::from_secs(4));
+    let initial_bytes = center.wan_bytes;
+    center.run_for(Duration::from_secs(3));
+    let mbit_s = (center.wan_bytes - initial_bytes) as f64 * 8e-6 / 3.0;
+    println!("{mbit_s:.0} Mbit/s, after {initial_bytes} bytes");
+    assert!(mbit_s > 90.0);
 }
 
 #[test]

@@ -37,7 +37,7 @@ impl Workers {
                 Worker::Transfer(log) => ("transfer", log.center != node.config.center),
                 Worker::Finality(_) => ("finality", false),
                 Worker::Root => ("root", false),
-                Worker::Mirrors => ("mirrors", false),
+                Worker::Mirrors => ("mirrors", true),
             };
             let (sender, tasks) = crossbeam_channel::unbounded::<Task>();
             let thread = node.spawn_thread(name, move || {

@@ -6,7 +6,10 @@ use orbital_net::{Connection, PeerKey, Service};
 use orbital_protocol::{LogId, Signer, ledger::list_mirror_centers};
 use orbital_transfer::{LogRequest, SourceId, SourceReply};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 /// A chunk arrives within this time at 0.7 Mbit/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,6 +62,7 @@ impl SourceLinks {
         source: SourceId,
         request: &LogRequest,
     ) -> anyhow::Result<SourceReply> {
+        let started_at = Instant::now();
         let keys = self.select_keys(node, source);
         let max_frame_bytes = match request {
             LogRequest::MatchingHead | LogRequest::Proofs(_) => orbital_net::MAX_FRAME_BYTES,
@@ -83,6 +87,8 @@ impl SourceLinks {
                 Err(error) => return Err(error.into()),
             }
         };
+        let duration_ms = started_at.elapsed().as_millis();
+        tracing::trace!(log = %self.log, %source, ?request, response_bytes = payload.len(), duration_ms, "received a response");
         let is_small = payload.len() <= MAX_INLINE_DECODE_BYTES;
         let decode_response = move || orbital_net::decode_message(&payload);
         let response = if is_small { decode_response() } else { run_blocking(decode_response).await };
