@@ -91,7 +91,8 @@ impl Relay {
             plan_id,
             events: Vec::new(),
             heard_satellites: BTreeSet::new(),
-            last_courier_write: Some(now),
+            // The repair of a damaged blob must not wait for the next bit flip.
+            last_courier_write: None,
         }
     }
 

@@ -406,6 +406,22 @@ fn judge_cancellation_of_overdue_burn_that_no_peer_holds() {
 }
 
 #[test]
+fn repair_either_copy_of_image_at_once_after_start() {
+    let mut fleet = VirtualFleet::start();
+    let image = fleet.get_gateway(CENTERS[0]).upload_blob(MissionTime::ZERO, BOTH_OPERATORS[0], b"image").unwrap();
+    let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS + 5 * MINUTE_MS, None);
+    let load = fleet.submit_order(&CommandOrder { action: CommandAction::SoftwareLoad { image }, ..order });
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS);
+    let names = Vec::from_iter(fleet.disks[&TARGET].keys().copied());
+    for name in names.into_iter().filter(|name| matches!(name, orbital_relay::RecordName::Blob(_))) {
+        fleet.disks.get_mut(&TARGET).unwrap().remove(&name);
+        fleet.start_node(TARGET);
+        fleet.run_for(1000);
+    }
+    fleet.wait_for_outcome(TARGET, load, Executed);
+}
+
+#[test]
 fn load_image_while_clock_is_a_year_ahead() {
     let mut fleet = VirtualFleet::start();
     run_to_time(&mut fleet, 2 * HOUR_MS);
