@@ -10,6 +10,7 @@ use orbital_relay::{
     NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, UnreadableRecord, Write,
 };
 use orbital_root::VotingStatus;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The format version of [`VoteRecord`].
@@ -69,6 +70,9 @@ pub fn take_vote_record(now: MissionTime, records: &mut Records) -> Option<VoteR
 pub struct SatelliteNode {
     relay: Relay,
     gate: Gate,
+    /// The gate decides nothing until a poll has returned this write.
+    first_write: Option<GateWrite>,
+    past_executions: BTreeMap<CommandId, MissionTime>,
     /// The newest state of the replica, to write again with each state of the gate.
     votes: StoredState,
     reporter: Reporter,
@@ -95,13 +99,8 @@ impl SatelliteNode {
         let (votes, gate_state, chain_state) = take_vote_record(now, &mut records).unwrap_or_default();
         let NodeSetup { node: satellite, entropy, clock_speed, counter, .. } = setup;
         let mut relay = Relay::new(now, setup, votes.clone(), &mut records);
-        let config = GateConfig {
-            satellite,
-            verifier: relay.get_verifier().clone(),
-            boot: BootId::derive(&entropy),
-            clock_speed,
-        };
-        let mut gate = Gate::new(now, config, gate_state, counter);
+        let config = GateConfig { satellite, boot: BootId::derive(&entropy), clock_speed };
+        let (mut gate, first_write) = Gate::new(now, config, gate_state, counter);
         for outcome in relay.get_courier().list_own_outcomes() {
             gate.adopt_outcome(relay.get_root_state(), outcome);
         }
@@ -113,6 +112,8 @@ impl SatelliteNode {
         Self {
             relay,
             gate,
+            first_write: Some(first_write),
+            past_executions: BTreeMap::new(),
             votes,
             reporter,
             gate_revision: None,
@@ -150,7 +151,7 @@ impl SatelliteNode {
         }
     }
 
-    fn run_gate(&mut self) -> Option<ExecutionRequest> {
+    fn run_gate(&mut self, now: MissionTime) -> Option<ExecutionRequest> {
         let courier = self.relay.get_courier();
         let replica = self.relay.get_replica();
         let revision = InputRevision {
@@ -160,33 +161,21 @@ impl SatelliteNode {
             is_suspended: !matches!(replica.get_voting_status(), VotingStatus::Starting | VotingStatus::Voting),
             has_returned_outcomes: courier.has_returned_outcomes(),
         };
-        if self.gate_revision == Some(revision) && !self.gate.is_poll_due() {
+        if self.first_write.is_some() || (self.gate_revision == Some(revision) && now < self.gate.get_deadline()) {
             return None;
         }
         self.gate_revision = Some(revision);
-        self.admit_bundles();
-        let courier = self.relay.get_courier();
-        let root = self.relay.get_root_state();
-        let InputRevision { head_position, is_suspended, has_returned_outcomes, .. } = revision;
-        let read_image = &|image| courier.read_blob(image);
-        let witnessed_state = self.relay.get_replica().get_witnessed_block().map(|block| &block.state);
-        self.gate.poll_request(&GateInputs {
-            root,
-            head_position,
-            witnessed_state,
-            is_suspended,
-            has_returned_outcomes,
-            read_image,
-            list_void_copies: &|command| courier.list_void_copies(command),
-        })
+        self.admit_bundles(revision);
+        provide_gate_inputs(&self.relay, revision, &self.past_executions, |inputs| self.gate.poll_request(inputs))
     }
 
     /// A command stays in the courier while the outcome chain has no capacity for it.
-    fn admit_bundles(&mut self) {
+    fn admit_bundles(&mut self, revision: InputRevision) {
         let satellite = self.relay.get_setup().node;
         let new_bundles = self.relay.get_courier().list_bundles().filter(|(command, bundle)| {
-            bundle.get_command().is_ok_and(|signed| signed.order.satellite == satellite)
-                && self.gate.is_new_bundle(command, bundle)
+            let is_new =
+                |signed: &SignedCommand| signed.order.satellite == satellite && self.gate.is_new_copy(command, signed);
+            bundle.get_command().is_ok_and(is_new)
         });
         let mut new_bundles: Vec<_> = new_bundles.map(|(command, bundle)| (*command, bundle.clone())).collect();
         // The gate needs a command to tell which copy of its cancellation has authority.
@@ -198,7 +187,8 @@ impl SatelliteNode {
                 tracing::debug!(%command, "postponed a command until earlier outcomes are root-final");
                 continue;
             }
-            match self.gate.handle_bundle(self.relay.get_root_state(), &bundle) {
+            let admit_bundle = |inputs: &GateInputs| self.gate.handle_bundle(inputs, &bundle);
+            match provide_gate_inputs(&self.relay, revision, &self.past_executions, admit_bundle) {
                 Ok(()) => self.relay.get_courier_mut().record_admission(&bundle),
                 Err(error) => tracing::debug!(%command, %error, "the gate ignored a command"),
             }
@@ -206,12 +196,34 @@ impl SatelliteNode {
     }
 
     fn take_gate_write(&mut self) -> Option<GateWrite> {
-        let Some(votes) = self.relay.take_vote_state() else {
-            return self.gate.take_write(self.relay.get_courier().is_chain_dirty());
-        };
-        self.votes = votes;
-        self.gate.take_write(true)
+        let votes = self.relay.take_vote_state();
+        let is_forced = votes.is_some() || self.relay.get_courier().is_chain_dirty();
+        if let Some(votes) = votes {
+            self.votes = votes;
+        }
+        self.first_write.take().or_else(|| self.gate.take_write(is_forced))
     }
+}
+
+fn provide_gate_inputs<T>(
+    relay: &Relay,
+    revision: InputRevision,
+    past_executions: &BTreeMap<CommandId, MissionTime>,
+    call_gate: impl FnOnce(&GateInputs) -> T,
+) -> T {
+    let courier = relay.get_courier();
+    let root = relay.get_root_state();
+    call_gate(&GateInputs {
+        verifier: relay.get_verifier(),
+        root,
+        head_position: revision.head_position,
+        witnessed_state: relay.get_replica().get_witnessed_block().map_or(root, |block| &block.state),
+        is_suspended: revision.is_suspended,
+        has_returned_outcomes: revision.has_returned_outcomes,
+        past_executions,
+        read_image: &|image| courier.read_blob(image),
+        list_void_copies: &|command| courier.list_void_copies(command),
+    })
 }
 
 impl RadioNode for SatelliteNode {
@@ -234,7 +246,7 @@ impl SatelliteMachine for SatelliteNode {
     }
 
     fn set_past_executions(&mut self, executions: Vec<(CommandId, MissionTime)>) {
-        self.gate.set_past_executions(executions);
+        self.past_executions = executions.into_iter().collect();
     }
 
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {
@@ -242,7 +254,7 @@ impl SatelliteMachine for SatelliteNode {
         self.relay.process_input(now);
         self.update_gate_clock(now);
         self.adopt_returned_outcomes();
-        let request = self.run_gate();
+        let request = self.run_gate(now);
         let outcomes = self.gate.take_outcomes();
         self.reporter.report_outcomes(now, self.gate.get_time(), &mut self.relay, &outcomes);
         let transmits = self.relay.poll_transmits(now);

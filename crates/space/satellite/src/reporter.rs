@@ -1,7 +1,7 @@
 //! Passes the gate's decisions to the outcome chain, and selects the key and incarnation that sign them.
 
 use orbital_command::Gate;
-use orbital_command::courier::{ChainConfig, OutcomeChainState};
+use orbital_command::courier::OutcomeChainState;
 use orbital_protocol::*;
 use orbital_relay::Relay;
 use orbital_root::VotingStatus;
@@ -17,12 +17,9 @@ pub(crate) struct Reporter {
 impl Reporter {
     /// Starts the chain. One that is new takes over what the gate remembers from a record of format version 1.
     pub fn new(now: MissionTime, relay: &mut Relay, gate: &Gate, state: Arc<OutcomeChainState>) -> Self {
-        let boot = BootId::derive(&relay.get_setup().entropy);
         let is_new = state.is_new();
         let courier = relay.get_courier_mut();
-        let config =
-            ChainConfig { boot, is_disk_current: gate.is_disk_current(), disk_time: gate.get_reported_disk_time() };
-        courier.start_chain(now, config, state);
+        courier.start_chain(now, gate.create_chain_config(), state);
         if is_new {
             gate.list_outcomes().for_each(|outcome| courier.record_outcome(now, outcome));
             gate.list_pending_bundles().for_each(|bundle| courier.record_admission(bundle));

@@ -41,9 +41,9 @@ pub struct GateClock {
     boot_time_ms: i128,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,
-    /// See [`Self::compute_peer_boot_time_ms`].
+    /// The last result of [`Self::compute_peer_boot_time_ms`], so that no dispute ends merely because reports expire.
     peer_boot_time_ms: Option<i128>,
-    /// The clock has agreed with the last write of a current disk, or with its peers.
+    /// At the boot, the clock agreed with the last write of a current disk.
     is_plausible: bool,
     /// The last uptime without [`Self::has_valid_bounds`].
     resume_uptime_ms: u64,
@@ -107,8 +107,8 @@ impl GateClock {
         self.get_bounds_at(self.uptime_ms)
     }
 
-    pub fn get_boot_bounds(&self) -> TimeBounds {
-        self.get_bounds_at(0)
+    pub fn get_latest_boot_time(&self) -> MissionTime {
+        self.get_bounds_at(0).latest
     }
 
     /// Returns the time until which the satellite was off or did not know the time.
@@ -160,9 +160,7 @@ impl GateClock {
     }
 
     fn update_peer_time(&mut self) {
-        self.peer_boot_time_ms = self.compute_peer_boot_time_ms(self.boot_time_ms);
-        self.is_plausible |=
-            self.peer_boot_time_ms.is_some_and(|peer_ms| self.is_within_margin(peer_ms, self.boot_time_ms));
+        self.peer_boot_time_ms = self.compute_peer_boot_time_ms(self.boot_time_ms).or(self.peer_boot_time_ms);
     }
 
     /// Returns the median of all peers, in which `own_ms` breaks a tie, so that no single peer outvotes two other clocks.

@@ -1,9 +1,9 @@
 //! The rules for when a command starts, waits, is held or is refused. Nothing here changes the gate.
 
-use super::disk::DiskStatus;
+use super::clock::is_peer_quorum;
 use super::state::{Stage, get_command, get_creation_time, get_issue_time, get_order};
 use super::{Gate, GateInputs, Hold};
-use crate::courier::Tag;
+use crate::{Execution, courier::Tag};
 use orbital_protocol::*;
 
 /// What to do with a pending command now.
@@ -16,19 +16,38 @@ pub(super) enum Decision {
     /// Wait for a confirmation, and report that.
     Hold,
     Refuse(OutcomeKind),
-    Start {
-        image: Option<Vec<u8>>,
-        max_delay_ms: u64,
-    },
+    /// End a cancellation or confirmation.
+    Finish(OutcomeKind),
+    Start(Box<Execution>),
+}
+
+impl GateInputs<'_> {
+    /// Keys, classes and the fleet may have changed since `bundle` verified. The end of its epoch voids nothing: the
+    /// outcome chain logs the command again, and its operator's signature does not depend on any validator.
+    pub(super) fn is_authorized(&self, state: &RootState, bundle: &CommandBundle) -> bool {
+        let is_root_final = matches!(bundle.finality, CommandFinality::RootFinal(_));
+        let class = get_command(bundle).authorize(self.verifier.get_context(), &state.registry);
+        class.is_ok_and(|class| class == CommandClass::Routine || is_root_final)
+    }
+
+    /// The block's governance may never become final, so this causes no refusal.
+    pub(super) fn is_revocation_witnessed(&self, bundle: &CommandBundle) -> bool {
+        self.witnessed_state.registry != self.root.registry && !self.is_authorized(self.witnessed_state, bundle)
+    }
+
+    /// Returns whether a command with a proof against a witnessed header must not be accepted yet. Only a block that
+    /// covers the command shows every revocation that the root has ordered before it.
+    pub(super) fn awaits_root_block(&self, bundle: &CommandBundle) -> bool {
+        let log = bundle.get_checkpoint().log;
+        let is_covered = bundle.index < self.root.get_log_size(log).max(self.witnessed_state.get_log_size(log));
+        let is_witnessed = matches!(&bundle.finality, CommandFinality::RootFinal(proof) if proof.is_witnessed());
+        is_witnessed && (!is_covered || self.is_revocation_witnessed(bundle))
+    }
 }
 
 impl Gate {
-    pub(super) fn decide_command(
-        &self,
-        inputs: &GateInputs<'_>,
-        command: CommandId,
-        bundle: &CommandBundle,
-    ) -> Decision {
+    /// A command starts only if both time bounds are inside its window, and is refused only if both are past it.
+    pub(super) fn decide_command(&self, inputs: &GateInputs, command: CommandId, bundle: &CommandBundle) -> Decision {
         let order = get_order(bundle);
         let bounds = self.clock.get_bounds();
         let is_recovery = inputs.root.registry.is_recovery_order(order);
@@ -37,26 +56,24 @@ impl Gate {
         } else {
             self.check_boot_and_window(inputs, command, bundle)
         };
+        // The acceptance is stored, so the command needs no witnessed block again after a restart.
+        let awaits_root_block = !self.state.is_accepted(&command) && inputs.awaits_root_block(bundle);
         match obstacle.or_else(|| self.check_predecessor(order)) {
-            None | Some(Decision::Wait) if self.awaits_root_block(inputs, command, bundle) => return Decision::Defer,
+            None | Some(Decision::Wait) if awaits_root_block => return Decision::Defer,
             Some(decision) => return decision,
+            None if inputs.is_revocation_witnessed(bundle) => return Decision::Wait,
             None => {}
         }
         let image = match order.action {
-            CommandAction::SoftwareLoad { image } => {
-                match (inputs.read_image)(image).filter(|bytes| BlobId::from_bytes(bytes) == Some(image)) {
-                    None => return Decision::Wait,
-                    bytes => bytes,
-                }
-            }
+            CommandAction::SoftwareLoad { image } => match (inputs.read_image)(image) {
+                Some(bytes) if BlobId::from_bytes(&bytes) == Some(image) => Some(bytes),
+                _ => return Decision::Wait,
+            },
             _ => None,
         };
-        // The block's governance may never become final, so it causes no refusal.
-        if !self.is_authorized_by_witnessed_state(inputs, bundle) {
-            return Decision::Wait;
-        }
         let max_delay_ms = if is_recovery { u64::MAX } else { order.get_start_deadline().get_ms_since(bounds.latest) };
-        Decision::Start { image, max_delay_ms }
+        let time = self.clock.get_time();
+        Decision::Start(Box::new(Execution { command, order: order.clone(), image, time, max_delay_ms }))
     }
 
     /// Returns `None` if `order` has no predecessor or that has been executed or forwarded.
@@ -68,55 +85,6 @@ impl Gate {
         }
     }
 
-    /// Keys, classes and the fleet may have changed since `bundle` verified. The end of its epoch voids nothing: the
-    /// outcome chain logs the command again, and its operator's signature does not depend on any validator.
-    pub(super) fn is_still_authorized(&self, root: &RootState, bundle: &CommandBundle) -> bool {
-        let class = get_command(bundle).authorize(self.config.verifier.get_context(), &root.registry);
-        class.is_ok_and(|class| {
-            class == CommandClass::Routine || matches!(bundle.finality, CommandFinality::RootFinal(_))
-        })
-    }
-
-    fn is_authorized_by_witnessed_state(&self, inputs: &GateInputs<'_>, bundle: &CommandBundle) -> bool {
-        inputs
-            .witnessed_state
-            .is_none_or(|state| state.registry == inputs.root.registry || self.is_still_authorized(state, bundle))
-    }
-
-    /// Returns whether a command with a proof against a witnessed header must not be accepted yet. Only a block that
-    /// covers the command shows every revocation that the root has ordered before it. The acceptance is stored, so the
-    /// command needs no such block again after a restart.
-    pub(super) fn awaits_root_block(
-        &self,
-        inputs: &GateInputs<'_>,
-        command: CommandId,
-        bundle: &CommandBundle,
-    ) -> bool {
-        let is_witnessed = matches!(&bundle.finality, CommandFinality::RootFinal(proof) if proof.is_witnessed());
-        if !is_witnessed || self.state.records[&command].get_acceptance_time().is_some() {
-            return false;
-        }
-        let covers_command = |state: &RootState| bundle.index < state.get_log_size(bundle.get_checkpoint().log);
-        let is_covered = covers_command(inputs.root) || inputs.witnessed_state.is_some_and(covers_command);
-        !is_covered || !self.is_authorized_by_witnessed_state(inputs, bundle)
-    }
-
-    /// Returns the time after which no start or cancellation can be missing from the records, once that is known.
-    pub(super) fn get_completeness_time(&self) -> Option<MissionTime> {
-        let boot_time = self.clock.get_boot_bounds().latest;
-        match self.disk_status {
-            // The stored time may come from a clock that was ahead.
-            DiskStatus::Current { complete_after } if self.clock.has_peer_time() => Some(complete_after.min(boot_time)),
-            DiskStatus::Current { complete_after } => Some(complete_after),
-            DiskStatus::Old => self.clock.has_valid_bounds().then_some(boot_time),
-        }
-    }
-
-    /// Returns whether an earlier boot could have run `command` without leaving a record on this disk.
-    pub(super) fn may_have_run(&self, command: CommandId) -> bool {
-        self.get_completeness_time().is_none_or(|time| self.get_runnable_time(command) <= time)
-    }
-
     /// Returns the time before which no boot can have started `command`, by its own times and its predecessor's.
     pub(super) fn get_runnable_time(&self, command: CommandId) -> MissionTime {
         let record = &self.state.records[&command];
@@ -125,29 +93,23 @@ impl Gate {
         record.runnable_from.max(predecessor.unwrap_or(record).runnable_from)
     }
 
-    /// Returns whether a boot whose records are lost could have run or cancelled `command`.
-    fn needs_confirmation(&self, command: CommandId, bundle: &CommandBundle) -> bool {
-        let time = self.get_completeness_time().unwrap_or(self.clock.get_boot_bounds().latest);
-        match self.holds.get(&command) {
-            Some(Hold::Released) => false,
-            Some(Hold::Since(_)) => true,
-            None => get_creation_time(bundle) < time || self.state.records[&command].runnable_from <= time,
-        }
-    }
-
-    /// A command starts only if both time bounds are inside its window, and is refused only if both are past it.
     fn check_boot_and_window(
         &self,
-        inputs: &GateInputs<'_>,
+        inputs: &GateInputs,
         command: CommandId,
         bundle: &CommandBundle,
     ) -> Option<Decision> {
         let order = get_order(bundle);
         let bounds = self.clock.get_bounds();
         let is_overdue = self.get_runnable_time(command) < self.clock.get_resume_time();
-        let needs_confirmation = self.needs_confirmation(command, bundle);
-        let awaits_outcomes =
-            (is_overdue || needs_confirmation) && !inputs.has_returned_outcomes && !self.has_had_one_way_pass;
+        // A boot whose records are lost could have run or cancelled any command that existed.
+        let complete_after = self.get_completeness_time().unwrap_or(self.clock.get_latest_boot_time());
+        let has_existed =
+            get_creation_time(bundle) < complete_after || self.state.records[&command].runnable_from <= complete_after;
+        let needs_confirmation = self.holds.get(&command).map_or(has_existed, |hold| *hold == Hold::Reported);
+        // In a one-way pass no peer can return outcomes.
+        let expects_outcomes = !inputs.has_returned_outcomes && self.briefings.values().all(|(_, is_fresh)| *is_fresh);
+        let awaits_outcomes = (is_overdue || needs_confirmation) && expects_outcomes;
         let refusal = if order.incarnation != inputs.root.get_incarnation(self.config.satellite) {
             Some(OutcomeKind::WrongIncarnation)
         } else if self.clock.has_valid_bounds() && bounds.earliest > order.get_start_deadline() {
@@ -158,8 +120,7 @@ impl Gate {
         if let Some(kind) = refusal {
             return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
         }
-        let is_accepted = self.state.records[&command].get_acceptance_time().is_some();
-        if (inputs.is_suspended && !is_accepted) || (is_overdue && awaits_outcomes) {
+        if (inputs.is_suspended && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes) {
             return Some(Decision::Defer);
         }
         if needs_confirmation {
@@ -169,9 +130,17 @@ impl Gate {
             && bounds.earliest >= order.get_start_time().max(get_issue_time(bundle))
             && bounds.latest <= order.get_start_deadline();
         // While the gate could start nothing, operators may have cancelled an overdue command or revoked its signers.
+        (!is_due || (is_overdue && !self.has_caught_up(inputs, command))).then_some(Decision::Wait)
+    }
+
+    /// Returns whether a quorum of peers has neither a root head nor a valid cancellation of `command` to deliver.
+    fn has_caught_up(&self, inputs: &GateInputs, command: CommandId) -> bool {
         let tag = Tag::from_command(self.config.satellite, command);
-        let needs_catch_up = is_overdue && !self.catch_up.is_complete_for(tag, &(inputs.list_void_copies)(command));
-        (!is_due || needs_catch_up).then_some(Decision::Wait)
+        let void_copies = (inputs.list_void_copies)(command);
+        let briefings = self.briefings.iter().filter(|(_, (briefing, _))| {
+            briefing.head_position <= inputs.head_position && briefing.excludes_cancellation(tag, &void_copies)
+        });
+        is_peer_quorum(briefings.map(|(peer, _)| *peer))
     }
 
     /// The satellite's clock alone never stops a recovery command, which may be the one that sets that clock.

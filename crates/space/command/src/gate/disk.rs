@@ -6,8 +6,19 @@
 //! a first write that has no effects, and writes its state again with a value that no other has.
 //! See `journal/gate-counter.md`.
 
-use super::GateState;
+use super::{Gate, GateState};
 use orbital_protocol::MissionTime;
+
+/// A gate writes its time this often, so that the next boot can tell whether its clock is plausible.
+const TIME_WRITE_INTERVAL_MS: u64 = 600_000;
+
+/// A state to make durable.
+#[derive(Debug, Clone)]
+pub struct GateWrite {
+    pub state: GateState,
+    /// The monotonic counter must be incremented once `state` is durable.
+    pub is_counter_increment_due: bool,
+}
 
 /// What a boot knows about the disk that it found.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,5 +37,49 @@ impl DiskStatus {
             }
             _ => Self::Old,
         }
+    }
+}
+
+impl Gate {
+    /// Returns the state if a write is due, or if `is_forced`.
+    pub fn take_write(&mut self, is_forced: bool) -> Option<GateWrite> {
+        let has_changed_records = std::mem::take(&mut self.has_changed_records);
+        let has_become_current = self.state.counter != self.get_completeness_time().and(self.counter);
+        let is_due = has_changed_records || has_become_current || self.clock.get_time() >= self.get_write_deadline();
+        (is_due || is_forced).then(|| self.create_write(has_changed_records))
+    }
+
+    pub(super) fn create_write(&mut self, needs_next_value: bool) -> GateWrite {
+        self.counter = self.counter.map(|counter| counter + u64::from(needs_next_value));
+        // An old disk stays old until the time of this boot is known.
+        let completeness_time = self.get_completeness_time();
+        self.state.counter = completeness_time.and(self.counter);
+        self.state.complete_after = completeness_time.unwrap_or(self.state.complete_after);
+        self.state.written_at = self.clock.get_undisputed_time().unwrap_or(self.state.written_at);
+        GateWrite { state: self.state.clone(), is_counter_increment_due: needs_next_value && self.counter.is_some() }
+    }
+
+    /// Returns the gate's time at which the stored time is outdated.
+    pub(super) fn get_write_deadline(&self) -> MissionTime {
+        match self.clock.get_undisputed_time() {
+            None => MissionTime::MAX,
+            Some(time) if time < self.state.written_at => time,
+            Some(_) => self.state.written_at.add_ms(TIME_WRITE_INTERVAL_MS),
+        }
+    }
+
+    /// Returns the time after which no start or cancellation can be missing from the records, once that is known.
+    pub(super) fn get_completeness_time(&self) -> Option<MissionTime> {
+        let boot_time = self.clock.has_peer_time().then(|| self.clock.get_latest_boot_time());
+        match self.disk_status {
+            // The stored time may come from a clock that was ahead.
+            DiskStatus::Current { complete_after } => Some(complete_after.min(boot_time.unwrap_or(MissionTime::MAX))),
+            DiskStatus::Old => boot_time,
+        }
+    }
+
+    /// Returns whether an earlier boot could have run a command at `time` without leaving a record on this disk.
+    pub(super) fn may_lack_records_at(&self, time: MissionTime) -> bool {
+        self.get_completeness_time().is_none_or(|complete_after| time <= complete_after)
     }
 }

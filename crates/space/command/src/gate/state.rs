@@ -54,12 +54,6 @@ pub(super) enum Category {
     Adopted,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Quota {
-    Operator,
-    Category,
-}
-
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Stage {
     /// `accepted_at` is set once the command has had to wait, and absent while it is held.
@@ -107,36 +101,39 @@ impl GateState {
     pub(super) fn reserve_capacity(&mut self, time: MissionTime, new: &Record) -> bool {
         let pending_bundles = self.records.values().chain([new]).filter_map(Record::get_pending_bundle);
         let predecessors: BTreeSet<_> = pending_bundles.filter_map(|bundle| get_order(bundle).predecessor).collect();
-        let mut obsolete_records = Vec::new();
-        for (command, record) in self.records.iter() {
-            if let Stage::Finished { kind, .. } = record.stage
+        let is_obsolete = |(command, record): &(&CommandId, &Record)| {
+            matches!(record.stage, Stage::Finished { .. })
                 && time > record.not_after.add_ms(EXPIRY_GRACE_MS)
                 && !predecessors.contains(command)
+        };
+        for (command, record) in self.records.clone().iter().filter(is_obsolete) {
+            let is_success = matches!(record.stage, Stage::Finished { kind, .. } if kind.is_success());
+            let has_run = is_success && matches!(record.category, Category::Command(_));
+            if !has_run || time > record.not_after.add_ms(SUCCESS_RETENTION_MS) {
+                self.prune_record(*command);
+            }
+        }
+        for (is_per_operator, divisor) in [(true, 2), (false, 1)] {
+            let charged = self.records.iter().filter(|(_, record)| {
+                record.category == new.category && (!is_per_operator || record.operator == new.operator)
+            });
+            if charged.clone().filter_map(|(_, record)| record.get_pending_bundle()).count()
+                >= MAX_PENDING_COUNT / divisor
             {
-                let is_retained = kind.is_success()
-                    && matches!(record.category, Category::Command(_))
-                    && time <= record.not_after.add_ms(SUCCESS_RETENTION_MS);
-                obsolete_records.push((is_retained, record.not_after, *command));
+                return false;
+            }
+            if charged.clone().count() >= MAX_RECORD_COUNT / divisor {
+                let oldest = charged.filter(is_obsolete).min_by_key(|(_, record)| record.not_after);
+                let Some((&command, _)) = oldest else { return false };
+                self.prune_record(command);
             }
         }
-        obsolete_records.sort_unstable();
-        let mut full_quota = self.find_full_quota(new, MAX_RECORD_COUNT, |_| true);
-        for (is_retained, not_after, command) in obsolete_records {
-            if !is_retained || full_quota.is_some_and(|quota| quota.is_shared(new, &self.records[&command])) {
-                self.pruned_until = self.pruned_until.max(not_after);
-                Arc::make_mut(&mut self.records).remove(&command);
-                full_quota = self.find_full_quota(new, MAX_RECORD_COUNT, |_| true);
-            }
-        }
-        let is_pending = |record: &Record| record.get_pending_bundle().is_some();
-        full_quota.is_none() && self.find_full_quota(new, MAX_PENDING_COUNT, is_pending).is_none()
+        true
     }
 
-    fn find_full_quota(&self, new: &Record, max_count: usize, is_counted: fn(&Record) -> bool) -> Option<Quota> {
-        [(Quota::Operator, max_count / 2), (Quota::Category, max_count)].into_iter().find_map(|(quota, limit)| {
-            let records = self.records.values().filter(|record| quota.is_shared(new, record) && is_counted(record));
-            (records.count() >= limit).then_some(quota)
-        })
+    fn prune_record(&mut self, command: CommandId) {
+        self.pruned_until = self.pruned_until.max(self.records[&command].not_after);
+        Arc::make_mut(&mut self.records).remove(&command);
     }
 
     /// After a start from an old disk at `now`, no pending command counts as accepted.
@@ -153,16 +150,23 @@ impl GateState {
     }
 
     /// Cancellations and confirmations first, then by execution time, then in ledger order.
-    pub(super) fn list_pending_commands(&self) -> Vec<(CommandId, Arc<CommandBundle>)> {
+    pub(super) fn list_pending_commands(&self) -> Vec<CommandId> {
         let records = self.records.iter();
-        let mut pending: Vec<_> =
-            records.filter_map(|(command, record)| Some((*command, record.get_pending_bundle()?.clone()))).collect();
+        let mut pending = Vec::from_iter(records.filter_map(|(id, record)| Some((*id, record.get_pending_bundle()?))));
         pending.sort_by_key(|(_, bundle)| {
             let order = get_order(bundle);
             let due_time = order.execute_at.unwrap_or(bundle.leaf.time);
             (!order.action.is_control(), due_time, bundle.get_checkpoint().log, bundle.index)
         });
-        pending
+        pending.into_iter().map(|(command, _)| command).collect()
+    }
+
+    pub(super) fn find_started_command(&self) -> Option<CommandId> {
+        self.records.iter().find(|(_, record)| record.stage == Stage::Started).map(|(command, _)| *command)
+    }
+
+    pub(super) fn is_accepted(&self, command: &CommandId) -> bool {
+        self.records[command].get_acceptance_time().is_some()
     }
 
     pub(super) fn get_stage(&self, command: &CommandId) -> Option<&Stage> {
@@ -171,12 +175,6 @@ impl GateState {
 
     pub(super) fn get_pending_bundle(&self, command: &CommandId) -> Option<&Arc<CommandBundle>> {
         self.records.get(command)?.get_pending_bundle()
-    }
-}
-
-impl Quota {
-    fn is_shared(self, left: &Record, right: &Record) -> bool {
-        left.category == right.category && (self == Self::Category || left.operator == right.operator)
     }
 }
 

@@ -31,9 +31,13 @@ impl Ledger {
     }
 
     pub fn add_third_operator(&mut self) {
-        let key = self.keys.create_signer(KeyOwner::Principal(THIRD_OPERATOR)).get_ed25519_key();
-        let principal = Principal { name: "operator-3".into(), key, roles: [Role::Operator].into() };
-        self.apply_governance(GovernanceAction::SetPrincipal { id: THIRD_OPERATOR, principal });
+        self.add_principal(THIRD_OPERATOR, Role::Operator);
+    }
+
+    pub fn add_principal(&mut self, id: PrincipalId, role: Role) {
+        let key = self.keys.create_signer(KeyOwner::Principal(id)).get_ed25519_key();
+        let principal = Principal { name: format!("principal-{}", id.0), key, roles: [role].into() };
+        self.apply_governance(GovernanceAction::SetPrincipal { id, principal });
     }
 
     /// Returns the bundle with a receipt.

@@ -313,7 +313,7 @@ fn never_start_command_that_flight_software_remembers() {
     let mut satellite = TestSatellite::new();
     let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(1), Some(DAY_MS)));
     satellite.restart_gate_at(from_hours(2));
-    satellite.gate.set_past_executions(vec![(burn, from_hours(1))]);
+    satellite.past_executions.insert(burn, from_hours(1));
     satellite.open_ground_pass();
     assert_eq!((satellite.list_outcomes(burn), satellite.executed), (vec![Accepted, Executed], vec![]));
 }

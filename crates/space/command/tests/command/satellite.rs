@@ -2,8 +2,11 @@
 
 use crate::ledger::*;
 use orbital_command::courier::{Briefing, CommandList};
-use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState};
+use orbital_command::{
+    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState, GateWrite,
+};
 use orbital_protocol::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub const GATEWAY: NodeId = NodeId::FIRST_CENTER;
@@ -12,6 +15,9 @@ pub const OTHER_GATEWAY: NodeId = NodeId(1002);
 pub struct TestSatellite {
     pub ledger: Ledger,
     pub gate: Gate,
+    first_write: Option<GateWrite>,
+    verifier: RootVerifier,
+    pub past_executions: BTreeMap<CommandId, MissionTime>,
     pub disk: Vec<u8>,
     pub counter: Option<u64>,
     pub boot: BootId,
@@ -27,8 +33,8 @@ pub struct TestSatellite {
     pub outcomes: Vec<Outcome>,
 }
 
-fn create_config(ledger: &Ledger, boot: BootId) -> GateConfig {
-    GateConfig { satellite: TARGET, verifier: ledger.keys.create_verifier(), boot, clock_speed: 1.0 }
+fn create_config(boot: BootId) -> GateConfig {
+    GateConfig { satellite: TARGET, boot, clock_speed: 1.0 }
 }
 
 impl TestSatellite {
@@ -43,8 +49,12 @@ impl TestSatellite {
     pub fn from_ledger(ledger: Ledger, counter: Option<u64>) -> Self {
         let boot = BootId([0; 16]);
         let now = MissionTime::ZERO;
+        let (gate, first_write) = Gate::new(now, create_config(boot), GateState::create_provisioned(counter), counter);
         Self {
-            gate: Gate::new(now, create_config(&ledger, boot), GateState::create_provisioned(counter), counter),
+            gate,
+            first_write: Some(first_write),
+            verifier: ledger.keys.create_verifier(),
+            past_executions: BTreeMap::new(),
             ledger,
             disk: codec::encode(&GateState::create_provisioned(counter)),
             counter,
@@ -64,8 +74,11 @@ impl TestSatellite {
     pub fn restart_gate(&mut self) {
         self.boot = BootId::derive(&Hash::compute(&self.boot.0).0);
         self.boot_time = self.now;
-        let config = create_config(&self.ledger, self.boot);
-        self.gate = Gate::new(self.read_clock(), config, codec::decode(&self.disk).unwrap(), self.counter);
+        let config = create_config(self.boot);
+        let (gate, first_write) =
+            Gate::new(self.read_clock(), config, codec::decode(&self.disk).unwrap(), self.counter);
+        self.gate = gate;
+        self.first_write = Some(first_write);
     }
 
     /// The satellite is off from the current time until `now`.
@@ -78,15 +91,7 @@ impl TestSatellite {
     pub fn poll_request(&mut self) -> Option<ExecutionRequest> {
         self.update_clock();
         self.write_state();
-        let request = self.gate.poll_request(&GateInputs {
-            root: &self.ledger.head.state,
-            head_position: self.ledger.head.head.header.get_position(),
-            witnessed_state: self.witnessed_state.as_ref(),
-            is_suspended: self.is_suspended,
-            has_returned_outcomes: self.has_returned_outcomes,
-            read_image: &|_| self.image.clone(),
-            list_void_copies: &|_| Vec::new(),
-        });
+        let request = self.call_gate(Gate::poll_request);
         self.write_state();
         self.outcomes.extend(self.gate.take_outcomes());
         request
@@ -131,7 +136,7 @@ impl TestSatellite {
 
     pub fn receive_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
         self.update_clock();
-        self.gate.handle_bundle(&self.ledger.head.state, bundle)
+        self.call_gate(|gate, inputs| gate.handle_bundle(inputs, bundle))
     }
 
     pub fn uplink_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
@@ -170,8 +175,23 @@ impl TestSatellite {
         assert_eq!((self.executed.clone(), self.outcomes.clone()), previous);
     }
 
+    fn call_gate<T>(&mut self, call_method: impl FnOnce(&mut Gate, &GateInputs) -> T) -> T {
+        let inputs = GateInputs {
+            verifier: &self.verifier,
+            root: &self.ledger.head.state,
+            head_position: self.ledger.head.head.header.get_position(),
+            witnessed_state: self.witnessed_state.as_ref().unwrap_or(&self.ledger.head.state),
+            is_suspended: self.is_suspended,
+            has_returned_outcomes: self.has_returned_outcomes,
+            past_executions: &self.past_executions,
+            read_image: &|_| self.image.clone(),
+            list_void_copies: &|_| Vec::new(),
+        };
+        call_method(&mut self.gate, &inputs)
+    }
+
     fn write_state(&mut self) {
-        if let Some(write) = self.gate.take_write(false) {
+        if let Some(write) = self.first_write.take().or_else(|| self.gate.take_write(false)) {
             self.disk = codec::encode(&write.state);
             self.counter = self.counter.map(|counter| counter + u64::from(write.is_counter_increment_due));
         }

@@ -90,3 +90,15 @@ fn run_accepted_command_after_restart_without_witnessed_block() {
     satellite.run_gate_until(from_minutes(40));
     assert_eq!(satellite.executed, [order.compute_id()]);
 }
+
+#[test]
+fn run_other_copy_of_command_after_witnessed_revocation() {
+    let mut satellite = create_satellite();
+    let order = CommandOrder { execute_at: Some(from_minutes(30)), ..create_routine(1) };
+    let command = satellite.uplink_signed_order(&order, &BOTH_OPERATORS[1..]);
+    let revocation = create_revocation(&satellite.ledger);
+    satellite.witnessed_state = Some(witness_order(&mut satellite.ledger, &create_burn(2), vec![revocation]).1);
+    satellite.uplink_signed_order(&order, &BOTH_OPERATORS[..1]);
+    satellite.run_gate_until(from_minutes(40));
+    assert_eq!(satellite.executed, [command]);
+}

@@ -34,6 +34,7 @@ const ROLLBACK_EVENTS: &[Event] = &[
     Cancel(Signer::Owner),
     Confirm,
     ReplayConfirmation,
+    Suspend,
     Advance,
 ];
 const CLOCK_EVENTS: &[Event] = &[
@@ -62,11 +63,31 @@ const ORDER_EVENTS: &[Event] = &[
     Cancel(Signer::Unrelated),
     Advance,
 ];
+const COPY_EVENTS: &[Event] = &[
+    PowerOff,
+    Restart,
+    Brief(Peer::GatewayWithCopy(Signer::Unrelated)),
+    Brief(Peer::GatewayWithCopy(Signer::Approver)),
+    Cancel(Signer::Unrelated),
+    Cancel(Signer::Approver),
+    UplinkSecondCopy,
+    RevokeApprover,
+    Advance,
+];
+const SHARED_CLOCK_EVENTS: &[Event] = &[
+    Restart,
+    SetClock(0),
+    SetClock(-30 * MINUTE_MS),
+    SetClock(20 * MINUTE_MS),
+    Brief(Peer::GatewayWithSharedClock),
+    Brief(Peer::NeighborWithSharedClock),
+    Advance,
+];
 
 /// Applies `prefix`, then every sequence of at most `max_depth` of `events`, and then lets all remaining time pass.
 fn check_model(counter: Option<u64>, prefix: &[Event], events: &[Event], max_depth: usize) {
     let fixture = Fixture::new();
-    let mut initial = World::new(&fixture, counter);
+    let mut initial = World::new(counter);
     prefix.iter().try_for_each(|event| initial.apply_event(&fixture, *event)).unwrap();
     let mut visited = HashSet::from([initial.compute_hash()]);
     let mut frontier = vec![(initial, Vec::new())];
@@ -131,9 +152,19 @@ fn check_cancellations_predecessors_and_outages() {
 }
 
 #[test]
+fn check_copies_of_burn_and_cancellation_after_outage() {
+    check_model(Some(0), IMMINENT_BURN, COPY_EVENTS, 6);
+}
+
+#[test]
+fn check_correction_of_clock_error_that_peers_share() {
+    check_model(Some(0), ACCEPTED_BURN, SHARED_CLOCK_EVENTS, 6);
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn check_all_events_together() {
-    let mut events = [POWER_EVENTS, ROLLBACK_EVENTS, CLOCK_EVENTS, ORDER_EVENTS].concat();
+    let mut events = [POWER_EVENTS, ROLLBACK_EVENTS, CLOCK_EVENTS, ORDER_EVENTS, COPY_EVENTS].concat();
     events.sort_unstable();
     events.dedup();
     for prefix in [UNSENT_BURN, IMMINENT_BURN] {
@@ -148,4 +179,6 @@ fn check_longer_sequences() {
     check_model(Some(0), ACCEPTED_BURN, ROLLBACK_EVENTS, 10);
     check_model(Some(0), ACCEPTED_BURN, CLOCK_EVENTS, 7);
     check_model(Some(0), UNSENT_BURN, ORDER_EVENTS, 10);
+    check_model(Some(0), IMMINENT_BURN, COPY_EVENTS, 9);
+    check_model(Some(0), ACCEPTED_BURN, SHARED_CLOCK_EVENTS, 9);
 }

@@ -25,6 +25,8 @@ impl Order {
 
 #[derive(Debug, Clone, Default)]
 pub struct History {
+    pub is_approver_revoked: bool,
+    pub is_suspended: bool,
     boot: BootHistory,
     executed_orders: BTreeSet<Order>,
     /// The orders with a signed terminal outcome.
@@ -36,11 +38,12 @@ pub struct History {
     has_run_at_wrong_time: bool,
     /// A copy of the cancellation with authority has reached the satellite.
     has_received_cancellation: bool,
-    /// The gate has had all that it needs to apply it, and no power loss interrupted that.
+    has_received_second_copy: bool,
+    /// The gate has had all that it needs to apply the cancellation, and no power loss interrupted that.
     is_burn_cancelled: bool,
     /// The burn is on board, and has been confirmed since any old disk.
     is_burn_scheduled: bool,
-    /// A power loss has interrupted its start, or a faulty clock has ended it.
+    /// A power loss has interrupted its start, or a faulty clock or a revocation has ended it.
     is_burn_lost: bool,
     /// The last time at which the satellite ran and knew the time.
     last_known_time: Option<MissionTime>,
@@ -48,13 +51,21 @@ pub struct History {
 
 #[derive(Debug, Clone, Default)]
 struct BootHistory {
+    /// By the satellite's clock, if that is behind.
+    start_time: MissionTime,
     initial_clock_offset_ms: i64,
+    clock_offset_ms: i64,
     has_had_wrong_clock: bool,
     has_had_false_time: bool,
     has_plausible_clock: bool,
     honest_peers: BTreeSet<Peer>,
     has_heard_hacked_gateway: bool,
     has_heard_recording: bool,
+    /// The peers whose last report had the error of the satellite's clock.
+    wrong_peers: BTreeSet<Peer>,
+    /// The copy of the cancellation in the gateway's last briefing.
+    announced_copy: Option<Signer>,
+    has_second_copy: bool,
     knew_time_before_burn: bool,
     is_burn_held: bool,
 }
@@ -80,6 +91,7 @@ impl History {
             self.last_known_time = None;
         }
         self.boot = BootHistory {
+            start_time: MissionTime(now.0.saturating_add_signed(clock_offset_ms.min(0))),
             initial_clock_offset_ms: clock_offset_ms,
             has_plausible_clock: self
                 .last_known_time
@@ -88,9 +100,17 @@ impl History {
         };
     }
 
-    pub fn record_briefing(&mut self, peer: Peer) {
+    pub fn record_briefing(&mut self, peer: Peer, offset_ms: i64) {
         match peer {
-            Peer::Gateway | Peer::Neighbor => _ = self.boot.honest_peers.insert(peer),
+            Peer::Gateway | Peer::GatewayWithSharedClock => {
+                self.boot.announced_copy = None;
+                self.boot.record_time(Peer::Gateway, offset_ms);
+            }
+            Peer::GatewayWithCopy(signer) => {
+                self.boot.announced_copy = Some(signer);
+                self.boot.record_time(Peer::Gateway, offset_ms);
+            }
+            Peer::Neighbor | Peer::NeighborWithSharedClock => self.boot.record_time(Peer::Neighbor, offset_ms),
             Peer::HackedGateway(_) => self.boot.has_heard_hacked_gateway = true,
             Peer::Recording => self.boot.has_heard_recording = true,
         }
@@ -103,13 +123,16 @@ impl History {
     }
 
     pub fn record_inputs(&mut self, clock_offset_ms: i64, inbox: &BTreeSet<BundleName>) {
+        self.boot.clock_offset_ms = clock_offset_ms;
         self.boot.has_had_wrong_clock |= clock_offset_ms != 0;
         if self.boot.may_have_false_time() {
             self.boot.has_had_false_time = true;
             self.has_had_false_time = true;
             self.last_known_time = None;
         }
+        self.boot.has_second_copy = inbox.contains(&BundleName::SecondCopy);
         let has_copy = |signer| inbox.contains(&BundleName::Cancellation(signer));
+        self.has_received_second_copy |= self.boot.has_second_copy;
         self.has_received_cancellation |= has_copy(Signer::Owner) || has_copy(Signer::Approver);
     }
 
@@ -123,6 +146,13 @@ impl History {
         }
         if order == Order::Burn && (self.is_burn_cancelled || !self.has_run(Order::Predecessor)) {
             return Err("the burn ran after its cancellation, or without its predecessor".into());
+        }
+        if order == Order::Burn && self.is_approver_revoked && !self.has_received_second_copy {
+            return Err("the burn ran after the revocation of its only approver".into());
+        }
+        let is_overdue = self.boot.start_time > *order.get_window().start();
+        if order == Order::Burn && is_overdue && self.boot.announced_copy == Some(Signer::Approver) {
+            return Err("the overdue burn ran although the gateway has announced its cancellation".into());
         }
         if !order.get_window().contains(&now) {
             self.has_run_at_wrong_time = true;
@@ -140,13 +170,15 @@ impl History {
         if order == Order::Burn {
             self.boot.is_burn_held = kind == OutcomeKind::Held;
             let has_faulty_time = self.boot.has_had_false_time || self.boot.has_undetectable_clock_error();
-            self.is_burn_lost |= kind == OutcomeKind::Failed || (kind.is_terminal() && has_faulty_time);
+            self.is_burn_lost |= matches!(kind, OutcomeKind::Failed | OutcomeKind::Unauthorized)
+                || (kind.is_terminal() && has_faulty_time);
         }
         let is_true = match kind {
             OutcomeKind::Accepted | OutcomeKind::Failed => true,
             OutcomeKind::Executed => self.has_run(order),
             OutcomeKind::Held | OutcomeKind::EffectUnknown => self.has_had_old_disk,
             OutcomeKind::Cancelled if !self.has_received_cancellation => false,
+            OutcomeKind::Unauthorized if !self.is_approver_revoked || self.boot.has_second_copy => false,
             _ => {
                 !self.has_run(order)
                     || (self.has_had_old_disk && (self.has_run_at_wrong_time || self.has_had_false_time))
@@ -158,20 +190,26 @@ impl History {
     /// No miss without cause: an idle gate has started the burn if anything allows it to.
     pub fn check_idle_gate(&mut self, now: MissionTime, inbox: &BTreeSet<BundleName>, boot_number: u8) -> Verdict {
         let has_burn = inbox.contains(&BundleName::Command(Order::Burn));
-        self.is_burn_scheduled |= has_burn && !self.has_had_old_disk;
+        let has_valid_copy = (has_burn && !self.is_approver_revoked) || self.boot.has_second_copy;
+        self.is_burn_scheduled |= has_valid_copy && !self.has_had_old_disk && !self.is_suspended;
         self.is_burn_cancelled |= inbox.contains(&BundleName::Cancellation(Signer::Owner));
-        self.is_burn_cancelled |=
-            inbox.contains(&BundleName::Cancellation(Signer::Approver)) && (has_burn || self.is_burn_scheduled);
+        let may_approver_cancel =
+            (has_burn || self.is_burn_scheduled) && !self.is_approver_revoked && !self.has_received_second_copy;
+        self.is_burn_cancelled |= inbox.contains(&BundleName::Cancellation(Signer::Approver)) && may_approver_cancel;
         if !self.boot.knows_time() {
             return Ok(());
         }
         self.last_known_time = Some(now);
-        self.is_burn_scheduled |= inbox.contains(&BundleName::Confirmation { boot_number });
+        self.is_burn_scheduled |=
+            inbox.contains(&BundleName::Confirmation { boot_number }) && !self.is_approver_revoked;
         let window = Order::Burn.get_window();
         self.boot.knew_time_before_burn |= now < *window.start();
+        let is_void = |signer| signer == Signer::Unrelated && inbox.contains(&BundleName::Cancellation(signer));
+        let has_caught_up =
+            self.boot.honest_peers.contains(&Peer::Gateway) && self.boot.announced_copy.is_none_or(is_void);
         let must_have_run = window.contains(&now)
             && self.is_burn_scheduled
-            && (self.boot.knew_time_before_burn || self.boot.honest_peers.contains(&Peer::Gateway))
+            && (self.boot.knew_time_before_burn || has_caught_up)
             && !self.has_received_cancellation
             && !self.is_burn_lost;
         if must_have_run && !self.has_run(Order::Burn) {
@@ -182,6 +220,13 @@ impl History {
 }
 
 impl BootHistory {
+    fn record_time(&mut self, peer: Peer, offset_ms: i64) {
+        self.honest_peers.remove(&peer);
+        self.wrong_peers.remove(&peer);
+        let peers = if offset_ms == 0 { &mut self.honest_peers } else { &mut self.wrong_peers };
+        peers.insert(peer);
+    }
+
     fn knows_time(&self) -> bool {
         let has_evidence =
             !self.honest_peers.is_empty() || (self.has_plausible_clock && !self.has_heard_hacked_gateway);
@@ -191,8 +236,11 @@ impl BootHistory {
     /// Returns whether the clock is faulty, and no majority contradicts a false peer that may support it.
     fn may_have_false_time(&self) -> bool {
         let has_hacked_support = self.has_heard_hacked_gateway && self.honest_peers.len() < 2;
-        let has_recorded_support = self.has_heard_recording && !self.honest_peers.contains(&Peer::Gateway);
-        self.has_had_wrong_clock && (has_hacked_support || has_recorded_support)
+        let has_honest_gateway = self.honest_peers.contains(&Peer::Gateway);
+        let has_recorded_support = self.has_heard_recording && !has_honest_gateway;
+        // A corrected clock and the gateway are a majority against the neighbor.
+        let has_shared_error = !self.wrong_peers.is_empty() && (self.clock_offset_ms != 0 || !has_honest_gateway);
+        self.has_had_wrong_clock && (has_hacked_support || has_recorded_support || has_shared_error)
     }
 
     fn has_undetectable_clock_error(&self) -> bool {

@@ -4,9 +4,10 @@ use super::MINUTE_MS;
 use super::properties::{History, Verdict};
 use crate::{ledger::*, satellite::*};
 use orbital_command::courier::{Briefing, CommandList, Tag};
-use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState};
+use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateWrite};
 use orbital_protocol::{
-    BootId, CommandBundle, CommandClass, CommandId, CommandOrder, MissionTime, NodeId, RootState, RootVerifier,
+    BootId, CommandBundle, CommandClass, CommandId, CommandOrder, GovernanceAction, MissionTime, NodeId, PrincipalId,
+    RootState, RootVerifier,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -15,12 +16,19 @@ use std::sync::Arc;
 /// The times at which events happen: long and shortly before the burn, within its tolerance, and after it.
 const EVENT_MINUTES: [u64; 6] = [107 * 60, 109 * 60 + 30, 109 * 60 + 50, 110 * 60 + 10, 110 * 60 + 30, 111 * 60];
 const MAX_BOOT_COUNT: u8 = 16;
+const OTHER_APPROVER: PrincipalId = PrincipalId(901);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Event {
     /// Time passes until the next of [`EVENT_MINUTES`].
     Advance,
     Uplink(Order),
+    /// The burn arrives with the signature of another approver.
+    UplinkSecondCopy,
+    /// The satellite learns that the approver of the burn's first copy is revoked.
+    RevokeApprover,
+    /// The satellite begins a rejoin that does not end.
+    Suspend,
     /// A copy of the burn's one cancellation arrives.
     Cancel(Signer),
     /// Operators confirm the burn if it is held, has not run and was not cancelled.
@@ -59,6 +67,11 @@ pub enum Peer {
     /// It has the true time, and knows no cancellation and no outcome.
     Gateway,
     Neighbor,
+    /// The gateway has this copy of the cancellation, and lacks the burn.
+    GatewayWithCopy(Signer),
+    /// These two have the time source of the satellite, and so its error.
+    GatewayWithSharedClock,
+    NeighborWithSharedClock,
     /// It reports a time with this offset in milliseconds, and a cancellation that does not exist.
     HackedGateway(i64),
     /// The gateway's one-way pass of 20 minutes ago.
@@ -76,6 +89,7 @@ pub enum WriteStep {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum BundleName {
     Command(Order),
+    SecondCopy,
     Cancellation(Signer),
     Confirmation { boot_number: u8 },
 }
@@ -83,6 +97,7 @@ pub enum BundleName {
 /// What all states share.
 pub struct Fixture {
     root: RootState,
+    root_after_revocation: RootState,
     verifier: RootVerifier,
     bundles: BTreeMap<BundleName, Arc<CommandBundle>>,
     orders: BTreeMap<CommandId, Order>,
@@ -93,6 +108,7 @@ impl Fixture {
     pub fn new() -> Self {
         let mut ledger = Ledger::new();
         ledger.add_third_operator();
+        ledger.add_principal(OTHER_APPROVER, orbital_protocol::Role::Approver);
         let burn = create_order(Order::Burn);
         let mut bundles = BTreeMap::new();
         let names = [Order::Predecessor, Order::Burn, Order::Unrelated];
@@ -109,23 +125,23 @@ impl Fixture {
             let order = burn.create_confirmation([0; 16], BootId([boot_number; 16]), CommandClass::Hazardous);
             bundles.insert(BundleName::Confirmation { boot_number }, ledger.log_order(&order, &BOTH_OPERATORS));
         }
+        let second_copy = ledger.log_order(&burn, &[owner, OTHER_APPROVER]);
+        bundles.insert(BundleName::SecondCopy, ledger.finalize_bundle(&second_copy));
+        let root = ledger.head.state.clone();
+        ledger.apply_governance(GovernanceAction::RevokePrincipal { id: approver });
         Self {
             verifier: ledger.keys.create_verifier(),
-            root: ledger.head.state,
+            root,
+            root_after_revocation: ledger.head.state,
             bundles,
             orders: names.map(|name| (create_order(name).compute_id(), name)).into(),
             burn_tag: Tag::from_order(&burn),
         }
     }
+}
 
-    fn create_config(&self, boot_number: u8) -> GateConfig {
-        GateConfig {
-            satellite: TARGET,
-            verifier: self.verifier.clone(),
-            boot: BootId([boot_number; 16]),
-            clock_speed: 1.0,
-        }
-    }
+fn create_config(boot_number: u8) -> GateConfig {
+    GateConfig { satellite: TARGET, boot: BootId([boot_number; 16]), clock_speed: 1.0 }
 }
 
 fn create_order(name: Order) -> CommandOrder {
@@ -149,10 +165,13 @@ pub struct World {
     clock_offset_ms: i64,
     /// Absent while the power is off.
     gate: Option<Gate>,
+    first_write: Option<GateWrite>,
     boot_number: u8,
     boot_time: MissionTime,
     /// What the courier holds. A restart loses it.
     inbox: BTreeSet<BundleName>,
+    /// As in a satellite, a change of the inbox or of the root makes a poll due.
+    has_new_input: bool,
     has_live_peer: bool,
     disk: GateState,
     disk_copy: GateState,
@@ -163,15 +182,18 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(fixture: &Fixture, counter: Option<u64>) -> Self {
+    pub fn new(counter: Option<u64>) -> Self {
         let disk = GateState::create_provisioned(counter);
+        let (gate, first_write) = Gate::new(MissionTime::ZERO, create_config(0), disk.clone(), counter);
         Self {
             now: MissionTime::ZERO,
             clock_offset_ms: 0,
-            gate: Some(Gate::new(MissionTime::ZERO, fixture.create_config(0), disk.clone(), counter)),
+            gate: Some(gate),
+            first_write: Some(first_write),
             boot_number: 0,
             boot_time: MissionTime::ZERO,
             inbox: BTreeSet::new(),
+            has_new_input: false,
             has_live_peer: false,
             disk_copy: disk.clone(),
             disk,
@@ -202,6 +224,12 @@ impl World {
         match event {
             Event::Advance => return self.advance_time(fixture),
             Event::Uplink(order) => self.receive_bundle(Some(BundleName::Command(order))),
+            Event::UplinkSecondCopy => self.receive_bundle(Some(BundleName::SecondCopy)),
+            Event::RevokeApprover => {
+                self.history.is_approver_revoked = true;
+                self.has_new_input = true;
+            }
+            Event::Suspend => self.history.is_suspended = true,
             Event::Cancel(signer) => self.receive_bundle(Some(BundleName::Cancellation(signer))),
             Event::Confirm if !self.history.may_confirm_burn() => {}
             Event::Confirm => {
@@ -212,11 +240,11 @@ impl World {
             Event::Brief(peer) => self.receive_briefing(fixture, peer),
             Event::SetClock(offset_ms) => self.clock_offset_ms = offset_ms,
             Event::PowerOff => self.cut_power(),
-            Event::Restart => self.restart_gate(fixture, self.counter.is_none()),
+            Event::Restart => self.restart_gate(self.counter.is_none()),
             Event::CopyDisk => self.disk_copy = self.disk.clone(),
             Event::RestartFromCopy => {
                 std::mem::swap(&mut self.disk, &mut self.disk_copy);
-                self.restart_gate(fixture, true);
+                self.restart_gate(true);
             }
             Event::LosePowerBefore(step) => self.power_loss = Some(step),
         }
@@ -243,6 +271,7 @@ impl World {
     fn receive_bundle(&mut self, name: Option<BundleName>) {
         if self.gate.is_some() {
             self.inbox.extend(name);
+            self.has_new_input = true;
         }
     }
 
@@ -250,6 +279,9 @@ impl World {
         let (node, offset_ms, cancelled) = match peer {
             Peer::Gateway => (GATEWAY, 0, vec![]),
             Peer::Neighbor => (NodeId(1), 0, vec![]),
+            Peer::GatewayWithCopy(signer) => (GATEWAY, 0, vec![fixture.burn_tag, Tag(signer as u64)]),
+            Peer::GatewayWithSharedClock => (GATEWAY, self.clock_offset_ms, vec![]),
+            Peer::NeighborWithSharedClock => (NodeId(1), self.clock_offset_ms, vec![]),
             Peer::HackedGateway(offset_ms) => (OTHER_GATEWAY, offset_ms, vec![fixture.burn_tag]),
             Peer::Recording => (GATEWAY, -20 * MINUTE_MS, vec![]),
         };
@@ -259,7 +291,7 @@ impl World {
         let is_fresh = peer != Peer::Recording;
         gate.handle_briefing(node, Briefing { time, head_position: (0, 0), commands, open_commands: vec![] }, is_fresh);
         self.has_live_peer |= is_fresh;
-        self.history.record_briefing(peer);
+        self.history.record_briefing(peer, offset_ms);
     }
 
     fn cut_power(&mut self) {
@@ -268,12 +300,15 @@ impl World {
         self.has_live_peer = false;
     }
 
-    fn restart_gate(&mut self, fixture: &Fixture, may_be_old: bool) {
+    fn restart_gate(&mut self, may_be_old: bool) {
         self.cut_power();
         self.boot_number += 1;
         self.boot_time = self.now;
-        let config = fixture.create_config(self.boot_number);
-        self.gate = Some(Gate::new(self.read_clock(self.clock_offset_ms), config, self.disk.clone(), self.counter));
+        let config = create_config(self.boot_number);
+        let (gate, first_write) =
+            Gate::new(self.read_clock(self.clock_offset_ms), config, self.disk.clone(), self.counter);
+        self.gate = Some(gate);
+        self.first_write = Some(first_write);
         self.history.record_boot(self.now, self.clock_offset_ms, may_be_old);
     }
 
@@ -283,20 +318,26 @@ impl World {
         while let Some(gate) = &mut self.gate {
             self.history.record_inputs(self.clock_offset_ms, &self.inbox);
             gate.handle_time(reading, self.now.get_ms_since(self.boot_time));
-            for name in &self.inbox {
-                let _ignored = gate.handle_bundle(&fixture.root, &fixture.bundles[name]);
-            }
+            let has_void_copy = self.inbox.contains(&BundleName::Cancellation(Signer::Unrelated));
+            let root = if self.history.is_approver_revoked { &fixture.root_after_revocation } else { &fixture.root };
             let inputs = GateInputs {
-                witnessed_state: None,
-                root: &fixture.root,
+                verifier: &fixture.verifier,
+                root,
+                witnessed_state: root,
                 head_position: (0, 0),
-                is_suspended: false,
+                is_suspended: self.history.is_suspended,
                 has_returned_outcomes: self.has_live_peer,
+                past_executions: &BTreeMap::new(),
                 read_image: &|_| None,
-                list_void_copies: &|_| Vec::new(),
+                list_void_copies: &|_| Vec::from_iter(has_void_copy.then_some(Tag(Signer::Unrelated as u64))),
             };
-            let request = if gate.is_poll_due() { gate.poll_request(&inputs) } else { None };
-            if let Some(write) = gate.take_write(false) {
+            for name in &self.inbox {
+                let _ignored = gate.handle_bundle(&inputs, &fixture.bundles[name]);
+            }
+            let is_poll_due = self.first_write.is_none() && (self.has_new_input || reading >= gate.get_deadline());
+            self.has_new_input = false;
+            let request = if is_poll_due { gate.poll_request(&inputs) } else { None };
+            if let Some(write) = self.first_write.take().or_else(|| gate.take_write(false)) {
                 let power_loss = if write.is_counter_increment_due { self.power_loss.take() } else { None };
                 let is_completed = |step| power_loss.is_none_or(|lost_step| lost_step > step);
                 if is_completed(WriteStep::Write) {
@@ -321,7 +362,7 @@ impl World {
                     gate.handle_result(execution.command, ExecutionResult::Succeeded);
                 }
                 Some(ExecutionRequest::Recover(command)) => gate.handle_result(command, ExecutionResult::Failed),
-                None if gate.is_poll_due() => {}
+                None if reading >= gate.get_deadline() => {}
                 None => return self.history.check_idle_gate(self.now, &self.inbox, self.boot_number),
             }
         }
