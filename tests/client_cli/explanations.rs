@@ -28,7 +28,7 @@ fn report_no_miss_between_start_time_and_downlink() {
 }
 
 #[test]
-fn name_image_that_every_gateway_has_lost() {
+fn name_image_that_every_gateway_has_lost_and_load_it_after_upload() {
     let cluster = TestCluster::start_cluster("validator,gateway");
     cluster.write_file("image.bin", vec![7; 10_000]);
     let load = cluster.run_json("command issue --satellite 3 --image image.bin")["id"].as_str().unwrap().to_owned();
@@ -39,6 +39,11 @@ fn name_image_that_every_gateway_has_lost() {
     let status = cluster.wait_for_status(&load, |status| status["stage"] == "accepted");
     assert_explanation(&status, "image-upload", "upload it again");
     assert!(status["forecast"].is_null(), "{status:#}");
+    let output = cluster.run_orbital(&format!("command status {load}"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("run `orbital command upload FILE`"), "{output:?}");
+    assert!(get_stdout(output).starts_with("accepted, but no gateway has its image"));
+    get_stdout(cluster.run_orbital("command upload image.bin"));
+    cluster.wait_for_status(&load, |status| status["stage"] == "executed");
 }
 
 #[test]

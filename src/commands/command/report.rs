@@ -107,7 +107,8 @@ impl OrderFormat {
         let order = view.order;
         let class = format_variant(view.class);
         let mut text = view.report.map_or(format!("dry run: nothing was logged\n  class      {class}"), |report| {
-            format!("{}\n  command    {} ({class})", report.stage, report.id)
+            let obstacle = if view.awaits_image_upload() { ", but no gateway has its image" } else { "" };
+            format!("{}{obstacle}\n  command    {} ({class})", report.stage, report.id)
         });
         write!(
             text,

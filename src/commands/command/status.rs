@@ -4,7 +4,7 @@ use super::{CommandView, OrderFormat, TrackArguments};
 use crate::commands::{client_session::ClientSession, progress::start_spinner};
 use anyhow::{Context, ensure};
 use orbital_client::{CommandReport, CommandStage};
-use orbital_protocol::{CommandId, OutcomeKind};
+use orbital_protocol::{CommandAction, CommandId, OutcomeKind};
 use std::io::IsTerminal;
 use std::time::Duration;
 
@@ -23,6 +23,11 @@ pub async fn wait_for_outcome(session: &ClientSession, id: CommandId) -> anyhow:
                 }
                 if report.stage == CommandStage::Reported(OutcomeKind::Held) && previous_stage != Some(report.stage) {
                     spinner.suspend(|| eprintln!("held after a restart: waiting for `orbital command confirm {id}`"));
+                }
+                let is_load = matches!(report.command.order.action, CommandAction::SoftwareLoad { .. });
+                if is_load && previous_stage != Some(report.stage) {
+                    let views = CommandView::from_reports(session, std::slice::from_ref(&report)).await?;
+                    spinner.suspend(|| warn_of_missing_image(&views[0]));
                 }
                 previous_stage = Some(report.stage);
                 spinner.set_message(format!("command {id:.16}: {}", report.stage));
@@ -69,6 +74,7 @@ pub async fn report_command(
         let deadline = session.utc.format_time(view.order.get_start_deadline());
         eprintln!("warning: command {id} may arrive after its last start time, {deadline}, and then does not run");
     }
+    warn_of_missing_image(&view);
     session.print_result(&view.to_json(), OrderFormat::new(session)?.format_view(&view)?)?;
     ensure!(
         !wait || report.get_terminal_outcome().is_some_and(OutcomeKind::is_success),
@@ -76,6 +82,14 @@ pub async fn report_command(
         report.stage
     );
     Ok(())
+}
+
+fn warn_of_missing_image(view: &CommandView<'_>) {
+    if let CommandAction::SoftwareLoad { image } = view.order.action
+        && view.awaits_image_upload()
+    {
+        eprintln!("warning: no gateway that answers has image {}; run `orbital command upload FILE`", image.digest);
+    }
 }
 
 /// Returns whether nothing further can happen to the command.

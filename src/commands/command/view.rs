@@ -2,7 +2,7 @@
 
 use crate::commands::client_session::ClientSession;
 use anyhow::Context;
-use orbital_client::{ClientError, CommandProgress, CommandReport, Explanation};
+use orbital_client::{AwaitedEvent, ClientError, CommandProgress, CommandReport, Explanation};
 use orbital_contact_plan::ContactPlan;
 use orbital_orders::Decoding;
 use orbital_protocol::{CommandAction, CommandClass, CommandOrder};
@@ -88,6 +88,10 @@ impl<'a> CommandView<'a> {
 
     pub fn format_action(&self) -> String {
         crate::commands::order_text::format_action(self.order, self.decoded.as_ref())
+    }
+
+    pub fn awaits_image_upload(&self) -> bool {
+        self.explanation.as_ref().is_some_and(|explanation| explanation.awaited == Some(AwaitedEvent::ImageUpload))
     }
 
     pub fn format_image_progress(&self) -> Option<String> {

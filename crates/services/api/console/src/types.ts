@@ -159,7 +159,7 @@ export interface Permission {
 
 export interface Command extends CommandRequest {
   actions: Record<"approve" | "cancel" | "confirm", Permission>;
-  explanation: { text: string };
+  explanation: { awaited: string | null; text: string };
   cancellation_request: CommandRequest | null;
   class: "routine" | "hazardous";
   is_terminal: boolean;

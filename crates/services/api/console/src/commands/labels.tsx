@@ -40,9 +40,11 @@ export function Stage({ command }: { command: Command | CommandRequest }): VNode
   // A command that lost its authorization to a revocation could be sent before that, so the stage stays in the text.
   const text = stage === "window-ended" && !is_authorized ? "window-ended, not approved in time" : stage;
   const request = "cancellation_request" in command && stage !== "withdrawn" && command.cancellation_request;
+  const isImageMissing = "explanation" in command && command.explanation.awaited === "image-upload";
   return (
     <>
       <Status severity={STAGE_SEVERITIES[stage] ?? "bad"} text={text} />
+      {isImageMissing && <strong class="request bad">no gateway has its image</strong>}
       {request && <strong class="request bad">cancellation {request.is_authorized ? "under way" : "requested"}</strong>}
     </>
   );
