@@ -62,6 +62,7 @@ were not measured with it.
 | | [later-versions](later-versions.md) | What a fallback image does with records that it cannot read |
 | | [uplink-copies](uplink-copies.md) | Logging an uplink whose gateway is lost |
 | | [gate-counter](gate-counter.md) | A monotonic counter in place of the gate's guesses; copies of a cancellation; the model check |
+| | [lost-commands](lost-commands.md) | Six ways in which an accepted command was lost or late; which limits remain; a smaller gate |
 | | [courier-fairness](courier-fairness.md) | Fair order in the courier's and the gateway's bounded lists |
 | | [flight-integration](flight-integration.md) | An outcome for a command handler that never answers, and a run against cFS |
 | | [flight-upgrade](flight-upgrade.md) | Satellites' versions in the boot identifier, and a loss that pinning the release revealed |

@@ -179,6 +179,11 @@ fn check_longer_sequences() {
     check_model(Some(0), ACCEPTED_BURN, ROLLBACK_EVENTS, 10);
     check_model(Some(0), ACCEPTED_BURN, CLOCK_EVENTS, 7);
     check_model(Some(0), UNSENT_BURN, ORDER_EVENTS, 10);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn check_longer_sequences_of_copies_and_shared_clocks() {
     check_model(Some(0), IMMINENT_BURN, COPY_EVENTS, 9);
     check_model(Some(0), ACCEPTED_BURN, SHARED_CLOCK_EVENTS, 9);
 }

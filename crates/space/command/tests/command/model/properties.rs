@@ -61,8 +61,8 @@ struct BootHistory {
     honest_peers: BTreeSet<Peer>,
     has_heard_hacked_gateway: bool,
     has_heard_recording: bool,
-    /// The peers whose last report had the error of the satellite's clock.
-    wrong_peers: BTreeSet<Peer>,
+    /// Some peer has reported the same wrong time as the satellite's clock.
+    has_heard_shared_error: bool,
     /// The copy of the cancellation in the gateway's last briefing.
     announced_copy: Option<Signer>,
     has_second_copy: bool,
@@ -132,6 +132,7 @@ impl History {
         }
         self.boot.has_second_copy = inbox.contains(&BundleName::SecondCopy);
         let has_copy = |signer| inbox.contains(&BundleName::Cancellation(signer));
+        self.is_burn_lost |= self.is_approver_revoked && !self.boot.has_second_copy;
         self.has_received_second_copy |= self.boot.has_second_copy;
         self.has_received_cancellation |= has_copy(Signer::Owner) || has_copy(Signer::Approver);
     }
@@ -170,8 +171,7 @@ impl History {
         if order == Order::Burn {
             self.boot.is_burn_held = kind == OutcomeKind::Held;
             let has_faulty_time = self.boot.has_had_false_time || self.boot.has_undetectable_clock_error();
-            self.is_burn_lost |= matches!(kind, OutcomeKind::Failed | OutcomeKind::Unauthorized)
-                || (kind.is_terminal() && has_faulty_time);
+            self.is_burn_lost |= kind == OutcomeKind::Failed || (kind.is_terminal() && has_faulty_time);
         }
         let is_true = match kind {
             OutcomeKind::Accepted | OutcomeKind::Failed => true,
@@ -221,10 +221,12 @@ impl History {
 
 impl BootHistory {
     fn record_time(&mut self, peer: Peer, offset_ms: i64) {
-        self.honest_peers.remove(&peer);
-        self.wrong_peers.remove(&peer);
-        let peers = if offset_ms == 0 { &mut self.honest_peers } else { &mut self.wrong_peers };
-        peers.insert(peer);
+        if offset_ms == 0 {
+            self.honest_peers.insert(peer);
+        } else {
+            self.honest_peers.remove(&peer);
+            self.has_heard_shared_error = true;
+        }
     }
 
     fn knows_time(&self) -> bool {
@@ -238,8 +240,8 @@ impl BootHistory {
         let has_hacked_support = self.has_heard_hacked_gateway && self.honest_peers.len() < 2;
         let has_honest_gateway = self.honest_peers.contains(&Peer::Gateway);
         let has_recorded_support = self.has_heard_recording && !has_honest_gateway;
-        // A corrected clock and the gateway are a majority against the neighbor.
-        let has_shared_error = !self.wrong_peers.is_empty() && (self.clock_offset_ms != 0 || !has_honest_gateway);
+        // Only the gateway shows whether a step that the neighbor shares begins an error or ends it.
+        let has_shared_error = self.has_heard_shared_error && (self.clock_offset_ms != 0 || !has_honest_gateway);
         self.has_had_wrong_clock && (has_hacked_support || has_recorded_support || has_shared_error)
     }
 
