@@ -92,8 +92,10 @@ impl Replicator {
                 Assignment::Busy | Assignment::Exhausted => {}
             }
         }
-        while let (_, Some(attempt)) = self.get_fetch().plan_attempts(limit) {
+        while let (open_indexes, Some(attempt)) = self.get_fetch().plan_attempts(limit) {
             let index = self.get_fetch().attempts.len();
+            // Copies that lie behind a gap cannot advance the fetch.
+            let is_next = index == 0 || (open_indexes.is_empty() && self.effects.write.is_none());
             let paced_until = self.get_fetch().paced_until;
             if now < paced_until {
                 return self.schedule_step(paced_until);
@@ -107,7 +109,7 @@ impl Replicator {
                     fetch.attempts.push(attempt);
                     self.send_attempt(now, index, source);
                 }
-                Assignment::Exhausted if index == 0 => return self.abandon_fetch(now),
+                Assignment::Exhausted if is_next => return self.abandon_fetch(now),
                 Assignment::Hedge(_) | Assignment::Busy | Assignment::Exhausted => return,
             }
         }
