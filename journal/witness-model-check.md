@@ -65,5 +65,5 @@ could then name any anchor that a proposer had merged into a larger one, and rev
 
 ## Not covered
 
-More than four satellites, deadlines, eviction and openings of epochs are outside the search; [readmissions](readmission.md#the-model-check) were added later. Rule
+More than four satellites, the length of deadlines, eviction and openings of epochs are outside the search. [Readmissions](readmission.md#the-model-check), and that a deadline ends each failed view, were added later. Rule
 tests and random seeds cover all but the eviction of a lock's branch, which was only read.

@@ -3,7 +3,8 @@
 //!
 //! - Safety: no two conflicting blocks are final. With witness votes, at most one branch of a log is root-final, no
 //!   closing or ruling orphans a root-final checkpoint, and each final head of a later view covers or disputes it.
-//! - Resumption: once the adversary falls silent, an honest proposer finalizes every pending item.
+//! - Resumption: once the adversary falls silent, an honest proposer finalizes every pending item. If its first view
+//!   fails, a deadline makes every honest satellite complain.
 //!
 //! The honest satellites and that proposer run the production state machine. The adversary may deliver any block,
 //! restart any replica from its disk, and present any certificate or justification with as many signers as the

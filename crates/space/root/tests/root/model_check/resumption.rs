@@ -15,6 +15,9 @@ pub const HONEST_TERM: u32 = 10;
 const PROPOSER_CENTER_INDEX: u16 = super::CENTER_COUNT - 1;
 /// Bounds a view in which the replicas never stop changing.
 const MAX_EXCHANGE_COUNT: usize = 40;
+const HEARTBEAT_INTERVAL_MS: u64 = 24 * crate::HOUR_MS;
+/// Without a contact plan each leg takes its longest time, and a deadline takes weeks.
+const MAX_HEARTBEAT_COUNT: u64 = 90;
 
 #[derive(Clone)]
 pub struct Resumption<'a> {
@@ -96,8 +99,31 @@ impl<'a> Resumption<'a> {
                 let head = Arc::clone(self.gateway.get_snapshot());
                 return Ok(ResumedRoot { head, has_failed_view: term > first_term });
             }
+            for replica in self.list_replicas().filter(|replica| replica.get_voting_status() != VotingStatus::Rejoining)
+            {
+                let shape = &self.tree.shape;
+                assert!(self.has_deadline(replica), "no deadline ends {:?} with shape {shape:?}", replica.get_status());
+            }
         }
         Err(self.list_statuses())
+    }
+
+    /// Returns whether `replica` complains in the end, if it receives nothing but the proposer's heartbeats.
+    fn has_deadline(&self, replica: &Replica) -> bool {
+        let proposer = get_log(PROPOSER_CENTER_INDEX).center;
+        let signer = self.tree.forge.create_signer(proposer);
+        let mut replica = replica.clone();
+        (1..=MAX_HEARTBEAT_COUNT).any(|heartbeat_number| {
+            let time = MissionTime(heartbeat_number * HEARTBEAT_INTERVAL_MS);
+            let heartbeat = Heartbeat { source: Proposer::Node(proposer), time, silent_proposers: Vec::new() };
+            let authorization = Authorization::Node(self.tree.forge.fleet.context.sign_bls(&*signer, &heartbeat));
+            replica.handle_message(
+                time,
+                proposer,
+                Message::Heartbeat(SignedHeartbeat { heartbeat, authorization }.into()),
+            );
+            replica.get_status().is_complaining
+        })
     }
 
     /// Returns whether the root has resumed. A committee change does not end the view.
