@@ -11,15 +11,22 @@ const MAX_INTERVAL: usize = 16;
 pub struct PassHistory {
     start_times: VecDeque<MissionTime>,
     pass_count: usize,
+    /// When the peer's most recent inventories arrived.
+    answer_times: VecDeque<MissionTime>,
 }
 
 impl PassHistory {
     pub fn record_pass(&mut self, now: MissionTime) {
-        // After a step back of the clock, these passes would count as later than new data.
-        self.start_times.retain(|start| *start <= now);
-        self.start_times.truncate(MAX_INTERVAL);
-        self.start_times.push_front(now);
+        push_time(&mut self.start_times, now);
         self.pass_count += 1;
+    }
+
+    pub fn record_answer(&mut self, now: MissionTime) {
+        push_time(&mut self.answer_times, now);
+    }
+
+    pub fn count_answered_passes_since(&self, time: MissionTime) -> usize {
+        self.answer_times.iter().filter(|answer_time| **answer_time >= time).count()
     }
 
     pub fn get_pass_count(&self) -> usize {
@@ -33,4 +40,11 @@ impl PassHistory {
             _ => self.pass_count.is_multiple_of(MAX_INTERVAL),
         }
     }
+}
+
+fn push_time(times: &mut VecDeque<MissionTime>, now: MissionTime) {
+    // After a step back of the clock, these passes would count as later than new data.
+    times.retain(|time| *time <= now);
+    times.truncate(MAX_INTERVAL);
+    times.push_front(now);
 }

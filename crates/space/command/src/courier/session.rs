@@ -22,6 +22,8 @@ const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
 const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
 /// Carried cancellations get this much after carriage has ended, because the peer may already carry their commands.
 const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
+/// After this many two-way passes with its target, an overdue command without a time no longer exceeds a pass's limit.
+const MAX_URGENT_PASS_COUNT: usize = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SessionKind {
@@ -173,7 +175,7 @@ impl Courier {
     }
 
     /// Sets whether the pass has reached its limit. It then carries only cancellations, and commands and images for `peer`.
-    /// Of the overdue commands, which `peer` may have ignored in every pass, it carries those that end within 12 hours.
+    /// Of the overdue commands, which `peer` may have ignored in every pass, it carries only the urgent ones.
     pub fn set_pass_limit(&mut self, peer: NodeId, is_at_limit: bool) {
         if let Some(session) = self.sessions.get_mut(&peer)
             && session.is_at_limit != is_at_limit
@@ -202,6 +204,7 @@ impl Courier {
         if session.peer_inventory_time.replace(now).is_some() {
             session.known.clear();
         }
+        self.pass_histories.entry(peer).or_default().record_answer(now);
         session.known.extend(tags);
         session.is_return_due = is_starting && peer.is_satellite();
         session.queue_revision = None;
@@ -362,6 +365,16 @@ impl Courier {
             || self.pass_histories.get(&peer).is_none_or(|history| history.is_repetition_due(received_at))
     }
 
+    /// Returns whether `held` ends within [`OVERDUE_MS`], and is timed or has had few passes with its target. A backlog
+    /// that the target ignores can end all at once.
+    fn is_delivery_urgent(&self, now: MissionTime, held: &HeldBundle) -> bool {
+        let order = held.get_order();
+        let history = self.pass_histories.get(&order.satellite);
+        let pass_count = history.map_or(0, |history| history.count_answered_passes_since(held.received_at));
+        order.get_start_deadline() <= now.add_ms(OVERDUE_MS)
+            && (order.execute_at.is_some() || pass_count <= MAX_URGENT_PASS_COUNT)
+    }
+
     fn should_send_bundle(
         &mut self,
         now: MissionTime,
@@ -380,7 +393,7 @@ impl Courier {
         if target == peer || session.kind == SessionKind::Wan {
             // A target that takes no command would get its whole backlog from every carrier. Gateways send it up to the limit.
             let is_budgeted = node.is_satellite() && session.kind == SessionKind::TwoWayPass && !is_own_cancellation;
-            let can_wait = !is_own_cancellation && held.get_order().get_start_deadline() > now.add_ms(OVERDUE_MS);
+            let can_wait = !is_own_cancellation && !self.is_delivery_urgent(now, held);
             let lacks_room = (is_budgeted && session.remaining_pass_bytes == 0) || (session.is_at_limit && can_wait);
             return !(lacks_room && is_overdue(now, held));
         }

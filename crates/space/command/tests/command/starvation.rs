@@ -136,6 +136,23 @@ fn send_only_new_or_ending_direct_commands_beyond_pass_limit() {
     }
 }
 
+#[test]
+fn stop_exceeding_pass_limit_for_untimed_command_that_its_target_ignores() {
+    for (execute_at, expected) in [(None, [true, true, false]), (Some(from_hours(47)), [true; 3])] {
+        let mut ledger = Ledger::new();
+        let bundle = ledger.finalize_order(&CommandOrder { not_after: from_hours(48), execute_at, ..create_burn(0) });
+        let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+        gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+        let results = [40, 42, 44].map(from_hours).map(|now| {
+            gateway.open_session(now, TARGET, SessionKind::TwoWayPass);
+            gateway.handle_message(now, TARGET, Message::Inventory { tags: Vec::new(), is_starting: false }, true);
+            gateway.set_pass_limit(TARGET, true);
+            has_bundles(&Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(now, TARGET, Urgency::Normal))))
+        });
+        assert_eq!(results, expected, "execute_at {execute_at:?}");
+    }
+}
+
 /// The carrier already has the command, and may meet its target before it meets another gateway.
 #[test]
 fn carry_bounded_number_of_cancellations_beyond_pass_budget() {
