@@ -56,12 +56,7 @@ pub(crate) fn observe_passes(context: &Context) -> anyhow::Result<BTreeMap<NodeI
     let mut observer = context.observer.lock();
     let mut pass_counts = BTreeMap::new();
     for pass in read_pass_records(&context.cluster.get_data_directory(ProcessId::Emulator))? {
-        observer.observe_pass(
-            MissionTime(pass.start_ms),
-            MissionTime(pass.end_ms),
-            NodeId(pass.sender),
-            pass.sent_bytes,
-        );
+        observer.observe_pass(MissionTime(pass.start_ms), NodeId(pass.sender), pass.sent_bytes);
         *pass_counts.entry(NodeId(pass.sender)).or_default() += 1;
     }
     Ok(pass_counts)

@@ -28,8 +28,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// One defect usually breaks many checks, so the report lists only the first violations.
 const MAX_VIOLATION_COUNT: usize = 1000;
-/// The period for which the byte limit of a pass holds. A crosslink within one orbital plane can last for hours.
-const PASS_INTERVAL_MS: u64 = 900_000;
 
 #[derive(Clone)]
 pub struct Observer {
@@ -128,13 +126,12 @@ impl Observer {
         self.disk_losses.push(DiskLoss { satellite, backup_time, time: now });
     }
 
-    /// Records the bytes of one direction of a pass, unless the sender was off or is ever Byzantine. A contact that
-    /// outlasts [`PASS_INTERVAL_MS`] counts with its mean per interval.
-    pub fn observe_pass(&mut self, start: MissionTime, end: MissionTime, sender: NodeId, sent_bytes: u64) {
+    /// Records the bytes of one direction of a pass that started at `start`, unless the sender was off or is ever
+    /// Byzantine.
+    pub fn observe_pass(&mut self, start: MissionTime, sender: NodeId, sent_bytes: u64) {
         let had_power = sent_bytes > 0 || self.scenario.compute_conditions(start).is_node_online(sender);
         if had_power && self.scenario.is_node_honest(sender) {
-            let interval_count = end.get_ms_since(start) as f64 / PASS_INTERVAL_MS as f64;
-            self.pass_bytes.push(sent_bytes as f64 / interval_count.max(1.0));
+            self.pass_bytes.push(sent_bytes as f64);
         }
     }
 

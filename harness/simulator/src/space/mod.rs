@@ -219,12 +219,7 @@ impl Space {
                 }
                 ChannelEvent::PassEnded(pass) => {
                     tracing::debug!(now = %context.now, ?pass, "a pass has ended");
-                    context.observer.observe_pass(
-                        MissionTime(pass.start_ms),
-                        MissionTime(pass.end_ms),
-                        NodeId(pass.sender),
-                        pass.sent_bytes,
-                    );
+                    context.observer.observe_pass(MissionTime(pass.start_ms), NodeId(pass.sender), pass.sent_bytes);
                 }
             }
         }
