@@ -83,6 +83,10 @@ intact satellite's state, so it is computed once per such state, and a tree take
 | A readmitted satellite did not report its unknown locks, so proposers repeated a resolution that it refuses. | The search | It reports them once it refuses a block. |
 | Anchors that only the wiped satellites had witnessed were lost with a discarded block, or to a hidden certified dispute. | Reading | The anchors of all reported branches are adopted. |
 
+With the fixes, 701 trees of two and three blocks pass, with 109,392 states and 187,116 readmissions. 657 of those need a second draft.
+Two limits remain, and the search excepts them. More than `f` satellites that rejoin during a dispute stop that log until its closing; postponing
+their rejoin would let a hacked center keep their gates closed. And an entry outside the base's chain is lost if a hidden certificate is for a conflicting branch.
+
 No rule can leave a refused base safely. Take four satellites, of which 1 and 2 are wiped, 3 is locked on Y, and 4 is silent. Either 1, 2 and 4
 finalized X, or 1, 2 and 3 witnessed Y, and all remaining disks are the same in both cases. A proof that X is not final needs `2f + 1`
 intact satellites, and there are at most `2f`.

@@ -59,7 +59,13 @@ The `no-wan` miss is the trip to the proposer. A flood through gateway 1001, wit
 proposers for one phase instead of two would help, but it selects the same gateway. Satellite 22 gives 19.07 h on the scenario's 300 commands, which is
 chance: on 1,800 evenly spaced submissions it gives 21.03 h, and gateway 1001 20.50 h. Reaching the bound of 16.3 h needs votes on anchors without a proposer.
 
-`large-fleet` did not finish within 30 minutes on the overloaded machine.
+We later computed that bound for all 37 proposers. Of the 14 that the plan ranks first by p99, none beats 20.59 h over 1,800 submissions on the actual passes, against
+20.60 h for gateway 1001. Ordering by p99 would select gateway 1005: 20.08 h on the scenario's commands, with a p50 of 14.3 instead of 11.9 h. So the order stays.
+
+`ground-outage` takes 1.87 times one sweep because of the 13 commands of the outage's first 9 hours. They all become root-final 16.5 h after its start: a sweep each for
+the complaints, the new view's certificate and the witness votes. No choice of the next proposer removes one. A sequencer of 3 gateways in 6 would, but would equivocate in every even partition.
+
+`large-fleet` takes 2.54 / 2.89 h, against 4.01 / 4.40 h at 10e8ad4. Its p99 pass grew from 271 to 291 kB.
 
 ## Real processes
 
