@@ -115,6 +115,7 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
         read_status().is_some_and(|line| line.contains("200"))
     };
     let load = Load::start_load(&fleet.create_client("operator-2"), first);
+    let load_start = Instant::now();
 
     for node in [added, ADDED_SATELLITE] {
         let text = fleet.run_once(&format!("cluster add {node} --validator-count {validator_count}"));
@@ -161,7 +162,9 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
     assert!(submissions.iter().map(|logged| logged.number).eq(0..submissions.len() as u64), "a submission failed");
     let end_index = submissions.last().unwrap().first_index + ENTRIES_PER_SUBMISSION;
     let longest_gap = submissions.windows(2).map(|pair| pair[1].acknowledged_at - pair[0].acknowledged_at).max();
-    println!("{end_index} entries; longest interval between receipts {longest_gap:?}");
+    let entry_count = submissions.len() as u64 * ENTRIES_PER_SUBMISSION;
+    let entries_per_s = entry_count as f64 / load_start.elapsed().as_secs_f64();
+    println!("{entry_count} entries at {entries_per_s:.0}/s; longest interval between receipts {longest_gap:?}");
     fleet.wait_until("the load is root-final", async || read_log_state(first).await.get_size() >= end_index);
     fleet.wait_until("the server reads the retired center from its mirror", is_served);
     fleet.run_once("cluster status");

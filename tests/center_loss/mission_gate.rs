@@ -103,6 +103,7 @@ fn send_packets(antenna: &UdpSocket, is_stopping: &AtomicBool) -> u64 {
         antenna.send(&[&PACKET_HEADER[..], &sent_count.to_be_bytes()].concat()).unwrap();
         sent_count += 1;
     }
+    println!("packets were sent at {:.0}/s", sent_count as f64 / start_time.elapsed().as_secs_f64());
     sent_count
 }
 
