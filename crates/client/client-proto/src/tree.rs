@@ -3,8 +3,8 @@
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError};
-use orbital_merkle::PrefixProof;
-use orbital_protocol::ledger::{CertifiedTree, EntryLocation, Request};
+use orbital_merkle::{MerkleError, PrefixProof};
+use orbital_protocol::ledger::{CertifiedTree, EntryLocation, Refusal, Request};
 use orbital_protocol::{Checkpoint, CheckpointCertificate, Hash, LogId, RecordProof, RootSnapshot};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -152,7 +152,10 @@ pub(crate) async fn fetch_prefix_proof(
 ) -> Result<(PrefixProof, Hash), ClientError> {
     let request = Request::GetPrefixProof { log: tree.log, prefix_size, tree_size: tree.size };
     let proof = expect_response!(channel, request, PrefixProof);
-    let root =
-        proof.compute_prefix_root(prefix_size, tree.size, tree.root).map_err(ClientError::from_invalid_answer)?;
-    Ok((proof, root))
+    match proof.compute_prefix_root(prefix_size, tree.size, tree.root) {
+        Ok(root) => Ok((proof, root)),
+        // The request names only a size, so an honest validator on another branch of a fork answers for its own tree.
+        Err(MerkleError::RootMismatch { .. }) => Err(Refusal::Unavailable.into()),
+        Err(error) => Err(ClientError::from_invalid_answer(error)),
+    }
 }

@@ -309,3 +309,17 @@ async fn refresh_the_head_from_another_center_in_the_background() {
     let ruling = tokio::time::timeout(Duration::from_secs(60), client.wait_until_ruled(create_location(0), None)).await;
     assert_eq!(ruling.unwrap().unwrap().entry.status, EntryStatus::RootFinal);
 }
+
+#[tokio::test]
+async fn blame_no_validator_for_prefix_proof_of_its_own_branch() {
+    let fleet = MockFleet::start_fleet();
+    let client = fleet.create_client(OPERATOR);
+    fleet.append_entries(LOG, 0, create_entries(0..8));
+    let [prefix, tree] = [10..12, 12..16].map(|tags| {
+        fleet.append_entries(LOG, 1, create_entries(tags));
+        fleet.finalize_branch(1).state.chain.logs[&LOG].get_checkpoint(LOG)
+    });
+    let result = client.is_tree_prefix(prefix, tree).await;
+    assert_eq!(client.get_session().get_statistics().invalid_answers, Default::default());
+    assert!(result.is_err(), "{result:?}");
+}
