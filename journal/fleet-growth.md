@@ -33,8 +33,8 @@ chain would fill up and block commands, so the draft refuses to go below two.
 ## On real processes
 
 `grow_from_six_to_seven_centers_under_load` adds center 1007 and a satellite that only it reaches, runs a command through both, and
-retires them. In one run of a debug build on an overloaded machine it took 48 s. Center 1001 logged 388,621 entries meanwhile, no submission
-failed, and the longest interval between receipts was 370 ms. Four satellites on 10e8ad4 followed an addition and a retirement, with fast
+retires them. A debug build on an overloaded machine logged only 11,500 of 20,000 entries/s meanwhile, since the test keeps at most 5,000 in flight.
+A release build on 32 idle cores logged 158,700 entries at 19,982/s; no submission failed, and the longest interval between receipts was 82 ms (one run each). Four satellites on 10e8ad4 followed an addition and a retirement, with fast
 certificates and no view change.
 
 That second run showed what the test had missed: every command report warned that the retired center had not answered, and would have

@@ -60,6 +60,11 @@ The rule cannot deadlock a normal restart, because a commit is durable before it
 certificate therefore pass on their own disks, and the others pass on those three. A heartbeat without an echo means that its sender
 has not passed, so no message was added.
 
+The check made the testbed's forks fail under load, once in six runs: a branch that started second saw a certificate of the first, and
+all five of its validators refused to sign. Cutting off only the second branch was not enough. In 1 of 24 runs the root finalized the
+first one meanwhile, and the second one's client still read `ground-final`. Both are now cut off until each has a receipt. Another run
+counted invalid answers. A client had blamed validators for prefix proofs of their own branch, although its request names only a size.
+
 ## In the simulator
 
 The simulator had delayed each request by 15 times the idle time at the requester, so a mirror could lag for hours, which anchors would

@@ -1,8 +1,8 @@
 //! The `center-fork` fault. Each faulty validator runs as two real processes with one key (*twins*), one per branch,
 //! and the honest validators are divided between the branches. With 3 or more faulty validators each has a quorum.
 //!
-//! A validator that has just started takes a certificate beyond its log for proof of an old disk, and signs nothing. The
-//! second branch is therefore cut off from all gateways, mirrors and other clients until both branches have a receipt.
+//! A validator that has just started takes a certificate beyond its log for proof of an old disk, and signs nothing. So until
+//! both branches have a receipt, neither reaches a gateway or a mirror, and only its own client reaches the second one.
 
 use crate::center::CenterClient;
 use crate::context::Context;
@@ -60,9 +60,8 @@ impl Partition {
         Ok(())
     }
 
-    /// Moves the validator to `listen`, and puts proxies between it and all but its peers.
-    fn isolate_validator(&mut self, config: &mut ValidatorConfig, listen: SocketAddr) -> std::io::Result<()> {
-        config.listen = listen;
+    /// Redirects every address that the validator dials, except those of its peers.
+    fn redirect_other_nodes(&mut self, config: &mut ValidatorConfig) -> std::io::Result<()> {
         let gateways = config.gateways.iter_mut().map(|gateway| &mut gateway.address);
         let mirrors = config.mirror.validators.iter_mut().map(|validator| &mut validator.address);
         gateways.chain(mirrors).try_for_each(|address| self.redirect_address(address))
@@ -124,9 +123,8 @@ impl Fork {
                 if !is_faulty {
                     config.validators.extend(&partitioned[1 - branch]);
                 }
-                if branch == 1 {
-                    outer_partition.isolate_validator(&mut config, member.address)?;
-                }
+                config.listen = member.address;
+                outer_partition.redirect_other_nodes(&mut config)?;
                 if branch == 1 && is_faulty {
                     copy_directory(&config.node.data_directory, &twin_cluster.get_data_directory(id))?;
                     config.node.data_directory = twin_cluster.get_data_directory(id);
