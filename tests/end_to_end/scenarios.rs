@@ -77,8 +77,13 @@ fn execute_command_despite_byzantine_satellite_and_gateway() {
 #[test]
 fn convict_forking_validators_and_resume_in_next_epoch() {
     let _lock = lock_machine();
-    let faults = r#"{ kind = "center-fork", nodes = [1002], validators = [2, 4, 7], start_s = 500, end_s = 5000 }"#;
+    let faults = r#"{ kind = "center-fork", nodes = [1002], validators = [2, 4, 7], start_s = 500 }"#;
     let mut testbed = start_testbed(&create_scenario(&[(1000, 1001, 1)], faults));
+    // On a slow machine a fixed `end_s` can precede the fork or the root's ruling.
+    let forked_log = LogId { center: CENTERS[1], epoch: 0 };
+    assert!(testbed.run_until(|testbed| testbed.get_orphaned_count(forked_log) > 0).unwrap());
+    assert!(testbed.run_until(|testbed| testbed.get_time() >= MissionTime::from_seconds(5000)).unwrap());
+    testbed.end_fork(CENTERS[1]).unwrap();
     let next_log = LogId { center: CENTERS[1], epoch: 1 };
     let has_resumed = |testbed: &Testbed| {
         get_head(testbed, CENTERS[1]).state.chain.logs.get(&next_log).is_some_and(|log| log.get_size() > 0)

@@ -221,6 +221,17 @@ impl Testbed {
         self.tasks.spawn_on(task, self.runtime.handle());
     }
 
+    /// Returns how many of the followed entries of `log` have been read as orphaned.
+    pub fn get_orphaned_count(&self, log: LogId) -> u64 {
+        self.context.orphaned_counts.lock().get(&log).copied().unwrap_or(0)
+    }
+
+    /// Ends the `center-fork` fault of `center` now, as its `end_s` would.
+    pub fn end_fork(&mut self, center: NodeId) -> anyhow::Result<()> {
+        self.replace_forked_validators(center)?;
+        self.apply_conditions()
+    }
+
     /// Generates the next key of a node and restarts the node with both keys. Returns the new public keys.
     pub fn install_next_key(&mut self, id: ProcessId) -> anyhow::Result<NodeKeys> {
         let (path, keys) = self.generate_key_file(id)?;
