@@ -58,6 +58,20 @@ Three runs of 50 s each, at a later commit, gave these medians for p50 and p99: 
 telecommand 7.9 to 8.2 and 18.7 to 19.4. The 6% in the p99 of forwarding thus recurred, and misses the goal of 5%. The suspect is the two syncs of each flush to a segment.
 Peak memory was 28 MiB with a million retained digests.
 
+That suspicion was wrong. Four alternating runs of 15 s for each change alone, and then six of 35 s; medians of p50 and p99 in ms:
+
+| | Forwarded | Digest logged | Telecommand |
+|---|---|---|---|
+| 10e8ad4 | 1.47; 5.13 | 19.2; 31.2 | 7.6; 14.1 |
+| A thread reads the socket | 1.15; 5.31 | 13.4; 26.7 | 7.6; 19.0 |
+| That, and a quarter of the flushes | 1.24; 5.23 | 19.6; 31.1 | 8.0; 16.7 |
+| That, and no wait for the second copy's sync | 0.98; 4.74 | 18.4; 29.7 | 7.8; 14.5 |
+| 10e8ad4, six runs | 1.53; 6.66 | 20.1; 33.0 | 8.1; 15.8 |
+| **The thread, and both copies in one write and one sync** | 0.84; 5.71 | 17.5; 28.7 | 7.5; 15.0 |
+
+Not waiting for the second copy would let a crash and one flipped bit lose a forwarded digest. The price of one write is that a power loss can
+tear its first copy only, which reads as damage. The CPU time of the whole machine, validators and follower included, was 16% above 10e8ad4's.
+
 A port held 4,096 packets for up to 250 ms, so a stalled disk capped it at 16,000 packets/s and the kernel dropped the rest. It now holds 8,192.
 
 ## Losses before the digest

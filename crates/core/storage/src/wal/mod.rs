@@ -97,11 +97,18 @@ impl Wal {
     /// After a [retryable](StorageError::is_retryable) error the records stay buffered. After any other error the
     /// log refuses every call.
     pub fn commit_records(&mut self) -> Result<(), StorageError> {
+        self.commit_copies(1)
+    }
+
+    /// Like [`Self::commit_records`], but the one write repeats the records in `copy_count` frames that share no page.
+    /// Each copy has its own record numbers. If a power loss tears the write, the recovery may report corruption.
+    pub fn commit_copies(&mut self, copy_count: u64) -> Result<(), StorageError> {
+        assert!(copy_count > 0, "a commit needs a copy");
         self.poison.check_usable(self.directory.get_path())?;
         if self.pending.is_empty() {
             return Ok(());
         }
-        let result = self.write_pending_records();
+        let result = self.write_pending_records(copy_count);
         self.poison.record_result(result)
     }
 
@@ -121,32 +128,41 @@ impl Wal {
         self.slots.iter().filter(|slot| slot.end_record_number > self.released_before).map(|slot| slot.length).sum()
     }
 
-    fn write_pending_records(&mut self) -> Result<(), StorageError> {
+    fn write_pending_records(&mut self, copy_count: u64) -> Result<(), StorageError> {
         // The last page of a file is reserved for a frame without records that persists the release boundary.
-        let required_bytes = (frame::HEADER_BYTES + self.pending.len() + PAGE_BYTES) as u64;
+        let frame_bytes = (frame::HEADER_BYTES + self.pending.len()).next_multiple_of(PAGE_BYTES) as u64;
+        let required_bytes = copy_count * frame_bytes + PAGE_BYTES as u64;
         if self.write_offset > 0 && self.write_offset + required_bytes > self.slots[self.slot_index].length {
             self.switch_slot()?;
         }
-        self.write_frame(true)?;
-        assert_eq!(self.durable_record_number, self.next_record_number, "a commit leaves records unwritten");
+        self.write_frames(true, copy_count)?;
+        assert!(self.durable_record_number >= self.next_record_number, "a commit leaves records unwritten");
+        self.next_record_number = self.durable_record_number;
         self.pending.clear();
         Ok(())
     }
 
-    fn write_frame(&mut self, has_records: bool) -> Result<(), StorageError> {
-        let (payload, end_record_number) = match has_records {
-            true => (&self.pending[..], self.next_record_number),
-            false => (&[][..], self.durable_record_number),
+    fn write_frames(&mut self, has_records: bool, copy_count: u64) -> Result<(), StorageError> {
+        let (payload, record_count) = match has_records {
+            true => (&self.pending[..], self.next_record_number - self.durable_record_number),
+            false => (&[][..], 0),
         };
-        let first_record_number = self.durable_record_number;
-        let frame = encode_frame(self.salt, self.next_frame_number, first_record_number, self.released_before, payload);
+        let encode_copy = |index: u64| {
+            let first_record_number = self.durable_record_number + index * record_count;
+            encode_frame(self.salt, self.next_frame_number + index, first_record_number, self.released_before, payload)
+        };
+        let mut frames = encode_copy(0);
+        for index in 1..copy_count {
+            frames.extend(encode_copy(index));
+        }
+        let end_record_number = self.durable_record_number + copy_count * record_count;
         let slot = &mut self.slots[self.slot_index];
-        slot.file.write_at(self.write_offset, &frame)?;
+        slot.file.write_at(self.write_offset, &frames)?;
         slot.file.sync_data()?;
-        self.write_offset += frame.len() as u64;
+        self.write_offset += frames.len() as u64;
         slot.length = slot.length.max(self.write_offset);
         slot.end_record_number = end_record_number;
-        self.next_frame_number += 1;
+        self.next_frame_number += copy_count;
         self.durable_record_number = end_record_number;
         self.durable_released_before = self.released_before;
         Ok(())
@@ -156,7 +172,7 @@ impl Wal {
         if self.find_free_slot(self.durable_released_before).is_none()
             && self.find_free_slot(self.released_before).is_some()
         {
-            self.write_frame(false)?;
+            self.write_frames(false, 1)?;
         }
         self.slot_index = match self.find_free_slot(self.durable_released_before) {
             Some(slot_index) => slot_index,

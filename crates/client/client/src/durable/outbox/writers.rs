@@ -49,12 +49,9 @@ pub(super) fn run_log_writer(shared: &SharedOutbox, mut wal: Wal) -> Result<(), 
             wal.release_before(snapshot_record_number);
         }
         let bytes = codec::encode_versioned(FORMAT_VERSION, &records);
-        let record_number = wal.get_next_record_number();
-        for _ in 0..COMMIT_COPY_COUNT {
-            wal.append_record(&bytes)?;
-            retry_while_full(shared, StorageError::is_retryable, || wal.commit_records())?;
-            written_bytes += bytes.len().next_multiple_of(PAGE_BYTES);
-        }
+        let record_number = wal.append_record(&bytes)?;
+        retry_while_full(shared, StorageError::is_retryable, || wal.commit_copies(COMMIT_COPY_COUNT as u64))?;
+        written_bytes += COMMIT_COPY_COUNT * bytes.len().next_multiple_of(PAGE_BYTES);
 
         let mut contents = shared.contents.lock();
         contents.durable_change = change;
