@@ -129,8 +129,13 @@ impl ForecastInput<'_> {
         self.logged_at.add_ms(self.registry.parameters.anchor_delay_ms.saturating_mul(3) / 2)
     }
 
+    /// A node that does not vote may not relay either.
+    fn is_excluded(&self, node: NodeId) -> bool {
+        self.progress.silent_nodes.contains(&node) || self.health.non_voting_satellites.contains(&node)
+    }
+
     fn get_outage_probability(&self, node: NodeId) -> f64 {
-        if self.progress.silent_nodes.contains(&node) || self.health.unreliable_satellites.contains(&node) {
+        if self.is_excluded(node) || self.health.unreliable_satellites.contains(&node) {
             1.0
         } else {
             self.health.get_node(node).outage_probability
@@ -142,7 +147,7 @@ impl ForecastInput<'_> {
     }
 
     fn create_topology(&self, contacts: impl IntoIterator<Item = Contact>) -> Topology {
-        let is_available = |node: &NodeId| !self.progress.silent_nodes.contains(node);
+        let is_available = |node: &NodeId| !self.is_excluded(*node);
         let satellites = self.registry.committee.members.iter().map(|member| member.id).filter(is_available);
         let centers = self.registry.list_active_centers();
         Topology::new(&ContactPlan::new(contacts), satellites, centers, self.registry.parameters.has_wan)

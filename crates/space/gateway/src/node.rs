@@ -3,9 +3,7 @@
 use crate::accounting::{Accounting, list_receipt_messages};
 use crate::pass_log::PassLog;
 use crate::validator_feed::ValidatorFeed;
-use crate::vote_status::{
-    list_blocks_in_flight, list_last_vote_heights, list_non_voting_satellites, read_vote_progress,
-};
+use crate::vote_status::{VoteMonitor, list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
 use orbital_command::courier::{SessionKind, Source, UploadError};
 use orbital_protocol::gateway::GatewayStatus;
@@ -25,6 +23,7 @@ pub struct GatewayNode {
     accounting: Accounting,
     feed: ValidatorFeed,
     pass_log: PassLog,
+    vote_monitor: VoteMonitor,
     wan_deadline: Option<MissionTime>,
     unreadable_records: Vec<UnreadableRecord>,
 }
@@ -45,6 +44,7 @@ impl GatewayNode {
             unreadable_records: records.into_unreadable_records(),
             accounting,
             pass_log,
+            vote_monitor: VoteMonitor::default(),
             relay,
             sequencer,
         }
@@ -109,6 +109,7 @@ impl GatewayMachine for GatewayNode {
         self.relay.process_input(now);
         let heard_satellites = self.relay.take_heard_satellites();
         self.pass_log.observe_passes(now, self.relay.get_plans().get_current_plan(), heard_satellites);
+        self.vote_monitor.observe_votes(now, self.relay.get_replica());
         let sequencer_messages = self.sequencer.poll_messages(now, self.relay.get_replica_mut());
         let mut wan_messages: Vec<_> =
             sequencer_messages.into_iter().map(|(peer, message)| (peer, WanMessage::Sequencer(message))).collect();
@@ -211,7 +212,7 @@ impl GatewayMachine for GatewayNode {
         LinkReport {
             passes: self.pass_log.list_passes(now, self.relay.get_plans().get_current_plan()),
             last_heard_at: self.pass_log.get_last_heard_times().clone(),
-            non_voting_satellites: list_non_voting_satellites(self.relay.get_replica(), now),
+            non_voting_satellites: self.vote_monitor.list_non_voting_satellites(now, self.relay.get_replica()),
             connected_gateways: self.relay.list_peers().filter(|peer| peer.is_center()).collect(),
             unsent_image_bytes: self.relay.get_courier().list_unsent_image_bytes(),
         }

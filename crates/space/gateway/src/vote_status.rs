@@ -12,6 +12,7 @@ const VOTE_TIMEOUT_MS: u64 = 18 * 3_600_000;
 /// flight span about two sweeps on any plan.
 const VOTE_LAG_FACTOR: u64 = 2;
 const MIN_VOTE_LAG: u64 = 16;
+const VOTE_CHECK_INTERVAL_MS: u64 = 60_000;
 
 /// The final head and the blocks above it up to the tip, by height.
 struct TipChain(Vec<BlockId>);
@@ -22,9 +23,8 @@ impl TipChain {
         Self([final_head].into_iter().chain(replica.list_tip_chain().map(|(block, _)| block.id)).collect())
     }
 
-    /// A block below the final head cannot be compared, and is not excluded.
-    fn excludes_block(&self, block: &BlockId) -> bool {
-        block.height.checked_sub(self.0[0].height).is_some_and(|index| self.0.get(index as usize) != Some(block))
+    fn get_block(&self, height: u64) -> Option<&BlockId> {
+        self.0.get(height.checked_sub(self.0[0].height)? as usize)
     }
 }
 
@@ -37,7 +37,7 @@ fn list_view_votes(replica: &Replica, phase: Phase) -> impl Iterator<Item = (Nod
 /// Lists the satellites whose newest vote in the replica's view is for a block of `chain` at `height` or above.
 fn list_voters(replica: &Replica, chain: &TipChain, phase: Phase, height: u64) -> impl Iterator<Item = NodeId> {
     list_view_votes(replica, phase)
-        .filter(move |(_, block)| block.height >= height && !chain.excludes_block(block))
+        .filter(move |(_, block)| block.height >= height && chain.get_block(block.height) == Some(block))
         .map(|(voter, _)| voter)
 }
 
@@ -103,24 +103,46 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         commit_voters: collect_voters(Phase::Commit),
         witness_voters: collect_voters(Phase::Witness),
         has_witness_votes: replica.is_view_witnessable(),
-        silent_nodes: list_non_voting_satellites(replica, now)
+        silent_nodes: list_lagging_satellites(replica, now)
             .into_iter()
             .chain(registry.list_active_centers().filter(is_cut_off))
             .collect(),
     }
 }
 
-/// Lists the satellites that have long not voted, and those that vote for blocks outside this gateway's chain.
-pub fn list_non_voting_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
-    let committee = &replica.get_final_state().registry.committee;
-    let lagging = list_lagging_satellites(replica, now);
-    let chain = TipChain::from_replica(replica);
-    let votes = Phase::ALL.into_iter().flat_map(|phase| list_view_votes(replica, phase));
-    let diverging = votes.filter(|(_, block)| chain.excludes_block(block)).map(|(voter, _)| voter);
-    let satellites = BTreeSet::from_iter(diverging.chain(lagging.iter().copied()));
-    // If no quorum would remain, this gateway's chain is the one that diverges or lags.
-    let has_quorum = satellites.len() + committee.get_quorum_size() <= committee.members.len();
-    if has_quorum { Vec::from_iter(satellites) } else { lagging }
+/// Remembers the satellites that vote for blocks outside this gateway's chain. Their votes never count, and cannot be
+/// compared any more once the final head has passed them.
+#[derive(Default)]
+pub(crate) struct VoteMonitor {
+    /// A satellite leaves this set with its next vote for a block of the chain, or with a view change.
+    diverging_satellites: BTreeSet<NodeId>,
+    checked_at: MissionTime,
+}
+
+impl VoteMonitor {
+    pub fn observe_votes(&mut self, now: MissionTime, replica: &Replica) {
+        if now.0.abs_diff(self.checked_at.0) < VOTE_CHECK_INTERVAL_MS {
+            return;
+        }
+        self.checked_at = now;
+        let chain = TipChain::from_replica(replica);
+        let is_diverging = |(voter, block): &(NodeId, BlockId)| match chain.get_block(block.height) {
+            Some(own_block) => own_block != block,
+            None => self.diverging_satellites.contains(voter),
+        };
+        self.diverging_satellites =
+            list_view_votes(replica, Phase::Prepare).filter(is_diverging).map(|(voter, _)| voter).collect();
+    }
+
+    /// Lists the diverging satellites, and those that have long not voted.
+    pub fn list_non_voting_satellites(&self, now: MissionTime, replica: &Replica) -> Vec<NodeId> {
+        let committee = &replica.get_final_state().registry.committee;
+        let lagging = list_lagging_satellites(replica, now);
+        let satellites = BTreeSet::from_iter(self.diverging_satellites.iter().chain(&lagging).copied());
+        // If no quorum would remain, this gateway's chain is the one that diverges.
+        let has_quorum = satellites.len() + committee.get_quorum_size() <= committee.members.len();
+        if has_quorum { Vec::from_iter(satellites) } else { lagging }
+    }
 }
 
 fn list_lagging_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {

@@ -77,8 +77,8 @@ fn count_no_vote_for_forged_block() {
     let scenario = create_scenario(&[(2.0, CENTER, 4)], vec![fault]);
     let options = SimulationOptions { byzantine_behavior: ByzantineBehavior::Hostile, ..SimulationOptions::default() };
     let mut simulation = Simulation::new(&scenario, &options);
-    let (progress, forecast) = forecast_at_hour(&mut simulation, &scenario, 2.001);
-    assert_eq!(progress.silent_nodes, [NodeId(2)]);
+    assert_eq!(assess_at_hour(&mut simulation, &scenario, 2.0).non_voting_satellites, [NodeId(2)]);
+    let (_, forecast) = forecast_at_hour(&mut simulation, &scenario, 2.001);
     assert_eq!(forecast_at_hour(&mut simulation, &scenario, 2.24).0.witness_voters, [NodeId(1)]);
     let actual_s = simulation.finish_without_violation().commands[0].root_final_s.unwrap();
     let period = forecast.root_final.expected.unwrap()..=forecast.root_final.late.unwrap();
