@@ -40,8 +40,10 @@ fn has_stored_heartbeat(data: &ReleasedData, satellite: u16) -> bool {
 fn apply_outage_beside_released_center_and_satellites() {
     let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: false.into() };
     let data = &fleet.data;
-    write_passes(data, "plan.ionrc", (0..1_500).map(|slot| (slot, 1001 + slot / 4 % 2)));
-    std::fs::copy(data.get_path("plan.ionrc"), data.get_path("offered.ionrc")).unwrap();
+    let planned_slots = (0..1_500).map(|slot| (slot, 1001 + slot / 4 % 2));
+    let added_slots = [(1_200, 1002)];
+    write_passes(data, "plan.ionrc", planned_slots.clone());
+    write_passes(data, "offered.ionrc", planned_slots.chain(added_slots));
     fleet.run_client("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 240");
     // The released client cannot read the state file of a current one.
     let mut copy = Command::new("cp");
@@ -63,7 +65,7 @@ fn apply_outage_beside_released_center_and_satellites() {
     fleet.execute_burns();
 
     // The released client numbers its change above the notices, and the service's next change must still apply after it.
-    write_passes(data, "added.ionrc", [(1_200, 1002)].into_iter());
+    write_passes(data, "added.ionrc", added_slots.into_iter());
     fleet.run_json("plan update --add added.ionrc --as released-planner --center 1002");
     assert_eq!(count_passes(&fleet, 1002), 61);
     data.run_json("plan outage 1002 --from 360000 --duration 10h --as planner --timeout 120s");
