@@ -85,6 +85,7 @@ the gate's process, and the socket held half a second. With Linux's default `rme
 | Nobody counts those drops | The socket's row in `/proc/net/udp`, every second and at the stop | `SO_RXQ_OVFL` reports a drop only with the next datagram, so the end of a pass stays silent. `SO_MEMINFO` needs `unsafe`. |
 | SIGTERM discards unread input | The socket connects to itself, so the kernel refuses new datagrams and keeps the buffered ones. TCP is read until it pauses. | Reading until the buffer is empty never ends under load |
 | A consumer is cut off after 4,096 packets, and packets without one vanish | 64 MiB per consumer, and a count | Storing packets for an absent consumer: it would show old telemetry as current |
+| A TCP replay at 1.3 million packets/s filled the outbox's memory, and 504,516 of 5.5 million packets got no digest | The sender waits for the flush, for 10 s at most | Waiting without a limit: a full disk would stop telemetry |
 | 4,096 digests per round trip | Eight submissions in flight, as one stream. The division depends only on the entries, so a restart finds each again, and the disk format is unchanged. | A sliding window: a telecommand needs a moment with nothing in flight |
 
 ## Other centers

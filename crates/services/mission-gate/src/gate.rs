@@ -30,8 +30,10 @@ use tokio_util::sync::CancellationToken;
 /// Telemetry packets per port that wait for the sync of their digests. While the disk stalls, a port passes on this many
 /// per `MAX_FORWARD_DELAY`, which must exceed a center's load.
 const FORWARD_QUEUE_LENGTH: usize = 8192;
-/// A slow or full disk delays telemetry by no more than this.
+/// How long a packet waits for the sync of its digest.
 const MAX_FORWARD_DELAY: Duration = Duration::from_millis(250);
+/// How long a TCP sender of telemetry waits for a disk that frees no memory, before its packets get no digest.
+const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a gate that is told to stop waits for its TCP consumers, and then for the receipts of its queue.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the gate waits for the current root head before it opens its ports without it.
@@ -287,7 +289,14 @@ impl MissionGate {
         held_packets: mpsc::Sender<HeldPacket>,
         log_event: &dyn Fn(&GateEvent),
     ) {
+        let outbox = &self.queue.outbox;
+        let has_disk_stalled = Cell::new(false);
         let handle_arrival = async |arrival, source| {
+            if outbox.has_memory_capacity() {
+                has_disk_stalled.set(false);
+            } else if matches!(input, Input::Tcp(_)) && !has_disk_stalled.get() {
+                has_disk_stalled.set(timeout(DISK_STALL_TIMEOUT, outbox.wait_for_memory_capacity()).await.is_err());
+            }
             // In a TCP stream it would destroy the boundaries of all later packets.
             let is_forwarded =
                 matches!((&arrival, port.output), (Arrival::Packet(_), Some(_)) | (_, Some(Endpoint::Udp(_))));

@@ -24,11 +24,13 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Duration;
 use tokio::sync::Notify;
 
 const FORMAT_VERSION: u8 = 1;
 /// Bounds memory while the disk accepts no write: 60 s of 20,000 digests per second.
 const MAX_RECENT_BYTES: usize = 40 << 20;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct OutboxLimits {
@@ -245,6 +247,22 @@ impl Outbox {
 
     pub async fn wait_until_durable(&self, change: ChangeNumber) -> Result<(), OutboxError> {
         self.wait_for_value(|contents| (contents.durable_change >= change).then_some(())).await
+    }
+
+    /// Returns `false` while so many entries wait for the disk that a further one may be refused.
+    pub fn has_memory_capacity(&self) -> bool {
+        self.shared.contents.lock().recent_bytes + MAX_SUBMISSION_BYTES <= MAX_RECENT_BYTES
+    }
+
+    /// Waits until [`Self::has_memory_capacity`], for a caller that appends faster than the disk writes.
+    pub async fn wait_for_memory_capacity(&self) -> Result<(), OutboxError> {
+        while !self.has_memory_capacity() {
+            // Only a commit starts the next flush.
+            let ((), change) = self.update_contents(|_| {});
+            self.wait_until_durable(change).await?;
+            tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Waits until every entry that was appended before the call has a receipt.

@@ -142,3 +142,16 @@ async fn refuse_entries_only_while_pending_ones_fill_the_limit() {
     wait_for_contents(&outbox, |contents| contents.segments.values().sum::<u64>() <= SMALL_LIMITS.max_disk_bytes).await;
     assert!(outbox.take_discarded_count() > 2_000);
 }
+
+#[tokio::test]
+async fn accept_entries_again_once_a_burst_has_left_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let outbox = Outbox::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap();
+    let entry = Entry::OperatorAction { bytes: create_content(0) };
+    let append_entry = |contents: &mut OutboxContents| contents.append_entry(entry.clone());
+    // The first commit starts a flush that the burst can miss.
+    outbox.wait_until_durable(outbox.update_contents(append_entry).1).await.unwrap();
+    outbox.update_contents(|contents| while append_entry(contents).is_ok() {});
+    tokio::time::timeout(Duration::from_secs(60), outbox.wait_for_memory_capacity()).await.unwrap().unwrap();
+    outbox.update_contents(append_entry).0.unwrap();
+}
