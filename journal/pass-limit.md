@@ -17,7 +17,7 @@ of each message kind in every large pass.
 |---|---|
 | Stop those too | Rejected. It would delay a burn by hours to save 3% of the link, and make a large image take five times as many passes. |
 | Beyond the limit, send only overdue commands that end within 12 hours | `ten-byzantine` still had 286 kB, since its whole backlog ends at once. |
-| **The same, unless the target has ignored an untimed one in two passes** | See `docs/performance.md`. |
+| **The same, unless the target has ignored an untimed one in two passes** | 199,978 bytes in `ten-byzantine`, 196 kB in `short`, 186 in `no-quorum` and 185 in `one-way`. The first is below the target by chance. |
 
 The price is in `no-quorum`. Its p99 wait rises from 21.08 to 21.60 h (25.40 h at 10e8ad4), and that for acceptance from 25.2 to 28.0 h, probably because
 a satellite that returns during a pass finds the budget spent. No other bundled scenario's p99 wait changes.
