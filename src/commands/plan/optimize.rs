@@ -164,7 +164,7 @@ fn print_report(report: &OptimizeReport, miss_probability: f64) {
         ("Root proof, as planned", baseline.as_planned, optimized.as_planned),
         (&miss_label, baseline.with_misses, optimized.with_misses),
         ("Root proof, one satellite dead", baseline.with_dead_satellite, optimized.with_dead_satellite),
-        ("Root proof, one station lost", baseline.with_lost_station, optimized.with_lost_station),
+        ("Root proof, misses, station lost", baseline.with_lost_station, optimized.with_lost_station),
         ("On board, as planned", baseline.on_board, optimized.on_board),
     ] {
         let percent = 100.0 * (after.p99_s - before.p99_s) / before.p99_s;

@@ -32,7 +32,7 @@ pub struct WaitReport {
     pub with_misses: WaitPercentiles,
     /// The percentiles of all trials together, each with another satellite dead.
     pub with_dead_satellite: WaitPercentiles,
-    /// The percentiles of all trials together, each with another station lost and no pass rebooked.
+    /// The percentiles of all trials together, each with one station lost, other passes missed and none rebooked.
     pub with_lost_station: WaitPercentiles,
     /// The wait as planned until the target satellite has the command.
     pub on_board: WaitPercentiles,
@@ -94,16 +94,19 @@ impl WaitModel<'_> {
     }
 
     pub fn measure_waits_with_misses(&self, links: &[Link]) -> WaitPercentiles {
-        let trial_count = TRIAL_PASS_COUNT.div_ceil(links.len().max(1)).min(MAX_MISS_TRIAL_COUNT);
+        let trial_count = compute_trial_count(links.len());
         self.run_trials(links, trial_count, |trial, link| link.is_missed(trial as u64, self.miss_probability))
     }
 
     fn measure_waits_with_lost_station(&self, passes: &[Pass]) -> WaitPercentiles {
-        let waits_s = self.fleet.get_centers().par_iter().flat_map_iter(|&center| {
-            let remaining: Vec<Pass> = passes.iter().filter(|pass| pass.peer != center).copied().collect();
-            self.list_waits(&self.fleet.create_links(&remaining), Milestone::RootFinal)
-                .into_iter()
-                .take(EARLY_SUBMISSION_COUNT)
+        let centers = self.fleet.get_centers();
+        let trial_count = compute_trial_count(passes.len()).next_multiple_of(centers.len());
+        let waits_s = (0..trial_count).into_par_iter().flat_map_iter(|trial| {
+            let remaining =
+                Vec::from_iter(passes.iter().filter(|pass| pass.peer != centers[trial % centers.len()]).copied());
+            let mut links = self.fleet.create_links(&remaining);
+            links.retain(|link| !link.is_missed(trial as u64, self.miss_probability));
+            self.list_waits(&links, Milestone::RootFinal).into_iter().take(EARLY_SUBMISSION_COUNT)
         });
         WaitPercentiles::from_waits(waits_s.collect())
     }
@@ -143,4 +146,8 @@ impl WaitModel<'_> {
         };
         self.list_submission_times().zip(self.fleet.get_satellites().iter().cycle()).map(compute_wait).collect()
     }
+}
+
+fn compute_trial_count(pass_count: usize) -> usize {
+    TRIAL_PASS_COUNT.div_ceil(pass_count.max(1)).min(MAX_MISS_TRIAL_COUNT)
 }

@@ -244,7 +244,14 @@ impl<'a> Step<'a> {
         let create_exchange = |(order, satellite): (usize, usize)| {
             let start_ms =
                 problem.duration_ms + ((order + 1) as f64 * self.ideal.pass_interval_ms).min(DAY_MS as f64) as u32;
-            Exchange { satellite: satellite as u16, start_ms, end_ms: start_ms + 1, crosslink: None, sign: 1 }
+            Exchange {
+                satellite: satellite as u16,
+                antenna: 0,
+                start_ms,
+                end_ms: start_ms + 1,
+                crosslink: None,
+                sign: 1,
+            }
         };
         let get_announcement_ms = |pass: &Pass| {
             let time = if self.draft.is_in_force(pass) { self.history.get_booking(pass)?.0 } else { self.input.now };

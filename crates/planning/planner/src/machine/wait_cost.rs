@@ -145,7 +145,7 @@ mod tests {
                 let satellite = if index < 40 { random.random_range(0..7) } else { (index % 7) as u16 };
                 // The last exchanges are simultaneous, so no later submission adds to the cost.
                 let start_ms = (index * 1000 + random.random_range(0..1000)).min(40_000);
-                Exchange { satellite, start_ms, end_ms: start_ms + 1, crosslink: None, sign: 1 }
+                Exchange { satellite, antenna: 0, start_ms, end_ms: start_ms + 1, crosslink: None, sign: 1 }
             };
             let exchanges: Vec<Exchange> = (0..47).map(create_exchange).collect();
             let mut expected = [0.0; 2];

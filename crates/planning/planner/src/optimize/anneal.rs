@@ -14,9 +14,11 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::time::{Duration, Instant};
 
-/// The weights of the sweep under misses and of the trip to the target, beside a weight of 1 for the sweep as planned.
-/// The best pair depends on the fleet, so the chains take them in turn.
-const WEIGHTS: [[f64; 2]; 4] = [[1.0, 1.0], [0.5, 0.3], [2.0, 1.0], [1.0, 2.0]];
+/// The weights of the sweep as planned, under misses and without one station, and of the trip to the target. The best
+/// ones depend on the fleet, so the chains take them in turn.
+const WEIGHTS: [[f64; 4]; 4] = [[1.5, 1.0, 0.5, 1.0], [2.0, 0.5, 0.5, 0.5], [1.0, 1.0, 0.5, 1.0], [2.5, 1.0, 0.5, 1.0]];
+/// Of more stations, only those with the most opportunities are assumed to fail. The others have a small share.
+const MAX_LOST_STATION_COUNT: usize = 8;
 /// The first and the last temperature, per unit of weight.
 const TEMPERATURES: [f64; 2] = [27.0, 1.7];
 /// The first and the last penalty for the square of a radio's excess passes, per unit of weight.
@@ -29,8 +31,6 @@ const PRICE_RATE: f64 = 130.0;
 /// A greater change in one batch, in penalties, makes the prices oscillate.
 const MAX_PRICE_STEP: f64 = 0.3;
 const CALIBRATION_INTERVAL: f64 = 0.01;
-/// Per unit of weight, times the number of satellites. Four times as much gains little more when a station is lost.
-const CROWDING_COST: f64 = 150.0;
 
 /// The search ends after `move_count` moves or at the time limit. It cools by whichever is further along.
 pub(super) struct Effort {
@@ -44,8 +44,6 @@ pub(super) struct Chain<'a> {
     coverages: Vec<Coverage>,
     kept: &'a KeptBookings,
     moved_counts: MovedCounts,
-    /// The cost of two passes that are close together at one station.
-    crowding_cost: f64,
     total_weight: f64,
     /// Per satellite radio, the cost of one pass.
     prices: Vec<f64>,
@@ -63,27 +61,29 @@ impl<'a> Chain<'a> {
     ) -> Self {
         let satellite_count = usize::from(problem.satellite_count);
         let quorum_size = model.fleet.quorum_size;
-        let [miss_weight, trip_weight] = WEIGHTS[index % WEIGHTS.len()];
-        let total_weight = 1.0 + miss_weight + trip_weight;
-        let criteria = [
-            (Criterion::create_as_planned(satellite_count, quorum_size), 1.0),
-            (Criterion::create_with_misses(satellite_count, quorum_size, model.miss_probability), miss_weight),
-            // Any satellite can be the target, so the trip is a sweep of nearly all of them.
-            (Criterion::create_as_planned(satellite_count, satellite_count - satellite_count / 16), trip_weight),
+        let weights @ [planned_weight, miss_weight, outage_weight, trip_weight] = WEIGHTS[index % WEIGHTS.len()];
+        let lost_antennas = Vec::from_iter(problem.list_antennas().into_iter().take(MAX_LOST_STATION_COUNT).map(Some));
+        // Any satellite can be the target, so the trip is a sweep of nearly all of them.
+        let trip_size = satellite_count - satellite_count / 16;
+        let terms: [(Criterion, f64, &[Option<u16>]); 4] = [
+            (Criterion::create_as_planned(satellite_count, quorum_size), planned_weight, &[None]),
+            (Criterion::create_with_misses(satellite_count, quorum_size, model.miss_probability), miss_weight, &[None]),
+            (Criterion::create_with_lost_station(satellite_count, quorum_size), outage_weight, &lost_antennas),
+            (Criterion::create_as_planned(satellite_count, trip_size), trip_weight, &[None]),
         ];
         let mut last_submit_ms = model.submissions.end.get_ms_since(model.submissions.start) as u32;
         if !model.fleet.has_witness_votes {
             // A coverage measures one sweep, and the last command needs a second one.
             last_submit_ms = last_submit_ms.midpoint(problem.duration_ms);
         }
-        let create_coverage = |(criterion, weight)| Coverage::new(criterion, weight, satellite_count, last_submit_ms);
+        let create_coverage =
+            |(criterion, weight, cases)| Coverage::new(criterion, weight, cases, satellite_count, last_submit_ms);
         Self {
             schedule: Schedule::new(problem, baseline),
-            coverages: criteria.into_iter().filter(|(_, weight)| *weight > 0.0).map(create_coverage).collect(),
+            coverages: terms.map(create_coverage).into(),
             kept,
             moved_counts: MovedCounts::default(),
-            crowding_cost: CROWDING_COST * total_weight / satellite_count as f64,
-            total_weight,
+            total_weight: weights.iter().sum(),
             prices: vec![0.0; 2 * satellite_count],
             random: SmallRng::seed_from_u64(seed.rotate_left(32) ^ index as u64),
         }
@@ -145,7 +145,6 @@ impl<'a> Chain<'a> {
             return self.schedule.revert_changes();
         };
         let mut cost_change = self.compute_budget_change(penalty);
-        cost_change += self.crowding_cost * f64::from(self.schedule.compute_crowding_change());
         let exchanges = self.schedule.get_changed_exchanges();
         for coverage in &mut self.coverages {
             cost_change += coverage.apply_exchanges(exchanges);

@@ -7,7 +7,7 @@
 use crate::search::Exchange;
 use std::ops::Range;
 
-const CELL_MS: u32 = 60_000;
+const MINUTE_MS: u32 = 60_000;
 const LANE_COUNT: usize = 32;
 /// The strength of an exchange is roughly proportional to the negative logarithm of its probability of failure.
 const DIRECT_STRENGTH: i8 = 3;
@@ -28,6 +28,8 @@ pub(super) struct Criterion {
     max_slope: i16,
     /// Makes the cost of one lost exchange independent of the size of the fleet.
     scale: f64,
+    /// The resolution of submission times.
+    cell_ms: u32,
 }
 
 impl Criterion {
@@ -43,7 +45,15 @@ impl Criterion {
             free_load: (unit * (spare_count + 1.0 - width).max(0.0)) as i16,
             max_slope: (unit * width * 3.0) as i16,
             scale: 2.0 / (unit * unit * width),
+            cell_ms: MINUTE_MS,
         }
+    }
+
+    /// The quorum has a margin for the misses and dead satellites that coincide with an outage. The cells are coarse,
+    /// because each station adds a case.
+    pub fn create_with_lost_station(satellite_count: usize, quorum: usize) -> Self {
+        let criterion = Self::create_as_planned(satellite_count, quorum + (satellite_count - quorum) * 3 / 10);
+        Self { late_share: 0.07, cell_ms: 4 * MINUTE_MS, scale: 4.0 * criterion.scale, ..criterion }
     }
 
     /// The load is the logarithm of the Chernoff bound on the probability that fewer than `quorum` votes arrive.
@@ -64,6 +74,7 @@ impl Criterion {
             free_load: (late_load - width).max(0.0) as i16,
             max_slope: (width * 3.0) as i16,
             scale: 2.0 / (unit * width),
+            cell_ms: MINUTE_MS,
         }
     }
 
@@ -87,29 +98,45 @@ struct LoadChunk([i16; LANE_COUNT]);
 #[repr(align(32))]
 struct StrengthChunk([i8; LANE_COUNT]);
 
-/// The loads of one criterion, with one cell per minute of submission time.
+/// The loads of one criterion, in one or more cases. These share a target wait, so the worst case has most of the cost.
 pub(super) struct Coverage {
     criterion: Criterion,
     weight: f64,
     target_wait_ms: u32,
     cell_count: usize,
+    cases: Vec<StationCase>,
+}
+
+/// The loads with all stations, or without one.
+struct StationCase {
+    lost_antenna: Option<u16>,
     loads: Vec<LoadChunk>,
     /// Per satellite and cell, the total strength of the exchanges that cover it.
     strengths: Vec<StrengthChunk>,
 }
 
 impl Coverage {
-    /// Call [`Self::calibrate_target`] before any other method.
-    pub fn new(criterion: Criterion, weight: f64, satellite_count: usize, last_submit_ms: u32) -> Self {
-        let cell_count = (last_submit_ms / CELL_MS) as usize + 1;
+    /// Each of `lost_antennas` is a case. Call [`Self::calibrate_target`] before any other method.
+    pub fn new(
+        criterion: Criterion,
+        weight: f64,
+        lost_antennas: &[Option<u16>],
+        satellite_count: usize,
+        last_submit_ms: u32,
+    ) -> Self {
+        let cell_count = (last_submit_ms / criterion.cell_ms) as usize + 1;
         let chunk_count = cell_count.div_ceil(LANE_COUNT);
+        let create_case = |&lost_antenna| StationCase {
+            lost_antenna,
+            loads: vec![LoadChunk([0; LANE_COUNT]); chunk_count],
+            strengths: vec![StrengthChunk([0; LANE_COUNT]); chunk_count * satellite_count],
+        };
         Self {
             criterion,
             weight,
             target_wait_ms: 0,
             cell_count,
-            loads: vec![LoadChunk([0; LANE_COUNT]); chunk_count],
-            strengths: vec![StrengthChunk([0; LANE_COUNT]); chunk_count * satellite_count],
+            cases: lost_antennas.iter().map(create_case).collect(),
         }
     }
 
@@ -117,11 +144,11 @@ impl Coverage {
     pub fn calibrate_target(&mut self, exchanges: &[Exchange]) {
         let mut low_ms = 0;
         let mut high_ms = MAX_WAIT_MS;
-        while high_ms - low_ms > CELL_MS / 8 {
+        while high_ms - low_ms > MINUTE_MS / 8 {
             let middle_ms = low_ms.midpoint(high_ms);
             self.rebuild_loads(exchanges, middle_ms);
             let late_count = self.list_loads().filter(|&load| load > self.criterion.late_load).count();
-            if late_count as f64 > self.criterion.late_share * self.cell_count as f64 {
+            if late_count as f64 > self.criterion.late_share * (self.cell_count * self.cases.len()) as f64 {
                 low_ms = middle_ms;
             } else {
                 high_ms = middle_ms;
@@ -131,15 +158,17 @@ impl Coverage {
     }
 
     fn rebuild_loads(&mut self, exchanges: &[Exchange], target_wait_ms: u32) {
-        let satellite_count = (self.strengths.len() / self.loads.len()) as i16;
         self.target_wait_ms = target_wait_ms;
-        self.loads.fill(LoadChunk([self.criterion.satellite_loads[0] * satellite_count; LANE_COUNT]));
-        self.strengths.fill(StrengthChunk([0; LANE_COUNT]));
+        for case in &mut self.cases {
+            let satellite_count = (case.strengths.len() / case.loads.len()) as i16;
+            case.loads.fill(LoadChunk([self.criterion.satellite_loads[0] * satellite_count; LANE_COUNT]));
+            case.strengths.fill(StrengthChunk([0; LANE_COUNT]));
+        }
         self.apply_exchanges(exchanges);
     }
 
     fn list_loads(&self) -> impl Iterator<Item = i16> {
-        self.loads.iter().flat_map(|chunk| chunk.0).take(self.cell_count)
+        self.cases.iter().flat_map(|case| case.loads.iter().flat_map(|chunk| chunk.0).take(self.cell_count))
     }
 
     /// Returns the change of the cost.
@@ -153,7 +182,7 @@ impl Coverage {
 
     #[inline(always)]
     fn get_covered_cells(&self, exchange: &Exchange) -> Range<usize> {
-        let get_cell = |time_ms: u32| (time_ms.div_ceil(CELL_MS) as usize).min(self.cell_count);
+        let get_cell = |time_ms: u32| (time_ms.div_ceil(self.criterion.cell_ms) as usize).min(self.cell_count);
         get_cell(exchange.start_ms.saturating_sub(self.target_wait_ms))..get_cell(exchange.end_ms)
     }
 }
@@ -176,34 +205,36 @@ fn update_loads<const IS_REVERT: bool>(coverage: &mut Coverage, exchanges: &[Exc
         let strength = if exchange.crosslink.is_some() { RELAYED_STRENGTH } else { DIRECT_STRENGTH };
         let step = i16::from(strength * if IS_REVERT { -exchange.sign } else { exchange.sign });
         let chunks = cells.start / LANE_COUNT..cells.end.div_ceil(LANE_COUNT);
-        let row = &mut coverage.strengths[usize::from(exchange.satellite) * coverage.loads.len()..];
-        let mut offset = ((cells.start % LANE_COUNT) as u16).wrapping_neg();
-        let length = cells.len() as u16;
-        let mut change = 0_i32;
-        for (loads, strengths) in coverage.loads[chunks.clone()].iter_mut().zip(&mut row[chunks]) {
-            let mut new_loads = *loads;
-            let mut new_strengths = *strengths;
-            for lane in 0..LANE_COUNT {
-                let is_covered = offset.wrapping_add(lane as u16) < length;
-                let old_strength = i16::from(new_strengths.0[lane]);
-                let new_strength = old_strength.wrapping_add(if is_covered { step } else { 0 });
-                let old_load = new_loads.0[lane];
-                let new_load = old_load
-                    .wrapping_sub(get_satellite_load(old_strength))
-                    .wrapping_add(get_satellite_load(new_strength));
-                new_strengths.0[lane] = new_strength as i8;
-                new_loads.0[lane] = new_load;
-                if !IS_REVERT {
-                    change = change.wrapping_add(
-                        criterion.compute_cell_cost(new_load).wrapping_sub(criterion.compute_cell_cost(old_load)),
-                    );
+        for case in coverage.cases.iter_mut().filter(|case| case.lost_antenna != Some(exchange.antenna)) {
+            let row = &mut case.strengths[usize::from(exchange.satellite) * case.loads.len()..];
+            let mut offset = ((cells.start % LANE_COUNT) as u16).wrapping_neg();
+            let length = cells.len() as u16;
+            let mut change = 0_i32;
+            for (loads, strengths) in case.loads[chunks.clone()].iter_mut().zip(&mut row[chunks.clone()]) {
+                let mut new_loads = *loads;
+                let mut new_strengths = *strengths;
+                for lane in 0..LANE_COUNT {
+                    let is_covered = offset.wrapping_add(lane as u16) < length;
+                    let old_strength = i16::from(new_strengths.0[lane]);
+                    let new_strength = old_strength.wrapping_add(if is_covered { step } else { 0 });
+                    let old_load = new_loads.0[lane];
+                    let new_load = old_load
+                        .wrapping_sub(get_satellite_load(old_strength))
+                        .wrapping_add(get_satellite_load(new_strength));
+                    new_strengths.0[lane] = new_strength as i8;
+                    new_loads.0[lane] = new_load;
+                    if !IS_REVERT {
+                        change = change.wrapping_add(
+                            criterion.compute_cell_cost(new_load).wrapping_sub(criterion.compute_cell_cost(old_load)),
+                        );
+                    }
                 }
+                *loads = new_loads;
+                *strengths = new_strengths;
+                offset = offset.wrapping_add(LANE_COUNT as u16);
             }
-            *loads = new_loads;
-            *strengths = new_strengths;
-            offset = offset.wrapping_add(LANE_COUNT as u16);
+            total_change += i64::from(change);
         }
-        total_change += i64::from(change);
     }
     total_change
 }

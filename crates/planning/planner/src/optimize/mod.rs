@@ -215,14 +215,14 @@ fn create_wait_model<'a>(
     Ok(model)
 }
 
-/// Missed passes are the normal case, so their wait weighs most.
+/// The weights give a shorter wait about the same share of the score as a longer one.
 fn compute_score(waits: &WaitReport) -> f64 {
     let terms = [
         (waits.with_misses, 4.0),
-        (waits.as_planned, 2.0),
+        (waits.as_planned, 4.0),
         (waits.with_dead_satellite, 1.0),
-        (waits.with_lost_station, 0.5),
-        (waits.on_board, 1.0),
+        (waits.with_lost_station, 3.0),
+        (waits.on_board, 0.5),
     ];
     // One infinite term must not hide the others.
     terms.iter().map(|(waits, weight)| waits.p99_s.min(1e9) * weight).sum()

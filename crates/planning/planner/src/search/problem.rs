@@ -105,6 +105,13 @@ impl<'a> Problem<'a> {
         &self.radios[usize::from(radio)]
     }
 
+    /// Lists the radios of the stations, in descending order of their opportunities.
+    pub fn list_antennas(&self) -> Vec<u16> {
+        let mut antennas = Vec::from_iter(2 * self.satellite_count..self.radios.len() as u16);
+        antennas.sort_by_key(|&antenna| std::cmp::Reverse(self.get_limits(antenna).slots.len()));
+        antennas
+    }
+
     pub fn is_crosslink(&self, slot: &Slot) -> bool {
         slot.radios[0] >= self.satellite_count
     }

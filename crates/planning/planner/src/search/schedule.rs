@@ -12,6 +12,8 @@ const CROWDING_RADIUS_MS: u32 = 90 * 60_000;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Exchange {
     pub satellite: u16,
+    /// The radio of the station.
+    pub antenna: u16,
     pub start_ms: u32,
     pub end_ms: u32,
     /// `None` for a ground pass.
@@ -208,6 +210,7 @@ impl<'a> Schedule<'a> {
         let satellite_count = self.problem.satellite_count;
         let create_exchange = |satellite: u16, relay: &Slot| Exchange {
             satellite,
+            antenna: slot.radios[1].max(relay.radios[1]),
             start_ms: slot.start_ms.max(relay.start_ms),
             end_ms: slot.end_ms.min(relay.end_ms) - TRANSFER_MARGIN_MS as u32,
             crosslink: [slot, relay].into_iter().find(|slot| self.problem.is_crosslink(slot)).map(|slot| slot.index),

@@ -67,6 +67,8 @@ fn shorten_wait_within_budget_and_above_lower_bound() {
         let after = &report.optimized;
         assert!(after.as_planned.p99_s < 0.9 * before.as_planned.p99_s, "seed {seed}: {:?}", after.as_planned);
         assert!(after.with_misses.p99_s < before.with_misses.p99_s, "seed {seed}: {:?}", after.with_misses);
+        let lost_station = after.with_lost_station;
+        assert!(lost_station.p99_s < 0.9 * before.with_lost_station.p99_s, "seed {seed}: {lost_station:?}");
         assert!((0.4..=1.0).contains(&(report.lower_bound_p99_s / after.as_planned.p99_s)), "seed {seed}");
         for &(submit_s, wait_s) in after.samples.iter().step_by(7) {
             let submit = MissionTime::from_fractional_seconds(submit_s);
