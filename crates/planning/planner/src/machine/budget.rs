@@ -17,8 +17,11 @@ const MAX_REGAINED_COUNT: f64 = 2.0;
 /// The cost of a pass above a limit, and of one that a satellite lacks. Both exceed any gain in the wait.
 const EXCESS_COST: f64 = 1e6;
 const SHORTFALL_COST: f64 = 1e4;
-/// The price of the last spare pass. It keeps a few in reserve for the next failure.
-const LAST_PASS_PRICE: f64 = 4.0;
+/// The prices of the last spare ground pass and crosslink, which keep a few in reserve. A crosslink can rarely replace
+/// a missed pass in time, because its satellites must first learn of it.
+const LAST_PASS_PRICES: [f64; 2] = [4.0, 1.0];
+/// A spare pass is free beyond this many times the extra passes of a day.
+const MAX_PRICED_DAY_COUNT: f64 = 12.0;
 
 /// A set of passes that has a limit.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,8 +106,28 @@ pub(super) struct Limits {
 struct FleetLimit {
     /// Ascending times, each with the number of further passes that may start before it.
     spare_counts: Vec<(MissionTime, i32)>,
-    /// The price of a pass falls by a factor of e with each such number of spare passes. 0: passes are free.
-    reserve_count: f64,
+    /// The cost of having 0, 1, 2 and more spare passes.
+    reserve_costs: Vec<f64>,
+}
+
+impl FleetLimit {
+    /// Averages over all times, so that a search cannot spend the reserve at once and restore it in its last hours. A
+    /// pass is spare only if every later limit has room for it too.
+    fn compute_reserve_cost(&self) -> f64 {
+        let mut usable_count = i32::MAX;
+        let mut total = 0.0;
+        for &(_, spare_count) in self.spare_counts.iter().rev() {
+            usable_count = usable_count.min(spare_count);
+            total += self.reserve_costs.get(usable_count.max(0) as usize).unwrap_or(&0.0);
+        }
+        total / self.spare_counts.len().max(1) as f64
+    }
+}
+
+/// The price of a pass falls from `last_price` by a factor of e with each `daily_extra_count` of spare passes.
+fn list_reserve_costs(last_price: f64, daily_extra_count: f64) -> Vec<f64> {
+    let compute_cost = |count: u32| last_price * daily_extra_count * (-f64::from(count) / daily_extra_count).exp();
+    (0..(MAX_PRICED_DAY_COUNT * daily_extra_count) as u32).map(compute_cost).collect()
 }
 
 impl Limits {
@@ -126,13 +149,9 @@ impl Limits {
         let shortfall_count: i32 = self.satellites.iter().map(|[surplus_count, _]| (-surplus_count).max(0)).sum();
         let mut excess_count: i32 = self.satellites.iter().map(|[_, spare_count]| (-spare_count).max(0)).sum();
         let mut reserve_cost = 0.0;
-        for FleetLimit { spare_counts, reserve_count } in &self.fleet {
-            excess_count += spare_counts.iter().map(|(_, count)| (-count).max(0)).sum::<i32>();
-            if *reserve_count > 0.0
-                && let Some(&(_, count)) = spare_counts.last()
-            {
-                reserve_cost += LAST_PASS_PRICE * reserve_count * (-f64::from(count.max(0)) / reserve_count).exp();
-            }
+        for limit in &self.fleet {
+            excess_count += limit.spare_counts.iter().map(|(_, count)| (-count).max(0)).sum::<i32>();
+            reserve_cost += limit.compute_reserve_cost();
         }
         EXCESS_COST * f64::from(excess_count) + SHORTFALL_COST * f64::from(shortfall_count) + reserve_cost
     }
@@ -164,9 +183,10 @@ impl Step<'_> {
                 let coming_limit = (limit - charged.count_passes(account, start..now)).max(min_coming_limit);
                 (time, (coming_limit - charged.count_passes(account, now..time)).floor() as i32)
             };
+            let last_price = LAST_PASS_PRICES[usize::from(account == Account::Crosslinks)];
             FleetLimit {
                 spare_counts: hours.clone().map(count_spare_passes).collect(),
-                reserve_count: (EXTRA_SHARE * daily_count).max(1.0),
+                reserve_costs: list_reserve_costs(last_price, (EXTRA_SHARE * daily_count).max(1.0)),
             }
         };
         let create_satellite_limit = |&satellite: &NodeId| {
@@ -205,5 +225,22 @@ impl Step<'_> {
             fleet: FLEET_ACCOUNTS.map(create_fleet_limit),
             satellites: self.fleet.get_satellites().iter().map(create_satellite_limit).collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn price_reserve_of_every_hour() {
+        let compute_cost = |counts: [i32; 3]| {
+            let spare_counts = (1..).map(|hour| MissionTime(hour * HOUR_MS)).zip(counts).collect();
+            FleetLimit { spare_counts, reserve_costs: list_reserve_costs(4.0, 5.0) }.compute_reserve_cost()
+        };
+        assert!(compute_cost([0, 0, 5]) > compute_cost([5, 5, 5]) + 4.0);
+        assert!((3.5..4.0).contains(&(compute_cost([0; 3]) - compute_cost([1; 3]))));
+        assert_eq!(compute_cost([5, 5, 0]), compute_cost([0; 3]));
+        assert_eq!(compute_cost([-2; 3]), compute_cost([0; 3]));
     }
 }

@@ -4,10 +4,18 @@ use super::wait_cost::{IdealWaits, compute_wait_cost};
 use crate::search::Exchange;
 
 /// The weight of a command's waits. 1 is the weight of all submissions between two passes.
-const WAIT_WEIGHT: f64 = 3.0;
+const WAIT_WEIGHT: f64 = 0.6;
 /// Above this multiple of its ideal value, the wait until on board has a further cost that pays for a backup pass.
-const LONG_WAIT_RATIO: f64 = 1.08;
-const LONG_WAIT_COST: f64 = 150.0;
+const LONG_UPLINK_RATIO: f64 = 1.06;
+const LONG_UPLINK_COST: f64 = 45.0;
+/// The same for the proof, where the cost is quadratic up to [`MAX_CONVEX_EXCESS`]. The ratio grows with the share of
+/// missed passes, because a cost that applies to most commands spends the reserve on them.
+const LONG_PROOF_RATIO: f64 = 1.04;
+const LONG_PROOF_RATIO_PER_MISS_PROBABILITY: f64 = 1.6;
+const LONG_PROOF_COST: f64 = 400.0;
+const MAX_CONVEX_EXCESS: f64 = 0.3;
+/// Exchanges of one satellite at one station that are this close depend on the same ground pass.
+const SHARED_PASS_GAP_MS: u32 = 300_000;
 /// The cost of a missed deadline, so that a pass is worth booking for 0.2% of probability.
 const LATE_COST: f64 = 500.0;
 /// The cost of each vote that a command lacks at its target's last exchange in time.
@@ -129,11 +137,17 @@ impl CommandCost {
         late_count
     }
 
+    fn compute_proof_cost(&self, ratio: f64) -> f64 {
+        let long_ratio = LONG_PROOF_RATIO + LONG_PROOF_RATIO_PER_MISS_PROBABILITY * self.miss_probability;
+        let excess = (ratio - long_ratio).max(0.0);
+        WAIT_WEIGHT * compute_wait_cost(ratio) + LONG_PROOF_COST * excess * excess.min(MAX_CONVEX_EXCESS)
+    }
+
     fn compute_delivery_cost(&self, command: &CommandModel, proof_ms: u32) -> f64 {
         let compute_ratio = |time_ms: u32, ideal_ms: f64| (f64::from(time_ms) - command.logged_ms) / ideal_ms;
         let compute_uplink_cost = |time_ms: u32| {
             let ratio = compute_ratio(time_ms, self.ideal.on_board_ms);
-            WAIT_WEIGHT * compute_wait_cost(ratio) + LONG_WAIT_COST * (ratio - LONG_WAIT_RATIO).max(0.0)
+            WAIT_WEIGHT * compute_wait_cost(ratio) + LONG_UPLINK_COST * (ratio - LONG_UPLINK_RATIO).max(0.0)
         };
         let mut uplinks = self.uplinks[command.target].iter().filter(|uplink| uplink.end_ms > proof_ms).peekable();
         let mut on_board_cost = 0.0;
@@ -143,6 +157,9 @@ impl CommandCost {
             && let Some(uplink) = uplinks.next()
         {
             let time_ms = uplink.start_ms.max(proof_ms);
+            let shares_ground_pass =
+                |next: &&Exchange| next.antenna == uplink.antenna && next.start_ms < uplink.end_ms + SHARED_PASS_GAP_MS;
+            while uplinks.next_if(shares_ground_pass).is_some() {}
             let failure_probability = match (uplinks.peek(), uplink.crosslink) {
                 (None, _) => 0.0,
                 (_, None) => self.miss_probability,
@@ -156,7 +173,7 @@ impl CommandCost {
         }
         let mut cost = LATE_COST * late_probability;
         if self.terms == CommandTerms::Waits {
-            cost += WAIT_WEIGHT * compute_wait_cost(compute_ratio(proof_ms, self.ideal.proof_ms)) + on_board_cost;
+            cost += self.compute_proof_cost(compute_ratio(proof_ms, self.ideal.proof_ms)) + on_board_cost;
         }
         cost
     }

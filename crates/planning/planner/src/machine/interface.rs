@@ -30,7 +30,7 @@ impl Default for PlannerOptions {
             horizon_ms: 72 * 3_600_000,
             urgent_passes_per_day: 48,
             rebooks_crosslinks: true,
-            moves_per_pass: 250,
+            moves_per_pass: 300,
         }
     }
 }

@@ -7,10 +7,10 @@ use super::draft::Draft;
 use super::history::History;
 use super::wait_cost::{IdealWaits, WaitCost};
 use super::{BookingReason, DAY_MS, HOUR_MS, PlannerInput, PlannerOptions};
+use crate::Fleet;
 use crate::constraints::{BookingRules, Constraints};
 use crate::retiming::match_opportunities;
 use crate::search::{Exchange, Problem, Schedule};
-use crate::{DEFAULT_MISS_PROBABILITY, Fleet};
 use itertools::Itertools;
 use orbital_contact_plan::{Pass, list_two_way_passes};
 use orbital_forecast::{FleetHealth, NodeState};
@@ -24,9 +24,13 @@ use std::ops::Range;
 /// its changeable and its scanned passes counts as at most this.
 const MAX_SEARCH_SIZE: f64 = 5e5;
 /// A booking or cancellation must gain this much. A lower cost changes twice as many passes, and shortens no wait.
-const CHANGE_COST: f64 = 0.5;
+const CHANGE_COST: f64 = 0.3;
 /// [`Objective::crowding_cost`] times the number of satellites.
-const CROWDING_COST: f64 = 3.0;
+const CROWDING_COST: f64 = 2.0;
+/// A search assumes at least this share of missed passes, and more while a command is due: a fleet that has missed
+/// nothing so far can still lose a station at any time.
+const MIN_MISS_PROBABILITY: f64 = 0.005;
+const MIN_MISS_PROBABILITY_BEFORE_DEADLINE: f64 = 0.025;
 
 pub(super) struct Step<'a> {
     pub input: &'a PlannerInput<'a>,
@@ -162,11 +166,11 @@ impl<'a> Step<'a> {
                 BookingReason::Deadline
             }
             Goal::Review => {
-                annealer.run_moves(move_count / 2, [0.3, 0.03]);
+                annealer.run_moves(move_count / 2, [0.3, 0.006]);
                 BookingReason::Rebooking
             }
             Goal::Rebooking | Goal::Rebalancing => {
-                annealer.run_moves(3 * move_count, [0.5, 0.05]);
+                annealer.run_moves(3 * move_count, [0.5, 0.01]);
                 BookingReason::Rebooking
             }
         };
@@ -259,11 +263,12 @@ impl<'a> Step<'a> {
         };
         let commands = if goal == Goal::Renewal { Vec::new() } else { self.create_command_models(period) };
         let now_ms = self.input.now.get_ms_since(period.start) as u32;
-        // A fleet that has missed nothing so far can still lose a station at any time.
-        let miss_probability = self.health.miss_probability.max(DEFAULT_MISS_PROBABILITY / 2.0);
+        let has_deadline = commands.iter().any(|command| command.deadline_ms.is_some());
+        let min_probability = if has_deadline { MIN_MISS_PROBABILITY_BEFORE_DEADLINE } else { MIN_MISS_PROBABILITY };
+        let miss_probability = self.health.miss_probability.max(min_probability);
         let objective = Objective {
             limits: Limits::default(),
-            waits: Some(WaitCost::new(self.ideal, self.health.quorum.size, &is_voter)),
+            waits: Some(WaitCost::new(self.ideal, self.health.quorum.size, &is_voter, miss_probability)),
             commands: CommandCost::new(commands, self.ideal, now_ms, miss_probability),
             is_voter,
             announcement_times_ms: problem.passes.iter().map(get_announcement_ms).collect(),

@@ -10,6 +10,10 @@ use crate::search::Exchange;
 const EXPONENT: i32 = 8;
 /// Above this multiple of its ideal value, the cost of a wait grows linearly.
 const MAX_CONVEX_RATIO: f64 = 1.6;
+/// The weights of the waits for a quorum, for a quorum with the votes that misses may take, and until on board.
+const PROOF_WEIGHT: f64 = 0.4;
+const PADDED_PROOF_WEIGHT: f64 = 0.8;
+const ON_BOARD_WEIGHT: f64 = 0.5;
 
 /// The waits of a schedule whose passes are evenly spaced and serve the satellites in turn.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +54,8 @@ fn integrate_submissions(submits_ms: [u32; 2], end_ms: u32, ratio_per_ms: f64) -
 pub(super) struct WaitCost {
     ideal: IdealWaits,
     quorum_size: usize,
+    /// Exceeds `quorum_size` by the mean of the lost votes and one standard deviation.
+    padded_quorum_size: usize,
     votes: Vec<Exchange>,
     /// Per satellite, its exchanges in the current sweep.
     exchange_counts: Vec<u32>,
@@ -60,11 +66,14 @@ pub(super) struct WaitCost {
 }
 
 impl WaitCost {
-    pub fn new(ideal: IdealWaits, quorum_size: usize, is_voter: &[bool]) -> Self {
+    pub fn new(ideal: IdealWaits, quorum_size: usize, is_voter: &[bool], miss_probability: f64) -> Self {
         let voter_count = is_voter.iter().filter(|is_voter| **is_voter).count();
+        let mean_loss = miss_probability * quorum_size as f64;
+        let padding = (mean_loss + mean_loss.sqrt()).round() as usize;
         Self {
             ideal,
             quorum_size: quorum_size.min(voter_count).max(1),
+            padded_quorum_size: (quorum_size + padding).min(voter_count).max(1),
             votes: Vec::new(),
             exchange_counts: vec![0; is_voter.len()],
             proofs: Vec::new(),
@@ -76,11 +85,14 @@ impl WaitCost {
     pub fn compute_cost(&mut self, exchanges: &[Exchange], is_voter: &[bool]) -> f64 {
         self.votes.clear();
         self.votes.extend(exchanges.iter().filter(|exchange| is_voter[usize::from(exchange.satellite)]));
-        self.sweep_votes() + self.deliver_proofs(exchanges)
+        let padded_proof_cost = self.sweep_votes(self.padded_quorum_size);
+        let proof_cost = self.sweep_votes(self.quorum_size);
+        let on_board_cost = self.deliver_proofs(exchanges);
+        PADDED_PROOF_WEIGHT * padded_proof_cost + PROOF_WEIGHT * proof_cost + ON_BOARD_WEIGHT * on_board_cost
     }
 
     /// Fills `proofs`, and returns the cost of the waits for them.
-    fn sweep_votes(&mut self) -> f64 {
+    fn sweep_votes(&mut self, quorum_size: usize) -> f64 {
         self.exchange_counts.fill(0);
         self.proofs.clear();
         let ratio_per_ms = self.ideal.proof_ms.recip();
@@ -95,7 +107,7 @@ impl WaitCost {
             // The sweep shrinks to the shortest one that ends with `vote`.
             loop {
                 let count = &mut self.exchange_counts[usize::from(self.votes[first_index].satellite)];
-                if *count == 1 && voter_count <= self.quorum_size {
+                if *count == 1 && voter_count <= quorum_size {
                     break;
                 }
                 *count -= 1;
@@ -103,7 +115,7 @@ impl WaitCost {
                 first_index += 1;
             }
             let last_submit_ms = self.votes[first_index].end_ms;
-            if voter_count == self.quorum_size && last_submit_ms > proven_ms {
+            if voter_count == quorum_size && last_submit_ms > proven_ms {
                 cost += integrate_submissions([proven_ms, last_submit_ms], vote.start_ms, ratio_per_ms);
                 proven_ms = last_submit_ms;
                 self.proofs.push((vote.start_ms, proven_ms));
@@ -160,9 +172,9 @@ mod tests {
                         compute_wait_cost(f64::from(uplink.start_ms - submit_ms) / ideal.on_board_ms) / 7000.0;
                 }
             }
-            let mut cost = WaitCost::new(ideal, 5, &[true; 7]);
+            let mut cost = WaitCost::new(ideal, 5, &[true; 7], 0.0);
             cost.votes = exchanges.clone();
-            let actual = [cost.sweep_votes(), cost.deliver_proofs(&exchanges)];
+            let actual = [cost.sweep_votes(5), cost.deliver_proofs(&exchanges)];
             assert!(
                 (0..2).all(|index| (actual[index] / expected[index] - 1.0).abs() < 0.01),
                 "{actual:?}, {expected:?}"

@@ -108,7 +108,7 @@ impl Mover<'_, '_> {
         let has_crosslinks = !problem.get_limits(crosslink_radio).slots.is_empty();
         let radio = if has_crosslinks && self.random.random_ratio(1, 3) { crosslink_radio } else { satellite };
         let slots = &problem.get_limits(radio).slots;
-        let slot = *slots.get((self.random.random::<f64>().powi(2) * slots.len() as f64) as usize)?;
+        let slot = *slots.get((self.random.random::<f64>().powi(3) * slots.len() as f64) as usize)?;
         if radio == crosslink_radio {
             self.add_relayed_exchange(radio, slot.start_ms)?;
         } else {
