@@ -31,3 +31,17 @@ signing useless votes and so never look silent (not verified).
 
 **Wrong guess.** The late case covered only 31% of the uplinks on `reference`. Trials end at the start of a pass, and the
 transfer takes seconds more. It now adds two minutes; the coverage was not measured again.
+
+## Votes for forged blocks
+
+The error in `ten-byzantine` rose from 16% to 23%, and a dump of a gateway's vote table confirmed the guess above. The hostile satellites
+sign forged blocks at about the height of the tip. Only heights were compared, so they looked like voters, in a command's status too.
+
+| Rule | Median error at submission |
+|---|---|
+| A vote counts only for a block of the gateway's chain, and a satellite with another newest vote is left out | 35%, all of it early |
+| The gateway remembers that satellite until it votes on the chain, and forecasts use what most gateways report (**chosen**) | 16%, without bias |
+
+Both rows are with witness votes, and the figures before them are of earlier commits. The first rule failed because a gateway hears a satellite about once
+a day, relays no vote for an unknown block, and cannot compare a vote once the final head has passed it. The remaining error is probably chance: all
+21 honest satellites must vote, so one missed pass decides the wait. The late case now covers 97% of the commands, against 14% under the first rule.

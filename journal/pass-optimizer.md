@@ -84,3 +84,21 @@ p99 outweighed the rest of the score. The figure now counts the first three quar
 New elements shift every pass by about a second, so no booking was an opportunity any more, and the search started from nothing: it
 moved 137 of the next day's 187 ground passes on a fleet of real orbits. Bookings are now matched by overlap, and a move is refused
 once 7% of the first day has changed: 13 of 193.
+
+## Slack for a lost station
+
+**Wrong guess: crowding is a cheap substitute for a coverage per station.** Without rebooking, combined faults took the polar fleet to
+3.67 h. Equal shares do not help if the other stations see the same satellites. The coverage now has a case without each station. The cases
+share one target wait, so the worst station gets the effort, and their cells of 4 minutes keep the cost low. It replaces crowding.
+
+p99 hours of the model, as planned / under combined faults (120 seeds, none of them in the reported tables), one chain:
+
+| Terms | Inclined | Polar | Ground-only | 70 degrees |
+|---|---|---|---|---|
+| Crowding | 1.77 / 3.16 | 1.95 / 3.67 | 2.68 / 4.15 | 1.93 / 3.67 |
+| A case per station, with three spare votes (**chosen**) | 1.80 / 3.02 | 1.98 / 3.40 | 2.77 / 3.91 | 1.97 / 3.32 |
+| The same with 2.5 times the weight as planned | 1.78 / 2.98 | 1.96 / 3.52 | | |
+
+The slack costs 1% to 3% as planned. The chains use different weights, and replays with a lost station and missed passes choose among them.
+About twenty other settings gave 3.44 to 3.60 h on the polar fleet: two to six spare votes, a fifth to six times the weight, the Chernoff bound
+in each case, finer cells and other temperatures. Without its northernmost station, that fleet at times sees only about ten satellites in two hours.

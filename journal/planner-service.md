@@ -54,3 +54,25 @@ every such booking every 6 hours. Predictions start at a multiple of the slot pe
 It first kept `plan expedite` beside the service. That search ran before the failed station was detected, and put the target's first
 pass on it. The burn ran after 5 h 55 min instead of a predicted 2 h 32 min (one run). The demo now gives the burn a time, and leaves the
 passes to the service, which plans again after each miss.
+
+## Beside release 10e8ad4
+
+A test runs the service while one center, every satellite and a client are on that release. They store its notices, restart with them, and execute
+burns. The old gateway's station stays `unknown`, so it keeps its passes. Three things need the documented order, centers and clients first. A current
+client cannot log at an old center. A pass that an old client adds is no request, so the service may cancel it. And that client numbers its change
+above the notices, so a full share would then evict the earlier notices first.
+
+## A day on real orbits
+
+82 processes flew 31 hours of a fleet of real orbits at speed 240, with the rebooking that preceded the [hourly reserve](rebooking.md#the-reserve-was-never-there).
+
+| Step | Result |
+|---|---|
+| New elements, about 1 s and then 8 s off | 1 and then 0 of the next day's 191 ground passes moved |
+| `plan outage` of Svalbard for 12 hours | Its 29 passes were gone at the next look, 26 minutes later |
+| A burn due in 3 hours, forecast at 0% | Extra passes took it to 100%, and it ran |
+| A burn due in 40 minutes | The metrics went from at risk to overdue to missed |
+| The active instance killed | The standby took over after 34 minutes; at this speed the lease lasts 32 |
+| A second station's gateway killed | Its passes moved, and a burn due in 6 hours ran |
+| A pass cancelled and added in Python | `cancelled`, then `booked` |
+| Renewal | The plan still reached 82 hours ahead at the end |

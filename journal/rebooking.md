@@ -58,9 +58,58 @@ replace them in time.
 **The simulator did not confirm the ratio.** It gave 0.316 and 5.24 h, so the wait until on board met its goal of 5.5 h, and the ratio
 missed 0.30 by more than before. The p99 is the sixteenth longest wait, and a few failed passes decide it: eight other seeds gave 0.275 and
 5.53 h. Backups probably cost the proofs a little too: without faults, the three fleets have 0.313, 0.302 and 0.448 with no planner, and
-0.318, 0.312 and 0.459 with it. A lower `LONG_WAIT_COST`, compared over dozens of seeds, is the next thing to try.
+0.318, 0.312 and 0.459 with it.
 
 On two fleets that played no part in choosing the settings, one of real orbits and one at 70 degrees, the faults gave 0.252 and 0.247.
+
+## The reserve was never there
+
+**Wrong guess: the polar tail is geometry and late detection.** We listed the passes around each late proof again, with the free
+opportunities beside them. Many were free, useful and unbooked, and the fleet was at its 3% limit. The price that should keep a reserve
+applied to the spare passes at the *end* of a search's period. So each search spent them at once and cancelled passes nine hours
+ahead, and the next one moved that debt on. The hourly limits then had no room when a pass failed. This is also why a steep cost for
+proofs and a spare vote had gained nothing above.
+
+Pricing every hour helped. A log of the spare counts then showed the same fault mirrored: a last hour without a spare pass was cheap, and
+blocked every booking before it. The price now applies to the least spare count from each hour on. On 8 polar runs that took the
+wait until on board from 5.57 to 5.45 h, and the proof from 2.52 to 2.58 h, which is within the noise. Soft limits beyond three hours gave 5.33
+and 2.55 h. They were rejected, because the plan would exceed the budget if the service died.
+
+### Tuning by regression
+
+One run's p99 is its third longest wait, so changing one setting at a time needs dozens of runs per setting. Instead each run of the
+model drew *all* settings at random, and a regression with a term per scenario gave the effect of each alone. There were 36 scenarios: three
+generated fleets and one of real orbits, and the polar fleet in 8 of them, none with a seed of the reported tables. The measure is the mean of
+a run's second to eighth longest wait. A cell is the change from the first value to the second; the standard error is 0.5%.
+
+| Setting | Proof | On board | Changed bookings |
+|---|---|---|---|
+| *First series, 896 runs* | | | |
+| The steep cost of a proof starts at 0.95, or 1.12 times the ideal | −4.7% | −6.5% | −30% |
+| Price of the last ground pass 1.6, or 12 | −3.0% | −1.2% | +6% |
+| Cost of a change 0.08, or 0.32 | −1.7% | +0.1% | −70% |
+| Moves per pass 70, or 220 | −1.5% | −0.9% | −2% |
+| Period of 0.9, or 1.8 trips | −0.2% | 0.0% | +24% |
+| *Second series, 839 runs* | | | |
+| Steep cost of a proof 20, or 600 | −1.8% | +0.7% | +6% |
+| It starts at 1.08, or 1.25 | +1.0% | −0.3% | −4% |
+| Price of the last ground pass 3, or 18 | +1.7% | +0.3% | +1% |
+| Steep cost until on board 20, or 100 | +1.9% | −4.5% | +31% |
+| It starts at 1.03, or 1.15 | −0.3% | +2.8% | −10% |
+| Weight of a quorum with spare votes 0.14, or 1 | −1.7% | +1.1% | +22% |
+| One spare vote, or three | −1.2% | +1.3% | +10% |
+| Crowding 0.4, or 6 | −0.2% | −0.1% | −8% |
+| Four times the first temperature | −0.5% | −0.2% | +22% |
+
+The percentages are differences of logarithms.
+
+- **A steep cost must leave ordinary commands alone.** If it starts too low, open commands take the passes of the next ones. Its start
+  and the spare votes therefore follow the observed share of misses. Without faults, that took the inclined fleet from 1.80 to 1.78 h, and its changes
+  from 175 to 52 (4 runs each; a few weights changed too).
+- **A lower cost until on board is a trade, not a gain:** each 1% for the proof costs 2.4% on board.
+- **More computing gains little.** Three times the moves gain 1.5%, so the default rose only from 250 to 300 per pass.
+- **The search exploited the model.** It booked two crosslinks through one ground pass as independent backups. They now count as one.
+- **Not built:** a missed crosslink is still charged to the budget, because no gateway reports it. That is about 1.5% of all passes.
 
 ## State
 
