@@ -239,7 +239,7 @@ impl Observer {
     }
 
     /// Returns the most favorable status among the entries of a command.
-    fn get_entry_status(&self, index: usize) -> Option<EntryStatus> {
+    pub fn get_entry_status(&self, index: usize) -> Option<EntryStatus> {
         use EntryStatus::{Contested, GroundFinal, Orphaned, RootFinal};
         let has_status =
             |&status: &EntryStatus| self.commands[index].entries.iter().any(|key| self.entries[key].status == status);

@@ -5,7 +5,7 @@ use super::disruption::{Disruption, Operation};
 use crate::Simulation;
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
-use orbital_scenario::{CommandKind, CommandReport, CommandStatus, Report};
+use orbital_scenario::{CommandReport, CommandStatus, Report};
 
 impl RandomRun {
     /// Fails if `report` has a violation, or if a command, a sample or a governance operation has not completed.
@@ -47,8 +47,8 @@ impl RandomRun {
                 return Ok(());
             };
             ensure!(observer.has_log_forked(entry.log, MissionTime::MAX), "it never became root-final");
-            let is_settled =
-                has_ended || result.status == CommandStatus::Orphaned || simulation.is_tail_undecidable(entry.log);
+            let is_orphaned = observer.get_entry_status(result.index) == Some(EntryStatus::Orphaned);
+            let is_settled = has_ended || is_orphaned || simulation.is_tail_undecidable(entry.log);
             ensure!(is_settled || simulation.is_anchor_withheld(entry.log), "the root never ruled on it");
         }
         // A Byzantine satellite signs anything.
@@ -96,12 +96,7 @@ impl RandomRun {
                 command.cancel_time.is_some_and(|cancel_time| cancel_time <= time)
                     || (has_lost_disk && simulation.get_operators().is_withdrawn(index))
             }
-            Unauthorized => {
-                // A fork voids the receipt with which a routine command was accepted.
-                let has_forked = |entry: orbital_scenario::EntryKey| observer.has_log_forked(entry.log, time);
-                (command.kind == CommandKind::Routine && observer.get_command_entry(index).is_some_and(has_forked))
-                    || self.find_retirement_time(command.satellite).is_some_and(|start| start <= time)
-            }
+            Unauthorized => self.find_retirement_time(command.satellite).is_some_and(|start| start <= time),
             PredecessorFailed => {
                 let mut outcomes =
                     command.predecessor.into_iter().flat_map(|index| simulation.get_operators().list_outcomes(index));
