@@ -48,7 +48,7 @@ pub enum ReadError {
     Storage(#[from] MerkleError),
 }
 
-/// An immutable view of a log's voting_status with the root. It checks each Merkle path before it returns it.
+/// An immutable view of a log's status at the root. It checks each Merkle path before it returns it.
 #[derive(Debug)]
 pub struct Prover {
     genesis_hash: Hash,

@@ -78,12 +78,7 @@ impl Finality {
         }
         if self.is_local_checkpoint(view, &record.record.checkpoint)? {
             self.branch_status = BranchStatus::Matching;
-            let mut knowledge = self.prover.knowledge.clone();
-            knowledge.matching_witnessed_anchor.take_if(|anchor| anchor.get_size() <= record.record.checkpoint.size);
-            knowledge.matching_record = Some(record);
-            self.set_knowledge(knowledge)?;
-            self.release_commands(view, now)?;
-            return self.prove_gateway_entries(view);
+            return self.adopt_matching_record(view, now, record);
         }
         self.branch_status = BranchStatus::Diverged;
         self.round = None;
@@ -91,5 +86,37 @@ impl Finality {
             self.detector.hold_certificate(CheckpointCertificate::Anchor(certificate));
         }
         self.compare_held_certificates(view)
+    }
+
+    /// Takes a verified head that this validator has missed. If the newest anchor is withheld, only such a head proves
+    /// the commands below it.
+    pub fn handle_older_head(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        head: &RootSnapshot,
+    ) -> Result<(), FinalityError> {
+        let Some(record) = head.prove_record(self.log) else { return Ok(()) };
+        let checkpoint = record.record.checkpoint;
+        let matching_size =
+            self.prover.knowledge.matching_record.as_ref().map_or(0, |known| known.record.checkpoint.size);
+        if (matching_size + 1..=self.size).contains(&checkpoint.size) && self.is_local_checkpoint(view, &checkpoint)? {
+            self.adopt_matching_record(view, now, Arc::new(record))?;
+        }
+        Ok(())
+    }
+
+    fn adopt_matching_record(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        record: Arc<RecordProof>,
+    ) -> Result<(), FinalityError> {
+        let mut knowledge = self.prover.knowledge.clone();
+        knowledge.matching_witnessed_anchor.take_if(|anchor| anchor.get_size() <= record.record.checkpoint.size);
+        knowledge.matching_record = Some(record);
+        self.set_knowledge(knowledge)?;
+        self.release_commands(view, now)?;
+        self.prove_gateway_entries(view)
     }
 }

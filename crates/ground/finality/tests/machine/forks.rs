@@ -90,6 +90,23 @@ fn never_show_losing_branch_as_final() {
 }
 
 #[test]
+fn release_burn_under_missed_head_while_newest_anchor_is_withheld() {
+    let fleet = create_fleet();
+    let mut hidden = Branch::new(&fleet, &[1, 2, 3, 4, 5]);
+    let mut honest = Branch::new(&fleet, &[1, 2, 3, 6, 7]);
+    hidden.commit_entry(10, create_command(&fleet, BURN_APID, 2));
+    honest.commit_entry(10, create_command(&fleet, BURN_APID, 2));
+    let missed = fleet.finalize_log(&fleet.genesis.create_snapshot(), &honest.log, LOG);
+    hidden.commit_action(5000, "withheld");
+    honest.receive_snapshot(&fleet.finalize_log(&missed, &hidden.log, LOG));
+    let is_released =
+        |branch: &Branch| branch.gateway_messages.iter().any(|message| matches!(message, ToGateway::Command(_)));
+    assert!(!is_released(&honest));
+    honest.apply_input(|machine, log, now| machine.handle_older_head(log, now, &missed));
+    assert!(is_released(&honest));
+}
+
+#[test]
 fn serve_older_head_while_longer_winner_is_withheld() {
     let fleet = create_fleet();
     let mut hidden = Branch::new(&fleet, &[1, 2, 3, 4, 5]);

@@ -24,6 +24,7 @@ pub(crate) enum FinalityInput {
     GatewayUp(NodeId),
     GatewayCaughtUp(NodeId),
     Certificate(CheckpointCertificate),
+    OlderHead(Arc<RootSnapshot>),
     Evidence(Box<ForkEvidence>),
     Revocation(SignedGovernance),
     Claims(NodeId, ResolutionRequest),
@@ -177,6 +178,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
             }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(&self.reader, certificate)?,
+            FinalityInput::OlderHead(head) => self.machine.handle_older_head(&self.reader, now, &head)?,
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
             FinalityInput::Revocation(signed) => self.machine.handle_revocation(&signed)?,
             FinalityInput::Query(query_id, query) => {

@@ -308,7 +308,12 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                 TransferEvent::Extension(extension) => self.edit_view().extension = Some(extension),
                 TransferEvent::Receipt(receipt) => self.record_receipt(receipt, Duration::ZERO),
                 TransferEvent::ConflictingReceipt(receipt) => self.report_conflict(Arc::unwrap_or_clone(receipt)),
-                TransferEvent::MatchingHead(head) => self.adopt_matching_head(head),
+                TransferEvent::MatchingHead(head) => {
+                    if self.view.get_head().is_newer_than(&head) {
+                        self.finality.push_input(Origin::Local, FinalityInput::OlderHead(head.clone()));
+                    }
+                    self.adopt_matching_head(head);
+                }
             }
         }
         if self.view.settled_record != output.settled_record && !self.view.get_root_log().status.is_active() {
