@@ -169,6 +169,17 @@ impl Simulation {
         (readmission.requests.len() > committee.members.len() - committee.get_quorum_size()).then_some(readmission)
     }
 
+    /// Tests whether a gateway holds two blocks of one height above `base`, in the view of `base`.
+    pub fn has_fork_above(&self, base: &BlockId) -> bool {
+        self.context.scenario.fleet.get_centers().filter_map(|center| self.get_relay(center)).any(|relay| {
+            let blocks = relay.get_replica().create_recovery_report().blocks;
+            let mut heights = BTreeSet::new();
+            let mut later_blocks =
+                blocks.iter().filter(|signed| signed.block.view == base.view && signed.block.height > base.height);
+            later_blocks.any(|signed| !heights.insert(signed.block.height))
+        })
+    }
+
     /// Fails if a running gateway knows a higher certified block or view than `readmission` names. A defect in the plan
     /// must not make the lost votes look like a fault outside the model.
     pub fn check_readmission(
