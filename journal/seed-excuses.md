@@ -31,21 +31,33 @@ reader who wrote none of this found both as strict as before, then listed every 
 
 Copied cancellations came only from the strategy `hide`. Now an unrelated operator logs them in half of the seeds, before the owner.
 
+A second reader found five of the new excuses too wide. The last two rows came from trying to remove more.
+
+| Excuse | Now |
+|---|---|
+| Every start after a lost disk counted as a rejoin | Only until a pass could have delivered the final rejoin |
+| A wrong clock and any wrong report since the start excused a step | The errors must have one sign, and coincide before that peer's next report |
+| After a copied cancellation, only a pass connected to the command's center counted, and only after root finality | Also a gateway that has held the command since its release. A routine command needs only its receipt |
+| A center that is ever Byzantine excused its routine commands | Only if the fault starts before their deadline |
+| A private anchor excused the delivery of root-final commands | Removed |
+| A pass over a center without a quorum, or with a fork, did not count | It counts for deliveries, cancellations and clocks |
+| A fork excused `unauthorized` | Removed, since the gate now keeps such a command |
+
 ## Remaining
 
 | Excuse | Why |
 |---|---|
 | A Byzantine satellite's outcomes | No fault ends with a new key, so it can sign anything at any time |
 | The target was off, or no usable pass came in time; none followed a long outage | The message never arrived |
-| A pass below 32 KiB, one-way, or with a faulty or quorumless center; crosslinks | The observer cannot prove that they carry a bundle. This is its limit, not the product's |
+| A pass below 32 KiB, one-way, or with a faulty gateway; crosslinks | The observer cannot prove that they carry a bundle. This is its limit, not the product's |
 | A hold after an old disk, until a confirmation; a predecessor's run or an unsent outcome on a lost disk | The record no longer exists |
-| A command for an earlier incarnation. Each start during a rejoin adds one | A nonce on an old disk proves nothing |
+| A command for an earlier incarnation. Each start adds one until the satellite can know that its rejoin is final | A nonce on an old disk proves nothing |
 | Most peers report a wrong time; the own clock is wrong and no gateway, or only one against a neighbor, disputes it | The same messages occur when the other side is wrong |
 | A center sends nothing that has expired by its clock | It has no other time, and resumes once the clock is corrected |
 | The gateway lacks the witnessed block | The gate checks that block's registry, and validators hold only its header |
 | A cancellation without authority delays an overdue command until a gateway that holds the command is heard | Only the command shows the authority, and guessing would run cancelled burns |
-| A routine command of a forked epoch ends as `unauthorized` | Its receipt is void. **Avoidable** if it is root-final: the gate could take the newer proof. Not built |
-| A Byzantine center's log, and entries below its private anchor | Nobody else holds them |
+| A hold of a command whose ledger time precedes a start from an old disk, because the center's clock was behind | The gate sees the same two times if the operator's clock was ahead, and then the command may have run |
+| A Byzantine center's log, and entries that only its private anchor covers | Nobody else holds them |
 | No delivery to a retired satellite, or of an image that the operators' gateway has lost | By design; the image exists nowhere else |
 | An undecided tail | Only while no honest validator's branch holds the locks of a quorum of honest satellites |
 | Conflicting blocks after a readmission of more than `f` satellites with unreported votes | Outside the fault model. Such seeds are listed, and not counted as passed |
@@ -91,22 +103,47 @@ Seeds that fail with each mutant, from seed 0 on:
 A scenario's rollback is 3 hours old, and G2 needs one of less than an hour. The patches of G1 and G2 name the gate's model check and a
 fleet test instead.
 
-## Seeds 0 to 10,019
+## The first 10,020 seeds
 
-At ff9667d2, 9,975 pass and 35 fail. Seed 2490 leaves the fault model. Nine had no verdict after 130 s: 1708, 3628, 5817, 6792, 7261, 7325,
-8544, 9379 and 9780. Half of the seeds ran the defaults, and 1,094 enabled witness votes by governance. Honest satellites held claims
-in 829 seeds, a resolution in 757, an undecided tail in 308 and a ruling in 193.
+At ff9667d2, 35 failed and 9 had no verdict after 130 s. Later runs added 13 of 4,000 and 4 of 10,000. A run is chaotic: any change to a
+node's messages changes the later draws, so a seed that passes again proves little, and each full run is a new sample. The gate's and
+the root's faults are in their own entries. These are the others:
 
-No excuse was added for these failures. The causes come from reading the faults and outcomes of some of the seeds, and none is confirmed.
+| Seeds | Seen as | Cause | Fix |
+|---|---|---|---|
+| 3286, 3426 | A late start | A satellite learned of a gateway's new key in a pass, and had nothing to send. The gateway's next frame under the old key opened a catch-up link, which took over the session | The satellite probes under the new key until it is answered |
+| 3676 | A late start | Invalid messages that a hacked gateway had sent hours ago were deferred. Their retry got the repaired gateway ignored | The first invalid one drops the rest |
+| 5848 | An outcome in no honest log | It was root-final only at a fallback center, and the gateway waited a day | It is logged again at once |
+| 6202 | A confirmation took a day | An idle submitter signed for a closed epoch | It leaves the epoch with the head that closes it |
+| 775 | A validator never stored the anchored branch | It retried the repair of a span of its losing branch, ahead of the rollback | Every failed repair yields a turn, and a rollback ends it |
+| 5973 | A root-final burn was never uplinked | Validators missed its anchor, met a private one, and later fetched the older head only for reads | That head releases commands too |
+| 1241, 3628 | No verdict | After a fork, each message made a replica walk the other branch 64 times | Conflicting blocks are marked |
+| 1255, 2878, 3644, 8843 | P5 | Harness: forged blocks reached satellites without a contact | They arrive with the next uplink. Claims occur in 8.4% of the seeds, against 8.3% |
+| 2631, 9086 | A missed successor | Harness: after a rejoin it named a predecessor that nobody had issued | It names the issued order |
+| 901 | The root halts after a readmission | Intact satellites were locked on two branches above the uncertified base | Harness: operators redraft with `--discard-uncertified`, as the runbook says. A voting rule could avoid that day: claims on an ancestor of the lock's block |
 
-| Seeds | Failure | Suspected cause |
+Three checks were wrong, and accept more now:
+
+| Seeds | Check | Why no design could pass it |
 |---|---|---|
-| 9990 | A cancelled command ran | All satellites started 133 days ahead, so the target ended its cancellation as `expired`. The command was later held, and the simulated operators confirmed it. Fixed since: a cancellation that expires also ends its unseen command, and the seed passes |
-| 3313 | A burn ran 1,419 s late | The gate followed a step that the only gateway shared. It kept that time after the correction, perhaps because old reports of two neighbors outvoted the gateway |
-| 5920, 9692 | P1: a validator of the next epoch reports a final submission as absent | Unknown. Both follow `hide-fork` |
-| 5848, 6202 | An outcome is not root-final when due | Unknown |
-| 1796 | A decidable dispute does not end | Unknown. The check knows only two of the documented obstacles |
-| 1255, 2878, 3644, 8843 | P5: accepted before the floor | Probably the harness: all four draw `EquivocatingGateways`, which hands anchors to satellites without a pass |
-| 5821, 6820, 8085, 8349, 8558, 9055 | An accepted command waits, and ends as `unauthorized` | A routine command of a forked epoch |
-| 2901, 4178, 5592, 5752, 6033, 6056, 6779, 9086, 9775, 10011 | A timed command is missed | Unknown |
-| 3286, 3426, 3676, 4095, 5137, 5978, 7126, 9425 | A command does not start at its first opportunity | Unknown |
+| 4095, 7126 | A hold that one rule excused by the center's slow clock was a late start to another | See the table of excuses. Both rules now use the logged time, which is narrower than "any slow clock" |
+| 6202 | The deadline of a released command ignored the time of its hold | Operators decide that time. The check failed only between a release and its root finality |
+| 4374, 6894 | "The root never ruled" read the command's status, in which `accepted` hides `orphaned` | The root had ruled |
+
+Seed 2490 stays outside the fault model: all four satellites and the only gateway lose their disks, while the center is down.
+
+## The cost of a seed
+
+The guess was signatures; they are hashes already, and all hashing took 5%. Counting events by kind showed that the ground tier took 78%,
+most of it in retries that could not succeed. None of the nine slow seeds was a livelock: all now end within 60 s. A seed takes 4.8 s on
+average, and 10,000 cost 20 core-hours with idle time, against about 60 before.
+
+| Change | Events in the seed that showed it |
+|---|---|
+| `NotReady` from a center without a quorum counts as a timeout, so the client slows down | 1.6 million heartbeats to 40,000 (seed 2) |
+| Replaced validators copy other logs only every 2 h | 289,000 transfer jobs to 34,000 (seed 5) |
+| A repeated submission or disconnection does not reset a validator's timer slack | 296,000 reports to 287,000 (seed 3) |
+
+The first version slowed every client that saw 100 `NotReady` answers. Four seeds then failed, because a hedged request came after its
+timeout. The rule now needs 30 s without activity, and no quorum. Mirror jobs are the largest remaining cost, at about a quarter.
+
