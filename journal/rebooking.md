@@ -67,7 +67,7 @@ On two fleets that played no part in choosing the settings, one of real orbits a
 **Wrong guess: the polar tail is geometry and late detection.** We listed the passes around each late proof again, with the free
 opportunities beside them. Many were free, useful and unbooked, and the fleet was at its 3% limit. The price that should keep a reserve
 applied to the spare passes at the *end* of a search's period. So each search spent them at once and cancelled passes nine hours
-ahead, and the next one moved that debt on. The hourly limits then had no room when a pass failed. This is also why a steep cost for
+ahead, and the next one moved that debt on. The hourly limits then had no room when a pass failed. This is probably also why a steep cost for
 proofs and a spare vote had gained nothing above.
 
 Pricing every hour helped. A log of the spare counts then showed the same fault mirrored: a last hour without a spare pass was cheap, and
@@ -110,6 +110,29 @@ The percentages are differences of logarithms.
 - **More computing gains little.** Three times the moves gain 1.5%, so the default rose only from 250 to 300 per pass.
 - **The search exploited the model.** It booked two crosslinks through one ground pass as independent backups. They now count as one.
 - **Not built:** a missed crosslink is still charged to the budget, because no gateway reports it. That is about 1.5% of all passes.
+
+### Each change removed
+
+Six runs of the model on the inclined fleet with 5% of the passes missed. Differences below 0.03 h and 0.2 h are noise.
+
+| Version | p99 hours: proof | On board | Changes |
+|---|---|---|---|
+| Final, with half the moves | 1.97 | 4.56 | 670 |
+| Only the last hour prices the reserve | 1.97 | 4.28 | 848 |
+| No steep cost for proofs | 1.96 | 4.35 | 607 |
+| No spare votes | 2.00 | 4.36 | 669 |
+| Crosslinks through one ground pass count as independent | 1.98 | 4.51 | 719 |
+| From a plan without the slack for a lost station | 1.95 | 4.43 | 629 |
+
+**Only the spare votes show here.** The evidence for the reserve and the steep cost is the regression, mostly under combined faults, where the budget
+binds. They were not removed one by one in that case.
+
+In the simulator, the polar fleet went from 0.316 to 0.290 under combined faults, and from 0.337 to 0.305 with misses alone. The inclined fleet went from
+0.329 to 0.321 with misses, and still misses 0.32. No setting changed after these runs.
+
+Two runs on real processes missed 0.30 (inclined fleet, one seed). At speed 480 on 8 cores the p99 was 2.56 h, where its passes allowed 2.04 h.
+At speed 300 and a load average of 300 to 600 it was 3.17 h against 2.15 h, and 794 ground passes flew where the limit was 793. Neither cause was
+isolated. The median excess was 3 and 6 s of wall time.
 
 ## State
 
