@@ -73,7 +73,7 @@ impl BatchHasher {
         self.hashes.extend(self.pending.iter().map(|blocks| {
             let mut state = INITIAL_STATE;
             compress256(&mut state, blocks.as_chunks().0);
-            Hash(std::array::from_fn(|index| state[index / 4].to_be_bytes()[index % 4]))
+            Hash(state.map(u32::to_be_bytes).as_flattened().try_into().expect("8 words have 32 bytes"))
         }));
         self.pending.clear();
     }

@@ -209,6 +209,11 @@ impl SignedSubmission {
 
     /// Checks limits and roles, and returns the signature claim, which the caller must still verify.
     pub fn authorize(&self, context: &CryptoContext, registry: &Registry) -> Result<Ed25519Claim, SubmissionError> {
+        Ok(context.create_claim(self.check_permissions(registry)?, &self.submission, &self.signature))
+    }
+
+    /// Checks limits and roles, and returns the key under which the caller must still verify the signature.
+    pub fn check_permissions<'a>(&self, registry: &'a Registry) -> Result<&'a Ed25519PublicKey, SubmissionError> {
         self.submission.check_limits()?;
         let client = self.submission.client;
         let (key, client_roles) = registry.get_client(client).ok_or(SubmissionError::UnknownClient(client))?;
@@ -218,7 +223,7 @@ impl SignedSubmission {
                 return Err(SubmissionError::MissingRole { client, position, roles });
             }
         }
-        Ok(context.create_claim(key, &self.submission, &self.signature))
+        Ok(key)
     }
 }
 

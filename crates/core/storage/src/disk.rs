@@ -43,6 +43,32 @@ pub trait DiskFile: Send + Sync {
     fn sync_data(&self) -> io::Result<()>;
 }
 
+/// Bytes at a page-aligned address, padded with zeros to whole pages. A direct write of them needs no further copy.
+pub(crate) struct PageBuffer {
+    bytes: Vec<u8>,
+    start_index: usize,
+}
+
+impl PageBuffer {
+    pub fn from_slices(slices: &[&[u8]]) -> Self {
+        let padded_bytes = slices.iter().map(|slice| slice.len()).sum::<usize>().next_multiple_of(PAGE_BYTES);
+        let mut bytes = Vec::<u8>::with_capacity(padded_bytes + PAGE_BYTES);
+        let start_index = bytes.as_ptr().align_offset(PAGE_BYTES);
+        bytes.resize(start_index, 0);
+        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
+        bytes.resize(start_index + padded_bytes, 0);
+        Self { bytes, start_index }
+    }
+}
+
+impl std::ops::Deref for PageBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[self.start_index..]
+    }
+}
+
 /// The operating system's file system.
 pub struct SystemDisk;
 
@@ -141,14 +167,10 @@ impl DiskFile for SystemFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if !self.is_direct {
+        if !self.is_direct || bytes.as_ptr().align_offset(PAGE_BYTES) == 0 {
             return self.file.write_all_at(bytes, offset);
         }
-        let mut buffer = Vec::<u8>::with_capacity(bytes.len() + PAGE_BYTES);
-        let start = buffer.as_ptr().align_offset(PAGE_BYTES);
-        buffer.resize(start, 0);
-        buffer.extend_from_slice(bytes);
-        self.file.write_all_at(&buffer[start..], offset)
+        self.file.write_all_at(&PageBuffer::from_slices(&[bytes])[..bytes.len()], offset)
     }
 
     fn get_length(&self) -> io::Result<u64> {

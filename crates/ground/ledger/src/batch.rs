@@ -1,7 +1,11 @@
 //! The payload of a ground block.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use orbital_protocol::{Entry, Hash, MissionTime, PrincipalId, SignedSubmission, SubmissionStream, ValidatorId, codec};
+use orbital_protocol::{
+    CryptoContext, Ed25519Claim, Ed25519PublicKey, Ed25519Signature, Entry, Hash, MissionTime, PrincipalId,
+    SignedSubmission, Submission, SubmissionStream, ValidatorId,
+    codec::{self, Statement},
+};
 use std::{
     borrow::Borrow,
     ops::Deref,
@@ -41,6 +45,19 @@ struct EncodedSubmission {
     encoding: OnceLock<(Vec<u8>, Hash)>,
 }
 
+/// The encoding of a [`Submission`], which yields the same signed message without another pass over the entries.
+struct SubmissionBytes<'a>(&'a [u8]);
+
+impl BorshSerialize for SubmissionBytes<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
+impl Statement for SubmissionBytes<'_> {
+    const DOMAIN: &'static str = Submission::DOMAIN;
+}
+
 impl SharedSubmission {
     pub fn new(signed: SignedSubmission) -> Self {
         let submission = Self::defer_encoding(signed);
@@ -68,6 +85,12 @@ impl SharedSubmission {
             let hash = Hash::compute(&bytes);
             (bytes, hash)
         })
+    }
+
+    pub(crate) fn create_claim(&self, context: &CryptoContext, key: &Ed25519PublicKey) -> Ed25519Claim {
+        let bytes = &self.get_encoding().0;
+        let unsigned_bytes = SubmissionBytes(&bytes[..bytes.len() - size_of::<Ed25519Signature>()]);
+        context.create_claim(key, &unsigned_bytes, &self.signature)
     }
 
     pub fn get_client(&self) -> PrincipalId {

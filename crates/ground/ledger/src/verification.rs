@@ -109,7 +109,7 @@ impl VerificationJob {
         }
         self.submissions.iter().for_each(SharedSubmission::cache_encoding);
         let authorize = |signed: &SharedSubmission| match signed.submission.log == self.log {
-            true => Ok(signed.authorize(&self.context, &self.registry)?),
+            true => Ok(signed.create_claim(&self.context, signed.check_permissions(&self.registry)?)),
             false => Err(Rejection::WrongLog),
         };
         let claims: Vec<_> = self.submissions.iter().map(authorize).collect();

@@ -181,7 +181,7 @@ impl EntryLog {
     /// `marker` is a small opaque value, such as the consensus height, that is stored atomically with the batch.
     /// Sequence numbers must be consecutive per client, and `time` must not decrease. Signatures are not checked.
     /// On an error the log is unchanged.
-    pub fn append_batch<S: Borrow<SignedSubmission>>(
+    pub fn append_batch<S: Borrow<SignedSubmission> + borsh::BorshSerialize>(
         &mut self,
         time: MissionTime,
         submissions: &[S],

@@ -6,9 +6,11 @@ use orbital_merkle::{Hash, HashedRange};
 use orbital_protocol::{
     Leaf, LogId, MissionTime, PrincipalId, SignedSubmission, Submission, SubmissionStream, codec::get_encoded_size,
 };
+use std::borrow::Borrow;
 
+const SIGNATURE_BYTES: usize = 64;
 /// The index, the time and the signature.
-const RECORD_FIELD_BYTES: usize = 8 + 8 + 64;
+const RECORD_FIELD_BYTES: usize = 8 + 8 + SIGNATURE_BYTES;
 
 /// A batch for [`crate::EntryLog::append_prepared`]. Any thread can create it before the batch commits.
 pub struct PreparedBatch(pub(super) Vec<PreparedRecord>);
@@ -30,14 +32,15 @@ pub(super) struct PreparedRecord {
 }
 
 impl PreparedBatch {
-    pub fn new<S: std::borrow::Borrow<SignedSubmission>>(
+    /// `S` must encode like the submission that it borrows. It can do so from a cache.
+    pub fn new<S: Borrow<SignedSubmission> + BorshSerialize>(
         mut first_index: u64,
         time: MissionTime,
         submissions: &[S],
     ) -> Self {
         let mut records = Vec::with_capacity(submissions.len());
         for signed in submissions {
-            let record = PreparedRecord::new(first_index, time, signed.borrow());
+            let record = PreparedRecord::new(first_index, time, signed);
             first_index += record.entry_count as u64;
             records.push(record);
         }
@@ -46,9 +49,9 @@ impl PreparedBatch {
 }
 
 impl PreparedRecord {
-    pub fn new(first_index: u64, time: MissionTime, signed: &SignedSubmission) -> Self {
-        let submission @ &Submission { log, client, sequence, stream, ref entries } = &signed.submission;
-        let submission_bytes = get_encoded_size(submission);
+    pub fn new(first_index: u64, time: MissionTime, signed: &(impl Borrow<SignedSubmission> + BorshSerialize)) -> Self {
+        let submission @ &Submission { log, client, sequence, stream, ref entries } = &signed.borrow().submission;
+        let submission_bytes = get_encoded_size(signed) - SIGNATURE_BYTES;
         let mut bytes = Vec::with_capacity(submission_bytes + RECORD_FIELD_BYTES);
         (first_index, time, signed).serialize(&mut bytes).expect("writing to a Vec cannot fail");
         let control_positions = entries.iter().zip(0..=u16::MAX).filter(|(entry, _)| entry.is_control());

@@ -4,7 +4,7 @@
 
 use crate::archive::LogArchive;
 use crate::directory::File;
-use crate::disk::{Caching, PAGE_BYTES};
+use crate::disk::{Caching, PAGE_BYTES, PageBuffer};
 use crate::{Directory, StorageError};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{HashMap, VecDeque};
@@ -93,9 +93,20 @@ impl Tail {
         })
     }
 
+    fn list_slices(&self, range: &Range<u64>) -> Vec<&[u8]> {
+        self.split_range(range).map(|(index, part)| &self.chunks[index][part]).collect()
+    }
+
     fn copy_bytes(&self, range: &Range<u64>) -> Vec<u8> {
-        let slices: Vec<_> = self.split_range(range).map(|(index, part)| &self.chunks[index][part]).collect();
-        slices.concat()
+        self.list_slices(range).concat()
+    }
+
+    fn copy_pages(&self, range: &Range<u64>) -> PageBuffer {
+        assert!(
+            self.start_offset <= range.start && range.end <= self.end_offset,
+            "the write of offsets {range:?} would replace stored bytes with zeros"
+        );
+        PageBuffer::from_slices(&self.list_slices(range))
     }
 }
 
@@ -181,13 +192,7 @@ impl Stream {
             let start = align_down(written_offset);
             let segment_end = (start + 1).next_multiple_of(self.layout.segment_bytes);
             let end = end_offset.min(start + MAX_WRITE_BYTES).min(segment_end);
-            let mut pages = self.tail.read().copy_bytes(&(start..end));
-            assert_eq!(
-                pages.len() as u64,
-                end - start,
-                "the write at offset {start} would replace stored bytes with zeros"
-            );
-            pages.resize(pages.len().next_multiple_of(PAGE_BYTES), 0);
+            let pages = self.tail.read().copy_pages(&(start..end));
             let file = self.open_dirty_file(&mut dirty_files, self.get_file_name(start.max(own_offset)))?;
             file.write_at(start % self.layout.segment_bytes, &pages)?;
             written_offset = end;

@@ -1,7 +1,7 @@
 //! The unit of one group commit: a header page prefix, the records, and zero padding to a page boundary.
 
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, compute_checksum, strip_checksum};
-use crate::disk::PAGE_BYTES;
+use crate::disk::{PAGE_BYTES, PageBuffer};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub(super) const HEADER_BYTES: usize = 32 + CHECKSUM_BYTES;
@@ -37,17 +37,14 @@ pub(super) fn encode_frame(
     first_record_number: u64,
     released_before: u64,
     payload: &[u8],
-) -> Vec<u8> {
+) -> PageBuffer {
     let payload_bytes = payload.len() as u32;
     let payload_checksum = compute_checksum(salt, payload);
     let header = Header { frame_number, first_record_number, released_before, payload_bytes, payload_checksum };
-    let frame_bytes = (HEADER_BYTES + payload.len()).next_multiple_of(PAGE_BYTES);
-    let mut frame = Vec::with_capacity(frame_bytes);
-    header.serialize(&mut frame).expect("writing to a Vec cannot fail");
-    append_checksum(&mut frame, 0, salt);
-    frame.extend_from_slice(payload);
-    frame.resize(frame_bytes, 0);
-    frame
+    let mut header_bytes = Vec::with_capacity(HEADER_BYTES);
+    header.serialize(&mut header_bytes).expect("writing to a Vec cannot fail");
+    append_checksum(&mut header_bytes, 0, salt);
+    PageBuffer::from_slices(&[&header_bytes, payload])
 }
 
 /// Finds every frame in the content of one file, including frames after a damaged region.

@@ -10,7 +10,7 @@ pub use frame::{Frame, decode_frames};
 pub use recovery::{WalRecord, WalRecovery};
 
 use crate::directory::File;
-use crate::disk::{Caching, PAGE_BYTES};
+use crate::disk::{Caching, PAGE_BYTES, PageBuffer};
 use crate::error::PoisonFlag;
 use crate::{Directory, StorageError};
 use frame::{LENGTH_PREFIX_BYTES, encode_frame};
@@ -153,7 +153,7 @@ impl Wal {
         };
         let mut frames = encode_copy(0);
         for index in 1..copy_count {
-            frames.extend(encode_copy(index));
+            frames = PageBuffer::from_slices(&[&frames, &encode_copy(index)]);
         }
         let end_record_number = self.durable_record_number + copy_count * record_count;
         let slot = &mut self.slots[self.slot_index];

@@ -118,6 +118,7 @@ struct Worker {
 
 impl Worker {
     fn process_requests(&mut self, requests: &Receiver<Request>) -> Result<(), StorageError> {
+        let mut record_bytes = Vec::new();
         while let Ok(first_request) = requests.recv() {
             let mut newest_sync_id = None;
             for request in std::iter::once(first_request).chain(requests.try_iter()) {
@@ -135,9 +136,10 @@ impl Worker {
                     }
                 };
                 for record in records {
-                    let bytes = codec::encode(&record);
-                    self.count_bytes(bytes.len());
-                    self.wal.append_record(&bytes)?;
+                    record_bytes.clear();
+                    borsh::to_writer(&mut record_bytes, &record).expect("encoding to memory does not fail");
+                    self.count_bytes(record_bytes.len());
+                    self.wal.append_record(&record_bytes)?;
                 }
             }
             if !self.commit_records()? {
