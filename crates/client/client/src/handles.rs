@@ -4,7 +4,7 @@ use crate::{ClientError, SessionOptions, SubmitLimits, Timeouts};
 use derive_more::Deref;
 use orbital_client_proto as proto;
 use orbital_config::ClientProfile;
-use orbital_net::Endpoint;
+use orbital_net::{Endpoint, GroundSigner};
 use orbital_protocol::{Genesis, NodeId, SecretKeys};
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -31,7 +31,7 @@ impl Session {
     /// Must be called inside a tokio runtime, which must outlive the client. Connections are opened on first use.
     pub fn create_client(&self, keys: SecretKeys) -> Client {
         let endpoint = Endpoint::new(&keys, self.get_context().genesis_hash);
-        let (client, machine) = proto::Client::new(self.0.clone(), Arc::new(keys));
+        let (client, machine) = proto::Client::new(self.0.clone(), Arc::new(GroundSigner::new(Arc::new(keys))));
         tokio::spawn(crate::driver::run_machine(machine, endpoint, self.1));
         Client(client, self.clone())
     }

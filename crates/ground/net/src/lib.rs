@@ -24,6 +24,7 @@ mod peer;
 mod queue;
 mod quota;
 mod redial;
+mod signer;
 mod tls;
 
 pub use budget::{ProcessingBudget, ProcessingPermit};
@@ -36,6 +37,7 @@ pub use peer::{PeerConnection, PeerEvent, PeerOptions};
 pub use queue::{FrameSender, SendError};
 pub use quota::{PrincipalQuota, QuotaPermit};
 pub use redial::RedialBackoff;
+pub use signer::GroundSigner;
 
 /// A raw Ed25519 public key.
 pub type PeerKey = orbital_protocol::Ed25519PublicKey;

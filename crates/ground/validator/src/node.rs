@@ -3,7 +3,7 @@
 use crate::clients::ClientLimits;
 use crate::{
     ConnectionWrapper,
-    driver::{ConsensusSigner, DriverHandle, LeaseClock},
+    driver::{DriverHandle, LeaseClock},
     epoch::Epoch,
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
@@ -13,7 +13,7 @@ use crate::{
 use anyhow::Context;
 use orbital_config::{GatewayAddress, MissionClock, ValidatorConfig};
 use orbital_ledger::Limits;
-use orbital_net::{Connection, Endpoint};
+use orbital_net::{Connection, Endpoint, GroundSigner};
 use orbital_protocol::{
     CryptoContext, Genesis, Hashed, LogId, Registry, RootSnapshot, RootVerifier, SecretKeys, StandardScheme,
 };
@@ -236,7 +236,7 @@ fn create_machine_config(
     // Blocks are in flight for wall time, however fast the mission clock runs.
     let max_clock_difference_ms = (defaults.max_clock_difference_ms as f64 * clock.get_speed().max(1.0)) as u64;
     let create_key = |Identity { keys, .. }: &Identity| ValidatorKey {
-        signer: Arc::new(ConsensusSigner::new(keys.clone())),
+        signer: Arc::new(GroundSigner::new(keys.clone())),
         note_keys: Some(keys.clone()),
     };
     let stored_mirrors = list_mirrored_centers(directory.get_path()).unwrap_or_default();

@@ -275,8 +275,11 @@ impl<'a> SubmitConnection<'a> {
         }
         let tree = self.get_accepted_tree().await?;
         let checkpoint = tree.certificate.get_checkpoint();
-        let leaf_hashes = submissions.iter().flat_map(|(submission, _)| submission.hash_leaves(run.time));
-        run.proof.verify(leaf_hashes, checkpoint.size, checkpoint.root).map_err(ClientError::from_invalid_answer)?;
+        let leaf_hashes =
+            Vec::from_iter(submissions.iter().flat_map(|(submission, _)| submission.hash_leaves(run.time)));
+        run.proof
+            .verify(leaf_hashes.iter().copied(), checkpoint.size, checkpoint.root)
+            .map_err(ClientError::from_invalid_answer)?;
         let now = self.shared.client.get_time();
         let latency = now - *send_time;
         self.timeout.record_latency(latency);
@@ -295,7 +298,7 @@ impl<'a> SubmitConnection<'a> {
                 first_index,
                 entry_count,
                 time: run.time,
-                first_leaf_hash: submission.hash_leaves(run.time).next().unwrap_or_default(),
+                first_leaf_hash: leaf_hashes[(first_index - run.proof.get_first_index()) as usize],
                 certificate: tree.certificate.clone(),
             };
             self.shared.complete_submission(submission.sequence, Ok(acknowledgement));

@@ -4,14 +4,12 @@
 mod event_loop;
 mod lease_clock;
 mod mesh;
-mod signer;
 mod wal_writer;
 mod workers;
 
 pub(crate) use event_loop::Driver;
 pub(crate) use lease_clock::LeaseClock;
 pub(crate) use mesh::accept_peer;
-pub(crate) use signer::ConsensusSigner;
 
 use crate::node::Node;
 use std::{sync::Arc, thread::JoinHandle};

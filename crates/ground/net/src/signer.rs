@@ -1,4 +1,4 @@
-//! The signer of the consensus thread, which signs three times per block.
+//! The signer of validators, which sign three times per block, and of clients, which sign every submission.
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use orbital_protocol::{
@@ -7,20 +7,20 @@ use orbital_protocol::{
 use std::sync::Arc;
 
 /// Makes the same signatures as [`SecretKeys`], in about a third of the time. It is separate so that flight software
-/// does not link AWS-LC, which a validator has for TLS anyway.
-pub(crate) struct ConsensusSigner {
+/// does not link AWS-LC, which the ground has for TLS anyway.
+pub struct GroundSigner {
     keys: Arc<SecretKeys>,
     key_pair: Ed25519KeyPair,
 }
 
-impl ConsensusSigner {
+impl GroundSigner {
     pub fn new(keys: Arc<SecretKeys>) -> Self {
         let key_pair = Ed25519KeyPair::from_seed_unchecked(&keys.get_ed25519_secret());
         Self { key_pair: key_pair.expect("any 32 bytes are an Ed25519 private key"), keys }
     }
 }
 
-impl Signer for ConsensusSigner {
+impl Signer for GroundSigner {
     fn sign_ed25519(&self, message: &Hash) -> Ed25519Signature {
         Ed25519Signature(self.key_pair.sign(&message.0).as_ref().try_into().expect("a signature has 64 bytes"))
     }
@@ -50,6 +50,6 @@ mod tests {
     fn make_same_signature_as_secret_keys() {
         let keys = Arc::new(SecretKeys::from_seed([3; 32]));
         let message = Hash::compute(b"vote");
-        assert_eq!(ConsensusSigner::new(keys.clone()).sign_ed25519(&message), keys.sign_ed25519(&message));
+        assert_eq!(GroundSigner::new(keys.clone()).sign_ed25519(&message), keys.sign_ed25519(&message));
     }
 }
