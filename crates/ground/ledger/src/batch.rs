@@ -35,7 +35,14 @@ pub(crate) fn estimate_transmission_time(weight: usize) -> Duration {
 ///
 /// A validator sends, hashes and stores a submission several times, and encodes it once.
 #[derive(Debug, Clone)]
-pub struct SharedSubmission(Arc<EncodedSubmission>);
+pub struct SharedSubmission {
+    encoded: Arc<EncodedSubmission>,
+    /// Queues and blocks read these copies many times, while `encoded` is in the cache of another core.
+    client: PrincipalId,
+    sequence: u64,
+    weight: usize,
+    is_urgent: bool,
+}
 
 #[derive(Debug)]
 struct EncodedSubmission {
@@ -66,11 +73,15 @@ impl SharedSubmission {
     }
 
     fn defer_encoding(signed: SignedSubmission) -> Self {
-        Self(Arc::new(EncodedSubmission {
-            byte_count: codec::get_encoded_size(&signed),
-            signed,
-            encoding: OnceLock::new(),
-        }))
+        let byte_count = codec::get_encoded_size(&signed);
+        let Submission { client, sequence, ref entries, .. } = signed.submission;
+        Self {
+            client,
+            sequence,
+            weight: byte_count.max(entries.len() * MIN_ENTRY_WEIGHT) + SUBMISSION_BASE_WEIGHT,
+            is_urgent: entries.iter().all(|entry| matches!(entry, Entry::Command(_) | Entry::Governance(_))),
+            encoded: Arc::new(EncodedSubmission { signed, byte_count, encoding: OnceLock::new() }),
+        }
     }
 
     pub(crate) fn cache_encoding(&self) {
@@ -78,10 +89,10 @@ impl SharedSubmission {
     }
 
     fn get_encoding(&self) -> &(Vec<u8>, Hash) {
-        self.0.encoding.get_or_init(|| {
+        self.encoded.encoding.get_or_init(|| {
             // The exact capacity keeps small submissions dense; `codec::encode` reserves 1 KiB.
-            let mut bytes = Vec::with_capacity(self.0.byte_count);
-            self.0.signed.serialize(&mut bytes).expect("encoding to memory does not fail");
+            let mut bytes = Vec::with_capacity(self.encoded.byte_count);
+            self.encoded.signed.serialize(&mut bytes).expect("encoding to memory does not fail");
             let hash = Hash::compute(&bytes);
             (bytes, hash)
         })
@@ -94,7 +105,7 @@ impl SharedSubmission {
     }
 
     pub fn get_client(&self) -> PrincipalId {
-        self.submission.client
+        self.client
     }
 
     pub fn get_stream(&self) -> SubmissionStream {
@@ -102,7 +113,7 @@ impl SharedSubmission {
     }
 
     pub fn get_sequence(&self) -> u64 {
-        self.submission.sequence
+        self.sequence
     }
 
     pub fn get_entry_count(&self) -> u64 {
@@ -115,12 +126,12 @@ impl SharedSubmission {
 
     /// Returns whether the submission holds only commands and governance operations, which wait for no telemetry.
     pub(crate) fn is_urgent(&self) -> bool {
-        self.submission.entries.iter().all(|entry| matches!(entry, Entry::Command(_) | Entry::Governance(_)))
+        self.is_urgent
     }
 
     /// Returns the cost against which queues and blocks are bounded.
     pub fn get_weight(&self) -> usize {
-        self.0.byte_count.max(self.submission.entries.len() * MIN_ENTRY_WEIGHT) + SUBMISSION_BASE_WEIGHT
+        self.weight
     }
 }
 
@@ -128,7 +139,7 @@ impl Deref for SharedSubmission {
     type Target = SignedSubmission;
 
     fn deref(&self) -> &SignedSubmission {
-        &self.0.signed
+        &self.encoded.signed
     }
 }
 
@@ -140,7 +151,7 @@ impl Borrow<SignedSubmission> for SharedSubmission {
 
 impl PartialEq for SharedSubmission {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0) || self.get_hash() == other.get_hash()
+        Arc::ptr_eq(&self.encoded, &other.encoded) || self.get_hash() == other.get_hash()
     }
 }
 
