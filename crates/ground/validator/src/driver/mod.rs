@@ -1,6 +1,7 @@
 //! The `consensus` thread: it owns the [`orbital_validator_proto::ValidatorNode`] and the peers' sockets, and never
 //! waits for the disk.
 
+mod dissemination;
 mod event_loop;
 mod lease_clock;
 mod mesh;
