@@ -18,10 +18,10 @@ const SUBMISSION_BASE_WEIGHT: usize = 1024;
 /// An entry of a few bytes still costs a decoded value and two hashes.
 const MIN_ENTRY_WEIGHT: usize = 32;
 /// The heaviest valid block. It exceeds the heaviest valid submission.
-pub(crate) const MAX_BATCH_WEIGHT: usize = 512 << 10;
+pub(crate) const MAX_BATCH_WEIGHT: usize = 2048 << 10;
 pub(crate) const MAX_BATCH_SUBMISSION_COUNT: usize = MAX_BATCH_WEIGHT / SUBMISSION_BASE_WEIGHT;
 /// A leader that leaves out a waiting submission for lack of room has proposed at least this weight.
-pub(crate) const LOADED_BATCH_WEIGHT: usize = MAX_BATCH_WEIGHT / 4;
+pub(crate) const LOADED_BATCH_WEIGHT: usize = 128 << 10;
 /// The weight that one client contributes to a block or a verification job per turn. Adjacent submissions of a client
 /// share one key in a signature batch, and one proof in the reply.
 pub(crate) const TURN_WEIGHT: usize = 16 << 10;

@@ -331,7 +331,7 @@ impl Mempool {
 
     /// Returns since when the longest-waiting client has waited for the leader.
     pub fn find_due_time(&self, queue_delay: Duration) -> Option<Duration> {
-        let watched_queues = self.queues.values().filter(|queue| queue.watched_end > 0);
+        let watched_queues = self.queues.values().filter(|queue| queue.watched_end > 0 || crate::x!("SCAN", 0) == 1);
         let heads = watched_queues.filter_map(|queue| queue.list_watched().next());
         heads.map(|item| item.get_due_time(queue_delay)).min()
     }
@@ -385,7 +385,7 @@ impl Mempool {
         min_weight: usize,
         get_next_sequence: impl Fn(PrincipalId) -> u64,
     ) -> Vec<SharedSubmission> {
-        if !self.unproposed.is_due(min_weight) {
+        if !self.unproposed.is_due(min_weight) && crate::x!("SCAN", 0) == 0 {
             return Vec::new();
         }
         let first_client = PrincipalId(self.next_client);
@@ -397,14 +397,14 @@ impl Mempool {
         let mut inline_weight = 0;
         let mut next_client = None;
         'turns: while let Some(mut items) = turns.pop_front() {
-            let turn_end = weight + TURN_WEIGHT;
+            let turn_end = weight + (crate::x!("TURN", TURN_WEIGHT >> 10) << 10);
             while weight < turn_end {
                 let Some(Item { submission, origin, .. }) = items.next() else { continue 'turns };
                 let is_inline = self.is_inline(now, *origin, submission.get_client());
-                let is_full = weight + submission.get_weight() > MAX_BATCH_WEIGHT;
+                let is_full = weight + submission.get_weight() > MAX_BATCH_WEIGHT.min(crate::x!("MAXW", 512) << 10);
                 if is_full || is_inline && inline_weight >= LOADED_BATCH_WEIGHT {
                     // A client that has had part of its turn does not go first again.
-                    let has_started_turn = weight + TURN_WEIGHT > turn_end;
+                    let has_started_turn = weight + (crate::x!("TURN", TURN_WEIGHT >> 10) << 10) > turn_end;
                     next_client = next_client.or(Some(submission.get_client().0.wrapping_add(has_started_turn.into())));
                     if is_full {
                         break 'turns;

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 /// Above the largest block or chunk.
-pub(super) const MAX_FRAME_BYTES: usize = 1 << 20;
+pub(super) const MAX_FRAME_BYTES: usize = 4 << 20;
 /// Frames beyond this are dropped, and the peer recovers them by itself. Broadcast frames are shared between queues.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -94,7 +94,11 @@ impl Driver {
 
     /// Replaces the peer's connection, unless a newer process holds the peer's key.
     fn add_consensus_link(&mut self, log: LogId, peer: ValidatorId, connection: Connection, origin: LinkOrigin) {
-        let Connection { mut reader, mut writer, .. } = match connection.move_to_current_runtime() {
+        let Connection { mut reader, mut writer, .. } = match if orbital_ledger::x!("IO", 0) == 1 {
+            Ok(connection)
+        } else {
+            connection.move_to_current_runtime()
+        } {
             Ok(connection) => connection,
             Err(error) => return tracing::warn!(%peer, %error, "cannot use a connection"),
         };
@@ -113,12 +117,17 @@ impl Driver {
             return;
         }
         let driver = self.node.driver.clone();
+        let runtime = if orbital_ledger::x!("IO", 0) == 1 {
+            self.node.runtime.clone()
+        } else {
+            tokio::runtime::Handle::current()
+        };
         let (Ok(()), Some(mesh)) = (result, self.get_mesh(log)) else { return };
         mesh.link_count += 1;
         let number = mesh.link_count;
         let (sender, write_frames) = FrameSender::create_writer(writer, MAX_QUEUED_BYTES);
         reader.set_max_frame_bytes(MAX_FRAME_BYTES);
-        let task = tokio::spawn(async move {
+        let task = runtime.spawn(async move {
             let read_frames = async {
                 while let Ok(payload) = reader.read_frame().await {
                     driver.send_input(move |driver| driver.handle_frame(log, peer, number, Some(payload))).await;
@@ -186,7 +195,9 @@ impl Mesh {
         for (peer, link) in self.links.iter().filter(|(peer, _)| recipient.is_none_or(|recipient| recipient == **peer))
         {
             let link = match self.dissemination_links.get(peer) {
-                Some(dissemination_link) if message.is_dissemination() => dissemination_link,
+                Some(dissemination_link) if message.is_dissemination() && orbital_ledger::x!("BULK", 1) == 1 => {
+                    dissemination_link
+                }
                 _ => link,
             };
             let _dropped = link.sender.try_send_frame(frame.clone());

@@ -58,7 +58,7 @@ pub(crate) fn spawn_driver(node: &Arc<Node>, queues: DriverQueues) -> std::io::R
     let thread_node = node.clone();
     node.spawn_thread("consensus", move || {
         let runtime = tokio::runtime::Builder::new_current_thread()
-            .max_blocking_threads(verify_thread_count)
+            .max_blocking_threads(verify_thread_count - 3 + orbital_ledger::x!("THREADS", 3))
             .thread_name("verify")
             .enable_all()
             .build()?;
