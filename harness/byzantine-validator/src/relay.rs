@@ -35,7 +35,7 @@ pub(crate) async fn start_relay(
     let peer_key = remote.peer_key;
     tokio::spawn(async move {
         let result = match remote.service {
-            Service::Consensus | Service::Dissemination => relay_peer(adversary, local, remote).await,
+            Service::Consensus => relay_peer(adversary, local, remote).await,
             Service::CatchUp => relay_transfer(&adversary, local, remote).await,
             _ => relay_client(&adversary, local, remote).await,
         };

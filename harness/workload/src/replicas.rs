@@ -67,7 +67,6 @@ impl Replica<'_> {
         let size = self.wait_for_size(expected.get_indexes().end).and_then(|size| {
             match self.data_directory {
                 Some(directory) => scan = self.scan_until_repaired(directory, expected, size)?,
-                None if std::env::var("X_NOCHECK").is_ok() => {}
                 None => self.scan_served_log(expected.get_indexes().start, size, &mut scan)?,
             }
             Ok(size)

@@ -75,8 +75,7 @@ impl<ReplyAddress> Admission<ReplyAddress> {
         let client_weight = self.get_client_weight(submission.get_client());
         let mut max_weight = self.max_weight;
         if client_weight > 0 && !self.has_priority(submission) {
-            max_weight = max_weight
-                .min(self.window.estimate_weight(MAX_QUEUE_DELAY).max(MIN_QUEUE_WEIGHT * crate::x!("MINQ", 1)));
+            max_weight = max_weight.min(self.window.estimate_weight(MAX_QUEUE_DELAY).max(MIN_QUEUE_WEIGHT));
         }
         client_weight < max_weight.saturating_sub(self.weight)
     }

@@ -18,10 +18,10 @@ const SUBMISSION_BASE_WEIGHT: usize = 1024;
 /// An entry of a few bytes still costs a decoded value and two hashes.
 const MIN_ENTRY_WEIGHT: usize = 32;
 /// The heaviest valid block. It exceeds the heaviest valid submission.
-pub(crate) const MAX_BATCH_WEIGHT: usize = 2048 << 10;
+pub(crate) const MAX_BATCH_WEIGHT: usize = 512 << 10;
 pub(crate) const MAX_BATCH_SUBMISSION_COUNT: usize = MAX_BATCH_WEIGHT / SUBMISSION_BASE_WEIGHT;
 /// A leader that leaves out a waiting submission for lack of room has proposed at least this weight.
-pub(crate) const LOADED_BATCH_WEIGHT: usize = 128 << 10;
+pub(crate) const LOADED_BATCH_WEIGHT: usize = MAX_BATCH_WEIGHT / 4;
 /// The weight that one client contributes to a block or a verification job per turn. Adjacent submissions of a client
 /// share one key in a signature batch, and one proof in the reply.
 pub(crate) const TURN_WEIGHT: usize = 16 << 10;
@@ -35,14 +35,7 @@ pub(crate) fn estimate_transmission_time(weight: usize) -> Duration {
 ///
 /// A validator sends, hashes and stores a submission several times, and encodes it once.
 #[derive(Debug, Clone)]
-pub struct SharedSubmission {
-    encoded: Arc<EncodedSubmission>,
-    /// Queues and blocks read these copies many times, while `encoded` is in the cache of another core.
-    client: PrincipalId,
-    sequence: u64,
-    weight: usize,
-    is_urgent: bool,
-}
+pub struct SharedSubmission(Arc<EncodedSubmission>);
 
 #[derive(Debug)]
 struct EncodedSubmission {
@@ -73,15 +66,11 @@ impl SharedSubmission {
     }
 
     fn defer_encoding(signed: SignedSubmission) -> Self {
-        let byte_count = codec::get_encoded_size(&signed);
-        let Submission { client, sequence, ref entries, .. } = signed.submission;
-        Self {
-            client,
-            sequence,
-            weight: byte_count.max(entries.len() * MIN_ENTRY_WEIGHT) + SUBMISSION_BASE_WEIGHT,
-            is_urgent: entries.iter().all(|entry| matches!(entry, Entry::Command(_) | Entry::Governance(_))),
-            encoded: Arc::new(EncodedSubmission { signed, byte_count, encoding: OnceLock::new() }),
-        }
+        Self(Arc::new(EncodedSubmission {
+            byte_count: codec::get_encoded_size(&signed),
+            signed,
+            encoding: OnceLock::new(),
+        }))
     }
 
     pub(crate) fn cache_encoding(&self) {
@@ -89,10 +78,10 @@ impl SharedSubmission {
     }
 
     fn get_encoding(&self) -> &(Vec<u8>, Hash) {
-        self.encoded.encoding.get_or_init(|| {
+        self.0.encoding.get_or_init(|| {
             // The exact capacity keeps small submissions dense; `codec::encode` reserves 1 KiB.
-            let mut bytes = Vec::with_capacity(self.encoded.byte_count);
-            self.encoded.signed.serialize(&mut bytes).expect("encoding to memory does not fail");
+            let mut bytes = Vec::with_capacity(self.0.byte_count);
+            self.0.signed.serialize(&mut bytes).expect("encoding to memory does not fail");
             let hash = Hash::compute(&bytes);
             (bytes, hash)
         })
@@ -105,7 +94,7 @@ impl SharedSubmission {
     }
 
     pub fn get_client(&self) -> PrincipalId {
-        self.client
+        self.submission.client
     }
 
     pub fn get_stream(&self) -> SubmissionStream {
@@ -113,7 +102,7 @@ impl SharedSubmission {
     }
 
     pub fn get_sequence(&self) -> u64 {
-        self.sequence
+        self.submission.sequence
     }
 
     pub fn get_entry_count(&self) -> u64 {
@@ -126,12 +115,12 @@ impl SharedSubmission {
 
     /// Returns whether the submission holds only commands and governance operations, which wait for no telemetry.
     pub(crate) fn is_urgent(&self) -> bool {
-        self.is_urgent
+        self.submission.entries.iter().all(|entry| matches!(entry, Entry::Command(_) | Entry::Governance(_)))
     }
 
     /// Returns the cost against which queues and blocks are bounded.
     pub fn get_weight(&self) -> usize {
-        self.weight
+        self.0.byte_count.max(self.submission.entries.len() * MIN_ENTRY_WEIGHT) + SUBMISSION_BASE_WEIGHT
     }
 }
 
@@ -139,7 +128,7 @@ impl Deref for SharedSubmission {
     type Target = SignedSubmission;
 
     fn deref(&self) -> &SignedSubmission {
-        &self.encoded.signed
+        &self.0.signed
     }
 }
 
@@ -151,7 +140,7 @@ impl Borrow<SignedSubmission> for SharedSubmission {
 
 impl PartialEq for SharedSubmission {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.encoded, &other.encoded) || self.get_hash() == other.get_hash()
+        Arc::ptr_eq(&self.0, &other.0) || self.get_hash() == other.get_hash()
     }
 }
 

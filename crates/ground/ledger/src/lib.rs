@@ -46,38 +46,3 @@ pub use verification::{VerificationJob, VerificationResult};
 
 /// A record of the write-ahead log.
 pub type WalRecord = orbital_bft::Record<Batch>;
-#[macro_export]
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("X_", $name)).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
-thread_local! {
-    static STATS: std::cell::RefCell<(u64, std::collections::BTreeMap<&'static str, (u64, u64, u64)>)> = Default::default();
-}
-
-pub fn record_sample(name: &'static str, value: u64) {
-    if x!("STATS", 0) == 0 {
-        return;
-    }
-    let second = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    STATS.with_borrow_mut(|(last_second, samples)| {
-        if *last_second != second {
-            let parts: Vec<_> = samples
-                .iter()
-                .map(|(name, (count, sum, max))| format!("{name}={count}/{}/{max}", sum / count))
-                .collect();
-            eprintln!("STAT {} {}", *last_second % 1000, parts.join(" "));
-            samples.clear();
-            *last_second = second;
-        }
-        let (count, sum, max) = samples.entry(name).or_default();
-        *count += 1;
-        *sum += value;
-        *max = value.max(*max);
-    });
-}

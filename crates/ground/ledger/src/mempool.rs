@@ -87,11 +87,9 @@ struct ClientQueue {
 }
 
 impl ClientQueue {
-    /// Adds the items that become ready to `unproposed`.
-    fn close_gap(&mut self, now: Duration, unproposed: &mut BlockCandidate) {
+    fn close_gap(&mut self, now: Duration) {
         while let Some(item) = self.items.get_mut(&self.missing_sequence) {
             item.ready_at = now;
-            unproposed.add_submission(&item.submission);
             self.missing_sequence += 1;
         }
     }
@@ -126,24 +124,6 @@ impl ClientQueue {
     }
 }
 
-/// What decides whether submissions are worth a block.
-#[derive(Default)]
-struct BlockCandidate {
-    weight: usize,
-    is_urgent: bool,
-}
-
-impl BlockCandidate {
-    fn add_submission(&mut self, submission: &SharedSubmission) {
-        self.weight = self.weight.saturating_add(submission.get_weight());
-        self.is_urgent |= submission.is_urgent();
-    }
-
-    fn is_due(&self, min_weight: usize) -> bool {
-        self.is_urgent || self.weight >= min_weight
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Mempool {
     /// No queue is empty.
@@ -151,9 +131,6 @@ pub(crate) struct Mempool {
     /// The clients whose queues have changed since [`Self::take_unsent`].
     changed_clients: BTreeSet<PrincipalId>,
     peer_weights: PeerWeights,
-    /// Includes every ready submission that the last selection left, and all later ones. It spares the leader a pass
-    /// over the queues after each input.
-    unproposed: BlockCandidate,
     /// The client that goes first in the next block.
     next_client: u32,
     /// Until when each client's submissions are proposed inline although they were disseminated.
@@ -243,7 +220,7 @@ impl Mempool {
             sequence,
             Item { submission, origin, is_watched: false, arrived_at: now, ready_at: now, retransmitted_at: None },
         );
-        queue.close_gap(now, &mut self.unproposed);
+        queue.close_gap(now);
         self.changed_clients.insert(client);
     }
 
@@ -273,7 +250,7 @@ impl Mempool {
         let uncommitted = queue.items.split_off(&next_sequence);
         self.peer_weights.remove_items(std::mem::replace(&mut queue.items, uncommitted));
         queue.missing_sequence = queue.missing_sequence.max(next_sequence);
-        queue.close_gap(now, &mut self.unproposed);
+        queue.close_gap(now);
         self.changed_clients.insert(client);
         if queue.items.is_empty() {
             self.queues.remove(&client);
@@ -331,8 +308,7 @@ impl Mempool {
 
     /// Returns since when the longest-waiting client has waited for the leader.
     pub fn find_due_time(&self, queue_delay: Duration) -> Option<Duration> {
-        let watched_queues = self.queues.values().filter(|queue| queue.watched_end > 0 || crate::x!("SCAN", 0) == 1);
-        let heads = watched_queues.filter_map(|queue| queue.list_watched().next());
+        let heads = self.queues.values().filter_map(|queue| queue.list_watched().next());
         heads.map(|item| item.get_due_time(queue_delay)).min()
     }
 
@@ -385,9 +361,6 @@ impl Mempool {
         min_weight: usize,
         get_next_sequence: impl Fn(PrincipalId) -> u64,
     ) -> Vec<SharedSubmission> {
-        if !self.unproposed.is_due(min_weight) && crate::x!("SCAN", 0) == 0 {
-            return Vec::new();
-        }
         let first_client = PrincipalId(self.next_client);
         let queues = self.queues.range(first_client..).chain(self.queues.range(..first_client));
         let mut turns: VecDeque<_> =
@@ -397,14 +370,14 @@ impl Mempool {
         let mut inline_weight = 0;
         let mut next_client = None;
         'turns: while let Some(mut items) = turns.pop_front() {
-            let turn_end = weight + (crate::x!("TURN", TURN_WEIGHT >> 10) << 10);
+            let turn_end = weight + TURN_WEIGHT;
             while weight < turn_end {
                 let Some(Item { submission, origin, .. }) = items.next() else { continue 'turns };
                 let is_inline = self.is_inline(now, *origin, submission.get_client());
-                let is_full = weight + submission.get_weight() > MAX_BATCH_WEIGHT.min(crate::x!("MAXW", 512) << 10);
+                let is_full = weight + submission.get_weight() > MAX_BATCH_WEIGHT;
                 if is_full || is_inline && inline_weight >= LOADED_BATCH_WEIGHT {
                     // A client that has had part of its turn does not go first again.
-                    let has_started_turn = weight + (crate::x!("TURN", TURN_WEIGHT >> 10) << 10) > turn_end;
+                    let has_started_turn = weight + TURN_WEIGHT > turn_end;
                     next_client = next_client.or(Some(submission.get_client().0.wrapping_add(has_started_turn.into())));
                     if is_full {
                         break 'turns;
@@ -417,12 +390,7 @@ impl Mempool {
             }
             turns.push_back(items);
         }
-        let candidate = BlockCandidate { weight, is_urgent: selected.iter().any(|submission| submission.is_urgent()) };
-        let is_due = candidate.is_due(min_weight);
-        if next_client.is_none() {
-            self.unproposed = if is_due { BlockCandidate::default() } else { candidate };
-        }
-        if !is_due {
+        if weight < min_weight && !selected.iter().any(|submission| submission.is_urgent()) {
             return Vec::new();
         }
         self.next_client = next_client.unwrap_or(self.next_client);

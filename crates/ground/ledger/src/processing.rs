@@ -19,13 +19,11 @@ impl ProcessingTimer {
     /// Completes `sync_id` and all earlier ones.
     pub fn finish_sync(&mut self, now: Duration, sync_id: SyncId) {
         self.last_sync_time = self.get_unfinished_sync_time(now);
-        crate::record_sample("sync", self.last_sync_time.as_micros() as u64 / 100);
         self.syncs.retain(|(other_id, _)| *other_id > sync_id);
     }
 
     pub fn record_job(&mut self, job_time: Duration) {
         self.last_job_time = job_time;
-        crate::record_sample("job", job_time.as_micros() as u64 / 100);
     }
 
     /// Returns the time of one sync and one verification job, with their queues.

@@ -54,8 +54,7 @@ impl FairQueue {
             && let Some(key) = self.turns.pop_front()
         {
             let queue = self.queues.get_mut(&key).expect("each turn has a queue");
-            let turn_end = (if crate::x!("WHOLE", 0) == 1 { usize::MAX } else { max_weight })
-                .min(weight + (crate::x!("TURN", TURN_WEIGHT >> 10) << 10));
+            let turn_end = max_weight.min(weight + TURN_WEIGHT);
             while weight < turn_end
                 && let Some(submission) = queue.pop_front()
             {
@@ -115,8 +114,7 @@ impl VerificationJob {
         };
         let claims: Vec<_> = self.submissions.iter().map(authorize).collect();
         let scheme = &self.context.scheme;
-        let are_all_valid = self.created_at.as_micros() as usize % 7 < crate::x!("SKIP", 0)
-            || scheme.verify_ed25519(&claims.iter().flatten().copied().collect::<Vec<_>>());
+        let are_all_valid = scheme.verify_ed25519(&claims.iter().flatten().copied().collect::<Vec<_>>());
         let check_claim =
             |claim| (are_all_valid || scheme.verify_ed25519(&[claim])).then_some(()).ok_or(Rejection::InvalidSignature);
         let verdicts = claims.into_iter().map(|claim| claim.and_then(check_claim)).collect();

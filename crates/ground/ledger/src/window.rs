@@ -91,7 +91,7 @@ impl SendWindow {
     }
 
     pub fn get_burst_weight(&self) -> usize {
-        self.max_weight / crate::x!("BURST", BURST_COUNT)
+        self.max_weight / BURST_COUNT
     }
 
     /// Returns the weight that the current rate commits in `duration`.
@@ -111,9 +111,8 @@ impl SendWindow {
         }
         self.weight += weight;
         self.round.peak_weight = self.round.peak_weight.max(self.weight);
-        let interval = Duration::from_secs_f64(
-            weight.min(self.max_weight) as f64 / self.get_weight_per_s() / PACING_GAIN / crate::x!("GAIN", 1) as f64,
-        );
+        let interval =
+            Duration::from_secs_f64(weight.min(self.max_weight) as f64 / self.get_weight_per_s() / PACING_GAIN);
         self.next_release_at = self.next_release_at.max(now.saturating_sub(MAX_PACING_CREDIT)) + interval;
         self.last_release_at = now;
     }
@@ -140,12 +139,6 @@ impl SendWindow {
         let next_round = Round { started_at: now, peak_weight: self.weight, ..Round::default() };
         let round = std::mem::replace(&mut self.round, next_round);
         self.latency = (round.latency_sum / round.sample_count).max(Duration::from_millis(1));
-        crate::record_sample("win", self.max_weight as u64 >> 10);
-        crate::record_sample("lat", self.latency.as_millis() as u64);
-        if crate::x!("FIXED", 0) > 0 {
-            self.max_weight = crate::x!("FIXED", 0) << 10;
-            return;
-        }
         let is_used = round.peak_weight >= self.max_weight / 2;
         if is_used && self.max_weight == MIN_WEIGHT || self.latency < self.base_latency {
             self.base_latency = self.latency;
@@ -154,7 +147,7 @@ impl SendWindow {
         // A latency that the round time does not explain is the leader's delay, and no queue. If it closed the window,
         // a leader could throttle the center within its time limit.
         if self.latency > self.get_target().max(self.round_time * ALLOWED_ROUND_COUNT) {
-            factor = factor.max((MAX_BATCH_WEIGHT as f64 / 4.0 / self.max_weight as f64).min(PACING_GAIN));
+            factor = factor.max((MAX_BATCH_WEIGHT as f64 / self.max_weight as f64).min(PACING_GAIN));
         }
         // The latency says nothing about a window that was not used.
         if is_used {
@@ -168,11 +161,7 @@ impl SendWindow {
     }
 
     fn get_target(&self) -> Duration {
-        self.min_target.max(self.base_latency * 3 / 2).mul_f64(if self.is_leader && crate::x!("YIELD", 1) == 1 {
-            LEADER_TARGET_FACTOR
-        } else {
-            1.0
-        })
+        self.min_target.max(self.base_latency * 3 / 2).mul_f64(if self.is_leader { LEADER_TARGET_FACTOR } else { 1.0 })
     }
 
     fn get_weight_per_s(&self) -> f64 {

@@ -43,8 +43,6 @@ pub enum Service {
     GatewayClient,
     /// Client to validator, while the revocation of the client's key is pending: only the results of its submissions.
     Receipts,
-    /// Validator to validator: the submissions that each sends to all others.
-    Dissemination,
 }
 
 impl Service {
@@ -52,12 +50,7 @@ impl Service {
     pub fn get_max_request_bytes(self) -> usize {
         match self {
             Self::Ledger | Self::Receipts => 2 * orbital_protocol::MAX_SUBMISSION_BYTES,
-            Self::Consensus
-            | Self::Dissemination
-            | Self::CatchUp
-            | Self::Anchoring
-            | Self::Wan
-            | Self::GatewayClient => MAX_FRAME_BYTES,
+            Self::Consensus | Self::CatchUp | Self::Anchoring | Self::Wan | Self::GatewayClient => MAX_FRAME_BYTES,
         }
     }
 }

@@ -336,10 +336,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         let epoch = get_copy(&mut self.epochs, log);
         let origin = Origin::Peer(peer);
         let consensus = epoch.get_consensus()?;
-        // Submissions have their own connection, so they do not show that the one for votes works.
-        if !message.is_dissemination() {
-            consensus.record_message(peer)?;
-        }
+        consensus.record_message(peer)?;
         match message {
             PeerMessage::Ledger(_) if !consensus.may_sign() => return Err(InputRejection::DiskUnchecked),
             PeerMessage::Ledger(message) => consensus.ledger.handle_message(peer, message),

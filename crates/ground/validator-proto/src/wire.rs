@@ -1,6 +1,5 @@
-//! The messages of the consensus and dissemination services. Each pair of validators shares one connection per service
-//! and epoch, which the lower number dials. The dialer sends a [`Hello`]; every later frame, in both directions, is a
-//! [`PeerMessage`].
+//! The messages of the consensus service. Each pair of validators shares one connection per epoch, which
+//! the lower number dials. The dialer sends a [`Hello`]; every later frame, in both directions, is a [`PeerMessage`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Hash, RootAnchor, RootUpdate};
@@ -23,13 +22,6 @@ pub enum PeerMessage {
     Superseded,
     /// For a peer whose heartbeats show fewer root-final entries.
     WitnessedAnchor(Box<RootAnchor>),
-}
-
-impl PeerMessage {
-    /// Returns whether a driver may send the message on a second connection, out of order with the others.
-    pub fn is_dissemination(&self) -> bool {
-        matches!(self, Self::Ledger(orbital_ledger::Message::Disseminate(_)))
-    }
 }
 
 /// The sender's state at some time after it received the heartbeat that it echoes.

@@ -2,8 +2,8 @@
 //!
 //! | Thread | Count | Does |
 //! |---|---|---|
-//! | `service` | 2, and a pool for disk reads | TLS handshakes, clients, gateways, disseminated submissions |
-//! | `consensus` | 1 | the sockets for proposals and votes, and the state machine; never waits for the disk |
+//! | `service` | 2, and a pool for disk reads | TLS handshakes, clients, gateways |
+//! | `consensus` | 1 | peer sockets and the state machine; never waits for the disk |
 //! | `verify` | a pool | large batches of signatures |
 //! | `root` | 1 | verifies root heads and revocations |
 //! | `mirrors` | 1 | opens mirrors, and verifies and stores the control entries of other centers |

@@ -32,7 +32,7 @@ fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Calle
                 view.client_registry.centers.keys().any(|center| view.identify_validator(*center, key).is_some());
             is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of any center"))
         }
-        Service::Consensus | Service::Dissemination => {
+        Service::Consensus => {
             let is_member = view.identify_validator(center, key).is_some();
             is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of center {center}"))
         }

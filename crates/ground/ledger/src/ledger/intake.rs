@@ -102,7 +102,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let unverified = &self.unverified_weights;
         let peer_weight = verified.get_weight(peer) + unverified.get_weight(peer) + submission.get_weight();
         // An honest peer sends its own clients' submissions, and relays a few of others.
-        let max_weight = self.limits.max_waiting_weight + MAX_BATCH_WEIGHT;
+        let max_weight = self.limits.max_waiting_weight + 4 * MAX_BATCH_WEIGHT;
         let has_shared_capacity = verified.get_total_weight() + unverified.get_total_weight() < SHARED_PEER_WEIGHT;
         // A reserve that is full of the successors of a dropped submission drains only if that one is accepted.
         let is_next = || submission.get_sequence() == self.log.get_next_sequence(submission.get_client());
@@ -114,10 +114,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             self.admission.release_burst(self.now, &mut self.unverified);
         }
         while self.admission_job_count < MAX_ADMISSION_JOB_COUNT
-            && let Some((origins, submissions)) = self.unverified.take_submissions(crate::x!("JOBW", 128) << 10)
+            && let Some((origins, submissions)) = self.unverified.take_submissions(JOB_WEIGHT)
         {
             self.admission_job_count += 1;
-            crate::record_sample("jsub", submissions.len() as u64);
             self.start_job(Purpose::Admission(origins), submissions);
         }
     }
@@ -216,7 +215,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 _ => self.unforwarded.push(submission),
             }
         }
-        let messages = split_by_weight(undisseminated, crate::x!("MSGW", 128) << 10).map(Message::Disseminate);
+        let messages = split_by_weight(undisseminated, JOB_WEIGHT).map(Message::Disseminate);
         self.effects.extend(messages.map(Effect::Broadcast));
         let status = self.get_status();
         if std::mem::replace(&mut self.forwarded_view, status.view) != status.view {

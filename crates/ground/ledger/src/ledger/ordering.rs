@@ -78,12 +78,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             } else if self.closing_since.is_some() {
                 vec![SharedSubmission::new(SignedSubmission::create_closing(self.log_id))]
             } else {
-                let min_weight = if slot.ancestors.len() >= crate::x!("FLY", 99) {
-                    usize::MAX
-                } else {
-                    (crate::x!("STEP", LOADED_BATCH_WEIGHT >> 10) << 10)
-                        * slot.ancestors.len().min(crate::x!("STEPS", MAX_WEIGHT_STEP_COUNT))
-                };
+                let min_weight = LOADED_BATCH_WEIGHT * slot.ancestors.len().min(MAX_WEIGHT_STEP_COUNT);
                 self.mempool.select_submissions(self.now, min_weight, |client| tip.get_next_sequence(&self.log, client))
             };
             if submissions.is_empty() {
@@ -97,7 +92,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             let position = tip.compute_position(&self.log, &batch);
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
-            crate::record_sample("fly", slot.ancestors.len() as u64 * 10);
             self.proposal_times.insert(id.height, self.now);
             self.prepare_append(slot.parent, &batch);
             self.drain_replica();
@@ -222,11 +216,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         }
         let appended = self.log.append_batch(batch.time, submissions)?;
         assert!(appended.size <= id.position, "size {} exceeds the committed block {id:?}", appended.size);
-        crate::record_sample("blk", batch.get_weight() as u64 >> 10);
-        crate::record_sample("runs", list_runs(submissions).count() as u64);
-        if let Some(time) = self.proposal_times.get(&id.height) {
-            crate::record_sample("p2c", (self.now - *time).as_millis() as u64);
-        }
         self.admission.window.record_block(batch.get_weight(), batch.waiting_validators);
         for submission in submissions {
             self.admission.mark_committed(

@@ -13,7 +13,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     pub(super) fn handle_echo(&mut self, sender: ValidatorId, sent_at_ns: u64, processing_time_us: u32) {
-        crate::record_sample("rtt", (self.now.as_nanos() as u64).saturating_sub(sent_at_ns) / 100_000);
         let processing_time = Duration::from_micros(processing_time_us.into());
         self.progress.record_echo(self.now, sender, Duration::from_nanos(sent_at_ns), processing_time);
     }
@@ -55,7 +54,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         // The send windows keep a queue of this duration on purpose.
         let queue_delay = self.limits.target_latency;
         if self.progress.judge_leader(self.now, cutoff, self.find_due_time(queue_delay)) {
-            crate::record_sample("late", 0);
             let time_limit = self.progress.get_time_limit(self.now);
             tracing::debug!(view = self.observed_view, ?time_limit, "pending work is overdue");
             self.replica.request_retransmission(self.now, cutoff);

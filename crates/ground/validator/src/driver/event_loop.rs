@@ -13,6 +13,7 @@ use crate::{
     node::Node,
     transfer::SourceLinks,
 };
+use orbital_net::Frame;
 use orbital_protocol::{LogId, NodeId};
 use orbital_validator_proto::{CopyKind, Effects, Job, JobKind, LogEffect, Query, ReadResult, ValidatorNode};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -152,8 +153,10 @@ impl Driver {
             (LogEffect::CloseSources(kind), _) => self.get_source_links(log, kind).close_connections(&self.node),
             (LogEffect::Repair(records), _) => self.node.get_epoch(log).maintenance.deliver_repair(records),
             (_, None) => unreachable!("consensus does not run for {log}"),
-            (LogEffect::Send(peer, message), Some((mesh, _))) => mesh.send_message(peer, &message),
-            (LogEffect::Disconnect(peer), Some((mesh, _))) => mesh.remove_links(peer),
+            (LogEffect::Send(peer, message), Some((mesh, _))) => {
+                mesh.send_frame(peer, &Frame::encode_message(&message))
+            }
+            (LogEffect::Disconnect(peer), Some((mesh, _))) => mesh.remove_link(peer),
             (LogEffect::AppendWal(record), Some((_, wal))) => wal.append_record(record),
             (LogEffect::SyncWal(sync_id), Some((_, wal))) => wal.request_sync(sync_id),
             (LogEffect::ReplaceWal { records, log_size }, Some((_, wal))) => wal.write_snapshot(records, log_size),

@@ -1,7 +1,6 @@
-//! The connections to the other validators of one epoch. The sockets of [`Service::Consensus`] run on the consensus
-//! thread, and those of [`Service::Dissemination`] on the `service` threads.
+//! The connections to the other validators of one epoch. Their sockets run on the consensus thread.
 
-use super::{Driver, dissemination};
+use super::Driver;
 use crate::node::Node;
 use anyhow::Context;
 use bytes::Bytes;
@@ -15,7 +14,7 @@ use tokio::{
 };
 
 /// Above the largest block or chunk.
-pub(super) const MAX_FRAME_BYTES: usize = 4 << 20;
+const MAX_FRAME_BYTES: usize = 1 << 20;
 /// Frames beyond this are dropped, and the peer recovers them by itself. Broadcast frames are shared between queues.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,7 +44,6 @@ impl Drop for Link {
 
 pub(super) struct Mesh {
     links: BTreeMap<ValidatorId, Link>,
-    dissemination_links: BTreeMap<ValidatorId, Link>,
     link_count: u64,
     _dialers: JoinSet<()>,
 }
@@ -55,50 +53,9 @@ impl Driver {
         Some(&mut self.consensus.get_mut(&log)?.as_mut()?.0)
     }
 
-    fn add_link(&mut self, log: LogId, peer: ValidatorId, connection: Connection, origin: LinkOrigin) {
-        match connection.service {
-            Service::Dissemination => self.add_dissemination_link(log, peer, connection, origin),
-            _ => self.add_consensus_link(log, peer, connection, origin),
-        }
-    }
-
-    fn add_dissemination_link(&mut self, log: LogId, peer: ValidatorId, connection: Connection, origin: LinkOrigin) {
-        let Connection { mut reader, writer, .. } = connection;
-        let driver = self.node.driver.clone();
-        let runtime = self.node.runtime.clone();
-        let Some(mesh) = self.get_mesh(log) else { return };
-        mesh.link_count += 1;
-        let number = mesh.link_count;
-        let (sender, write_frames) = FrameSender::create_writer(writer, MAX_QUEUED_BYTES);
-        let send_keepalives = dissemination::send_keepalives(sender.clone());
-        reader.set_max_frame_bytes(MAX_FRAME_BYTES);
-        let task = runtime.spawn(async move {
-            tokio::select! {
-                biased;
-                _ = write_frames => {}
-                () = send_keepalives => {}
-                Err(error) = dissemination::read_submissions(&driver, log, peer, reader) => {
-                    tracing::debug!(%peer, "the connection for submissions ended: {error:#}");
-                }
-            }
-            driver.send_input(move |driver| driver.remove_dissemination_link(log, number)).await;
-        });
-        mesh.dissemination_links.insert(peer, Link { number, sender, task, _origin: origin });
-    }
-
-    fn remove_dissemination_link(&mut self, log: LogId, link_number: u64) {
-        if let Some(mesh) = self.get_mesh(log) {
-            mesh.dissemination_links.retain(|_, link| link.number != link_number);
-        }
-    }
-
     /// Replaces the peer's connection, unless a newer process holds the peer's key.
-    fn add_consensus_link(&mut self, log: LogId, peer: ValidatorId, connection: Connection, origin: LinkOrigin) {
-        let Connection { mut reader, mut writer, .. } = match if orbital_ledger::x!("IO", 0) == 1 {
-            Ok(connection)
-        } else {
-            connection.move_to_current_runtime()
-        } {
+    fn add_link(&mut self, log: LogId, peer: ValidatorId, connection: Connection, origin: LinkOrigin) {
+        let Connection { mut reader, mut writer, .. } = match connection.move_to_current_runtime() {
             Ok(connection) => connection,
             Err(error) => return tracing::warn!(%peer, %error, "cannot use a connection"),
         };
@@ -117,17 +74,12 @@ impl Driver {
             return;
         }
         let driver = self.node.driver.clone();
-        let runtime = if orbital_ledger::x!("IO", 0) == 1 {
-            self.node.runtime.clone()
-        } else {
-            tokio::runtime::Handle::current()
-        };
         let (Ok(()), Some(mesh)) = (result, self.get_mesh(log)) else { return };
         mesh.link_count += 1;
         let number = mesh.link_count;
         let (sender, write_frames) = FrameSender::create_writer(writer, MAX_QUEUED_BYTES);
         reader.set_max_frame_bytes(MAX_FRAME_BYTES);
-        let task = runtime.spawn(async move {
+        let task = tokio::spawn(async move {
             let read_frames = async {
                 while let Ok(payload) = reader.read_frame().await {
                     driver.send_input(move |driver| driver.handle_frame(log, peer, number, Some(payload))).await;
@@ -154,7 +106,7 @@ impl Driver {
             Some(Err(error)) => tracing::warn!(%peer, %error, "closing the connection to a validator"),
             None => {}
         }
-        mesh.remove_links(peer);
+        mesh.remove_link(peer);
         self.machine.handle_peer_disconnected(log, peer);
     }
 }
@@ -172,34 +124,23 @@ impl Mesh {
             let peer = address.number;
             if let Some(keys) = head.state.registry.get_validators(log).and_then(|set| set.get_keys(peer)) {
                 let remote = RemotePeer { address: address.address, key: keys.ed25519 };
-                for service in [Service::Consensus, Service::Dissemination] {
-                    let dial = dial_peer(node.clone(), endpoint.clone(), log, peer, remote, service, process_id);
-                    dialers.spawn_on(dial, &node.runtime);
-                }
+                dialers
+                    .spawn_on(dial_peer(node.clone(), endpoint.clone(), log, peer, remote, process_id), &node.runtime);
             }
         }
-        Self { links: BTreeMap::new(), dissemination_links: BTreeMap::new(), link_count: 0, _dialers: dialers }
+        Self { links: BTreeMap::new(), link_count: 0, _dialers: dialers }
     }
 
-    pub fn remove_links(&mut self, peer: ValidatorId) {
+    pub fn remove_link(&mut self, peer: ValidatorId) {
         self.links.remove(&peer);
-        self.dissemination_links.remove(&peer);
     }
 
-    /// Queues `message` for `recipient`, or for every peer. It is dropped for a peer that is down or too slow.
-    pub fn send_message(&self, recipient: Option<ValidatorId>, message: &PeerMessage) {
-        let frame = Frame::encode_message(message);
+    /// Queues `frame` for `recipient`, or for every peer. It is dropped for a peer that is down or too slow.
+    pub fn send_frame(&self, recipient: Option<ValidatorId>, frame: &Frame) {
         if frame.get_byte_count() > MAX_FRAME_BYTES {
             return tracing::warn!(frame_bytes = frame.get_byte_count(), "dropped a frame above the peers' limit");
         }
-        for (peer, link) in self.links.iter().filter(|(peer, _)| recipient.is_none_or(|recipient| recipient == **peer))
-        {
-            let link = match self.dissemination_links.get(peer) {
-                Some(dissemination_link) if message.is_dissemination() && orbital_ledger::x!("BULK", 1) == 1 => {
-                    dissemination_link
-                }
-                _ => link,
-            };
+        for (_, link) in self.links.iter().filter(|(peer, _)| recipient.is_none_or(|recipient| recipient == **peer)) {
             let _dropped = link.sender.try_send_frame(frame.clone());
         }
     }
@@ -212,11 +153,10 @@ async fn dial_peer(
     log: LogId,
     peer: ValidatorId,
     remote: RemotePeer,
-    service: Service,
     process_id: u64,
 ) {
     let run_connection = async || -> anyhow::Result<()> {
-        let connection = endpoint.connect_peer(&remote, service).await?;
+        let connection = endpoint.connect_peer(&remote, Service::Consensus).await?;
         let mut connection = node.wrap_connection(connection).await?;
         connection.writer.write_message(&Hello { epoch: log.epoch, process_id }).await?;
         let (closing_signal, closed) = oneshot::channel();

@@ -1,7 +1,6 @@
 //! The `consensus` thread: it owns the [`orbital_validator_proto::ValidatorNode`] and the peers' sockets, and never
 //! waits for the disk.
 
-mod dissemination;
 mod event_loop;
 mod lease_clock;
 mod mesh;
@@ -58,7 +57,7 @@ pub(crate) fn spawn_driver(node: &Arc<Node>, queues: DriverQueues) -> std::io::R
     let thread_node = node.clone();
     node.spawn_thread("consensus", move || {
         let runtime = tokio::runtime::Builder::new_current_thread()
-            .max_blocking_threads(verify_thread_count - 3 + orbital_ledger::x!("THREADS", 3))
+            .max_blocking_threads(verify_thread_count)
             .thread_name("verify")
             .enable_all()
             .build()?;

@@ -101,14 +101,7 @@ impl LedgerLog for StoredLog {
         let first_index = self.writer.get_size();
         let proposed = self.proposed_batches.iter().find(|batch| batch.has_content(first_index, time, submissions));
         let appended = match proposed {
-            Some(batch) => {
-                if batch.prepared.get().is_none() {
-                    let start = std::time::Instant::now();
-                    batch.get_prepared();
-                    orbital_ledger::record_sample("wait", start.elapsed().as_micros() as u64 / 100);
-                }
-                self.writer.append_prepared(batch.get_prepared(), &[])?
-            }
+            Some(batch) => self.writer.append_prepared(batch.get_prepared(), &[])?,
             None => self.writer.append_batch(time, submissions, &[])?,
         };
         self.proposed_batches.retain(|batch| batch.first_index >= appended.checkpoint.size);
