@@ -24,7 +24,7 @@ pub(crate) const MAX_BATCH_SUBMISSION_COUNT: usize = MAX_BATCH_WEIGHT / SUBMISSI
 pub(crate) const LOADED_BATCH_WEIGHT: usize = MAX_BATCH_WEIGHT / 4;
 /// The weight that one client contributes to a block or a verification job per turn. Adjacent submissions of a client
 /// share one key in a signature batch, and one proof in the reply.
-pub(crate) const TURN_WEIGHT: usize = 16 << 10;
+pub(crate) const TURN_WEIGHT: usize = 32 << 10;
 
 /// Returns the time that six copies of `weight` take at 100 Mbit/s, the slowest link that timeouts allow for.
 pub(crate) fn estimate_transmission_time(weight: usize) -> Duration {

@@ -8,8 +8,10 @@ use std::{
     time::Duration,
 };
 
-/// The weight of one job: about 120 single-entry submissions, beyond which a larger batch saves little per signature.
-pub(crate) const JOB_WEIGHT: usize = 128 << 10;
+/// The weight of one job: about 230 single-entry submissions, beyond which a larger batch saves little per signature.
+pub(crate) const JOB_WEIGHT: usize = 256 << 10;
+/// A heavier submission does not extend a burst, because larger bursts use a slow link less evenly.
+const MAX_EXCESS_SUBMISSION_WEIGHT: usize = 2 << 10;
 
 /// Submissions that wait for verification or for the send window. Clients take turns, so that a busy one does not delay the others.
 #[derive(Default)]
@@ -45,18 +47,22 @@ impl FairQueue {
         self.queues.is_empty()
     }
 
-    /// Returns submissions of about `max_weight` with their origins, or `None` if nothing waits.
-    pub fn take_submissions(&mut self, max_weight: usize) -> Option<(Vec<Origin>, Vec<SharedSubmission>)> {
+    /// Returns submissions of about `target_weight` with their origins, or `None` if nothing waits.
+    ///
+    /// A turn of small submissions may extend them to twice that weight. The parts of a split turn get separate
+    /// receipts, and a pipelining client answers each with as many submissions, so its runs would only get shorter.
+    pub fn take_submissions(&mut self, target_weight: usize) -> Option<(Vec<Origin>, Vec<SharedSubmission>)> {
         let mut origins = Vec::new();
         let mut submissions = Vec::new();
         let mut weight = 0;
-        while weight < max_weight
+        while weight < target_weight
             && let Some(key) = self.turns.pop_front()
         {
             let queue = self.queues.get_mut(&key).expect("each turn has a queue");
-            let turn_end = max_weight.min(weight + TURN_WEIGHT);
+            let turn_end = (weight + TURN_WEIGHT).min(2 * target_weight);
             while weight < turn_end
-                && let Some(submission) = queue.pop_front()
+                && let Some(submission) = queue
+                    .pop_front_if(|next| weight < target_weight || next.get_weight() <= MAX_EXCESS_SUBMISSION_WEIGHT)
             {
                 weight += submission.get_weight();
                 origins.push(key.0);
@@ -139,4 +145,33 @@ pub(crate) fn split_by_weight(
         }
         (!group.is_empty()).then_some(group)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_protocol::{Entry, NodeId, SignedSubmission};
+
+    /// Queues 16, 40 and 16 submissions of three clients, and returns the lengths of the runs in the first two groups.
+    fn take_two_groups(entry_bytes: usize) -> [Vec<usize>; 2] {
+        let mut queue = FairQueue::default();
+        for (client, submission_count) in [(1, 16), (2, 40), (3, 16)] {
+            let mut signed = SignedSubmission::create_closing(LogId { center: NodeId::FIRST_CENTER, epoch: 0 });
+            signed.submission.client = PrincipalId(client);
+            signed.submission.entries = vec![Entry::OperatorAction { bytes: vec![0; entry_bytes] }];
+            for submission in vec![SharedSubmission::new(signed); submission_count] {
+                queue.push_submission(Origin { peer: None, is_disseminated: true }, submission);
+            }
+        }
+        std::array::from_fn(|_| {
+            let (_, submissions) = queue.take_submissions(20 << 10).unwrap();
+            crate::compact::list_runs(&submissions).map(<[_]>::len).collect()
+        })
+    }
+
+    #[test]
+    fn exceed_target_weight_only_to_continue_turn_of_small_submissions() {
+        assert_eq!(take_two_groups(1), [[16, 21], [16, 19]]);
+        assert_eq!(take_two_groups(10_000), [[2], [2]]);
+    }
 }
