@@ -76,6 +76,11 @@ pub struct ValidatorConfig {
     /// How fast the scrubber rereads and rehashes the stored log.
     #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
     pub scrub_bytes_per_s: NonZeroU64,
+    /// Replaces the 30 ms within which disseminated submissions should commit. Where a round trip between validators
+    /// takes 2 ms, 40 raises the throughput by 10 to 20% and a command's latency at full load by 10 ms. On a faster
+    /// network it raises only the latency. See `journal/ground-throughput.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub target_latency_ms: Option<u64>,
     pub node: NodeFiles,
     /// Off by default, because it needs a location. It bounds the local disk and allows the center to be restored at
     /// another site, so set it on every validator in production. See `journal/retention.md`.
@@ -150,6 +155,9 @@ impl ConfigFile for ValidatorConfig {
     }
 
     fn validate_fields(&self) -> Result<(), String> {
+        if let Some(latency_ms @ (..10 | 101..)) = self.target_latency_ms {
+            return Err(format!("target_latency_ms is {latency_ms}; expected 10 to 100"));
+        }
         match self.validators.iter().find(|peer| peer.center != self.center) {
             Some(peer) => Err(format!("validators lists center {}; expected only {}", peer.center.0, self.center.0)),
             None => Ok(()),
@@ -408,17 +416,26 @@ mod tests {
         (directory, path)
     }
 
+    fn read_validator_config(line: &str) -> Result<ValidatorConfig, crate::ConfigError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let node = "node = { genesis = 'g', key = 'k', data_directory = 'd', clock = 'c' }";
+        let text = format!("{line}\nversion = 1\ncenter = 1001\nnumber = 1\nlisten = '127.0.0.1:1'\n{node}");
+        write_text(file.path(), &text).unwrap();
+        ValidatorConfig::read_file(file.path())
+    }
+
+    #[test]
+    fn reject_target_latency_outside_its_range() {
+        assert_eq!(read_validator_config("target_latency_ms = 40").unwrap().target_latency_ms, Some(40));
+        let message = read_validator_config("target_latency_ms = 0").unwrap_err().to_string();
+        assert!(message.contains("target_latency_ms is 0; expected 10 to 100"), "{message}");
+    }
+
     #[test]
     fn ignore_removed_validator_keys_and_reject_unknown_ones() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let read_with = |line: &str| {
-            let node = "node = { genesis = 'g', key = 'k', data_directory = 'd', clock = 'c' }";
-            let text = format!("{line}\nversion = 1\ncenter = 1001\nnumber = 1\nlisten = '127.0.0.1:1'\n{node}");
-            write_text(file.path(), &text).unwrap();
-            ValidatorConfig::read_file(file.path())
-        };
-        assert_eq!(read_with("propose_early = false\nleader_broadcast = true").unwrap(), read_with("").unwrap());
-        let message = read_with("propose_late = true").unwrap_err().to_string();
+        let config = read_validator_config("propose_early = false\nleader_broadcast = true").unwrap();
+        assert_eq!(config, read_validator_config("").unwrap());
+        let message = read_validator_config("propose_late = true").unwrap_err().to_string();
         assert!(message.contains("propose_late") && message.contains("line 1"), "{message}");
     }
 

@@ -235,6 +235,7 @@ fn create_machine_config(
     let defaults = Limits::default();
     // Blocks are in flight for wall time, however fast the mission clock runs.
     let max_clock_difference_ms = (defaults.max_clock_difference_ms as f64 * clock.get_speed().max(1.0)) as u64;
+    let target_latency = config.target_latency_ms.map_or(defaults.target_latency, Duration::from_millis);
     let create_key = |Identity { keys, .. }: &Identity| ValidatorKey {
         signer: Arc::new(GroundSigner::new(keys.clone())),
         note_keys: Some(keys.clone()),
@@ -246,7 +247,7 @@ fn create_machine_config(
         peers: config.validators.iter().map(|peer| peer.number).collect(),
         identities: identities.iter().map(create_key).collect(),
         verifier,
-        limits: Limits { max_clock_difference_ms, ..defaults },
+        limits: Limits { max_clock_difference_ms, target_latency, ..defaults },
         heartbeat_interval: Some(HEARTBEAT_INTERVAL),
         progress_delay: clock.convert_to_wall_duration(Duration::from_secs(1)).min(MAX_PROGRESS_DELAY),
         anchor_grace_ms: 0,

@@ -41,6 +41,7 @@ impl ProcessWriter<'_> {
                     number,
                     listen,
                     scrub_bytes_per_s,
+                    target_latency_ms: None,
                     node,
                     archive: None,
                     mirror: Default::default(),
