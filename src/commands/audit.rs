@@ -51,7 +51,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let (mut reports, head) = copy.audit_logs(&genesis, current_head, |_, _| Ok(()))?;
     let is_intact = reports.iter().all(|report| report.finding.is_none());
-    if let Some(location) = arguments.reference.as_deref().filter(|_| !is_intact) {
+    if !is_intact && let Some(location) = arguments.reference.as_deref() {
         narrow_findings(&mut reports, &copy, location, &genesis)?;
     }
 

@@ -209,9 +209,8 @@ async fn print_leaves(
     cursor: Option<&SubscriptionCursor>,
     session: &ClientSession,
 ) -> anyhow::Result<()> {
-    let context = session
-        .create_text_context(leaves.iter().filter_map(|leaf| leaf.entry.get_order()).filter(|_| !session.is_json))
-        .await;
+    let text_leaves = if session.is_json { &[] } else { leaves };
+    let context = session.create_text_context(text_leaves.iter().filter_map(|leaf| leaf.entry.get_order())).await;
     let mut output = BufWriter::new(std::io::stdout().lock());
     for (leaf, index) in leaves.iter().zip(start.index..) {
         let status = get_status(index);

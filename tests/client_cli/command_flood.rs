@@ -35,7 +35,10 @@ fn read_memory(directory: &Path, argument: &str) -> Option<String> {
             fs::read_to_string(process.path().join("cmdline")).ok().filter(|text| text.contains(argument))?;
         let is_in_directory = arguments.contains(directory.to_str()?)
             || fs::read_link(process.path().join("cwd")).ok()?.starts_with(directory);
-        let status = fs::read_to_string(process.path().join("status")).ok().filter(|_| is_in_directory)?;
+        if !is_in_directory {
+            return None;
+        }
+        let status = fs::read_to_string(process.path().join("status")).ok()?;
         status.lines().find_map(|line| Some(line.strip_prefix("RssAnon:")?.trim().to_owned()))
     })
 }

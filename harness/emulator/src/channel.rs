@@ -193,7 +193,9 @@ impl Channel {
             self.links.insert(direction, link);
             return;
         }
-        if let Some(mut datagram) = link.queue.pop_front().filter(|_| transmitted_bytes > 0) {
+        if let Some(mut datagram) = link.queue.pop_front()
+            && transmitted_bytes > 0
+        {
             datagram.truncate(transmitted_bytes as usize);
             self.propagate_datagram(time_us, direction, datagram);
         }

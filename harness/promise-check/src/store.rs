@@ -101,7 +101,9 @@ impl StoredLog {
             if path.is_dir()
                 && let Some(reader) = LogReader::open_read_only(&Directory::open(&path)?)?
             {
-                if let Some(location) = archive_location.filter(|_| reader.get_released_offset() > 0) {
+                if let Some(location) = archive_location
+                    && reader.get_released_offset() > 0
+                {
                     let objects = open_with_retry_policy(&location.to_string_lossy(), RetryPolicy::Extended)?;
                     reader.attach_archive(LogArchive::new(objects, epoch));
                 }

@@ -39,9 +39,10 @@ fn main() -> anyhow::Result<()> {
                         .map(|forecast| (delay_ms, index, forecast)),
                 );
             }
-            let Some(order) = extra_orders.get(&index).filter(|_| !execution_times.contains_key(&index)) else {
+            if execution_times.contains_key(&index) {
                 continue;
-            };
+            }
+            let Some(order) = extra_orders.get(&index) else { continue };
             if order.not_before == now {
                 scenario
                     .fleet

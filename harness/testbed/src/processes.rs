@@ -130,7 +130,7 @@ fn compute_launch(conditions: &Conditions, id: ProcessId) -> Option<Launch> {
     let create_launch = |node: NodeId, is_byzantine| Launch {
         clock_offset_ms: conditions.get_clock_offset_ms(node),
         is_byzantine,
-        strategy: conditions.get_center_strategy(node).filter(|_| is_byzantine),
+        strategy: if is_byzantine { conditions.get_center_strategy(node) } else { None },
     };
     match id {
         ProcessId::Emulator | ProcessId::Planner(_) => Some(Launch::default()),

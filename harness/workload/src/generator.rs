@@ -270,7 +270,9 @@ impl CenterLoad {
 
     /// In a closed loop, sends the client's next submission.
     fn refill_window(self: &Arc<Self>, clock: &Arc<LoadClock>, client_index: usize) {
-        if let Some(shapes) = self.shapes.as_ref().filter(|_| clock.is_running()) {
+        if let Some(shapes) = &self.shapes
+            && clock.is_running()
+        {
             let mut caller = self.clients[client_index].closed_loop_caller.lock();
             let arrival = Arrival { time: clock.get_time(), client_index, shape: shapes.draw_shape(&mut caller.rng) };
             self.send_submission(clock, &mut caller, arrival);

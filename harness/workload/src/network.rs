@@ -88,7 +88,7 @@ impl EmulatedNetwork {
         let create_shaping = |sender: Option<Validator>| Shaping {
             delay: if is_shaped { self.peer_delay } else { Duration::ZERO },
             fault_delay: sender.and_then(|sender| self.fault_delays.get(&sender).cloned()).unwrap_or_default(),
-            link: sender.filter(|_| is_shaped).and_then(|sender| self.links.get(&sender).cloned()),
+            link: if is_shaped { sender.and_then(|sender| self.links.get(&sender).cloned()) } else { None },
         };
         let may_be_delayed = endpoints.clone().any(|validator| self.fault_delays.contains_key(validator));
         if is_shaped || may_be_delayed || !switches.is_empty() {

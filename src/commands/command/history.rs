@@ -161,7 +161,7 @@ fn print_reports(
         };
         let notices = unread_logs.iter().map(|unread| format!("INCOMPLETE: {} was not read to its end", unread.log));
         let lines: Vec<_> = rows.map(format_line).chain(notices).collect();
-        let values = Vec::from_iter(views.iter().filter(|_| session.is_json).map(CommandView::to_json));
+        let values = if session.is_json { views.iter().map(CommandView::to_json).collect() } else { Vec::new() };
         return session
             .print_result(&values, if lines.is_empty() { "no commands".to_owned() } else { lines.join("\n") });
     };

@@ -44,7 +44,10 @@ impl OrderFormat {
                 self.format_forecast_time(late)
             ),
         };
-        let forecast = progress.forecast.filter(|_| stage.is_under_way())?;
+        if !stage.is_under_way() {
+            return None;
+        }
+        let forecast = progress.forecast?;
         let mut lines = Vec::new();
         let is_root_final = !matches!(stage, CommandStage::AwaitingApproval | CommandStage::AwaitingRoot);
         let is_accepted = matches!(stage, CommandStage::Reported(_));

@@ -30,13 +30,13 @@ impl Client {
         let validators = &self.get_voters(log)?;
         let fetch_signature = |channel: Arc<Channel>| async move {
             let signature = expect_response!(channel, Request::SignNote { log, size: checkpoint.size }, NoteSignature);
-            let validator =
-                validators.find_validator(&channel.key).filter(|_| note.verify_signature(&channel.key, &signature));
-            Ok((
-                validator.ok_or_else(|| ClientError::from_invalid_answer("invalid note signature"))?,
-                channel.key,
-                signature,
-            ))
+            if let Some(validator) = validators.find_validator(&channel.key)
+                && note.verify_signature(&channel.key, &signature)
+            {
+                Ok((validator, channel.key, signature))
+            } else {
+                Err(ClientError::from_invalid_answer("invalid note signature"))
+            }
         };
         let signatures = self.query_validators(Query::new(log, Agreement::Quorum), fetch_signature).await?;
         let keys = validators.members.iter().enumerate();

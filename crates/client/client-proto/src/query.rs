@@ -224,7 +224,9 @@ impl Client {
                 }
                 // A branch that lost may be on a single validator, so a quorum that lacks an entry settles nothing.
                 let is_complete = tally.failures.len() == slots.len() || self.get_time() >= deadline;
-                if let Some(refusal) = tally.find_agreed_refusal(&voters).filter(|_| is_complete || !query.asks_all) {
+                if let Some(refusal) = tally.find_agreed_refusal(&voters)
+                    && (is_complete || !query.asks_all)
+                {
                     return Err(refusal);
                 }
             }

@@ -76,7 +76,7 @@ impl Client {
             && verified.consistent_anchor_size.load(Ordering::Relaxed) != anchor_size
         {
             let anchor = CheckpointCertificate::Anchor(anchor.clone());
-            let extension = tree.extension.as_ref().filter(|_| server_anchor_size == anchor_size);
+            let extension = if server_anchor_size == anchor_size { tree.extension.as_ref() } else { None };
             self.compare_certificates(&anchor, &verified.certificate, extension, channel).await?;
             verified.consistent_anchor_size.store(anchor_size, Ordering::Relaxed);
         }
@@ -125,13 +125,13 @@ impl Client {
         let (smaller, larger) = if is_first_smaller { (first, second) } else { (second, first) };
         let prefix = smaller.get_checkpoint();
         let tree = larger.get_checkpoint();
-        let (proof, prefix_root) = match extension.filter(|_| is_first_smaller) {
+        let (proof, prefix_root) = match extension {
             _ if prefix.size == tree.size => (None, tree.root),
-            Some(proof) => {
+            Some(proof) if is_first_smaller => {
                 let root = proof.compute_prefix_root(prefix.size, tree.size, tree.root);
                 (Some(proof.clone()), root.map_err(ClientError::from_invalid_answer)?)
             }
-            None => {
+            _ => {
                 let (proof, root) = fetch_prefix_proof(channel, prefix.size, tree).await?;
                 (Some(proof), root)
             }

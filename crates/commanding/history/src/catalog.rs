@@ -61,7 +61,9 @@ impl CommandCatalog {
         if matches!(entry.leaf.entry, Entry::Command(_)) {
             self.record_author(id, &entry.leaf);
         }
-        if let Some(target) = Self::get_target_id(&entry.leaf.entry).filter(|_| holds_order(&entry.leaf.entry, id)) {
+        if let Some(target) = Self::get_target_id(&entry.leaf.entry)
+            && holds_order(&entry.leaf.entry, id)
+        {
             self.requests_by_target.entry(target).or_default().insert(id);
             self.targets_by_request.insert(id, target);
         }
@@ -200,7 +202,7 @@ impl CommandCatalog {
         let is_order = |entry: &LoggedEntry| matches!(entry.leaf.entry, Entry::Command(_));
         let entry = &self.entries[&location];
         let principal = entry.leaf.client;
-        let command = Self::get_command_id(&entry.leaf.entry).filter(|_| is_order(entry));
+        let command = if is_order(entry) { Self::get_command_id(&entry.leaf.entry) } else { None };
         self.evicted_principals.entry(location.log).or_default().insert(principal);
         self.remove_entry(location);
         let command = command.filter(|command| !self.list_entries(command).any(is_order));

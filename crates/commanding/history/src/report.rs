@@ -179,7 +179,7 @@ impl CommandReport {
 
     /// After the window no gate judges the command any more, so the newest registry has no bearing on it.
     fn get_former_authorization_at(&self, now: MissionTime) -> Option<Authorization> {
-        self.former_authorization.filter(|_| now > self.command.order.not_after)
+        if now > self.command.order.not_after { self.former_authorization } else { None }
     }
 
     /// Derives the report of command `id` from the `entries` that name it. Returns `None` if none holds its order.
@@ -239,7 +239,7 @@ impl CommandReport {
             deliveries,
             outcomes,
             replaced_key_outcomes,
-            held_boot: boots.last().copied().flatten().filter(|_| last_kind == Some(OutcomeKind::Held)),
+            held_boot: if last_kind == Some(OutcomeKind::Held) { boots.last().copied().flatten() } else { None },
             unread_centers: Vec::new(),
             was_deliverable: was_released || last_kind.is_some(),
             former_authorization,

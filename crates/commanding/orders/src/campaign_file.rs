@@ -193,7 +193,7 @@ fn link_orders(name: &str, orders: &mut [CommandOrder], follows_previous: &[bool
     let mut previous = None;
     let mut last_by_satellite = BTreeMap::new();
     for ((order, follows_previous), index) in orders.iter_mut().zip(follows_previous).zip(0..) {
-        order.predecessor = last_by_satellite.get(&order.satellite).copied().filter(|_| *follows_previous);
+        order.predecessor = if *follows_previous { last_by_satellite.get(&order.satellite).copied() } else { None };
         order.extensions.needs_approver = needs_approver;
         order.extensions.campaign = Some(Box::new(CampaignLink { name: name.into(), index, command_count, previous }));
         previous = Some(order.compute_id());

@@ -250,7 +250,11 @@ impl Scan {
     fn append_leaves(&mut self, leaf_hashes: &[Hash], stored_tree: Option<&LogReader>) -> Result<(), Finding> {
         let mut new_nodes = Vec::new();
         self.frontier.append_leaves(leaf_hashes, |level, hashes| {
-            new_nodes.extend(hashes.first().filter(|_| level >= STORED_LEVEL).map(|hash| (level, *hash)));
+            if level >= STORED_LEVEL
+                && let Some(hash) = hashes.first()
+            {
+                new_nodes.push((level, *hash));
+            }
         });
         let size = self.frontier.get_end();
         for (level, hash) in new_nodes {

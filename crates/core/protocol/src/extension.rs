@@ -68,7 +68,10 @@ pub const MAX_DICTIONARY_COUNT: usize = 16;
 impl RegistryExtensions {
     /// Returns what a new order with `action` names as its dictionary.
     pub fn find_dictionary_digest(&self, action: &CommandAction) -> Option<Hash> {
-        self.dictionaries.first().filter(|_| matches!(action, CommandAction::Packet { .. })).map(|id| id.digest)
+        match action {
+            CommandAction::Packet { .. } => self.dictionaries.first().map(|id| id.digest),
+            _ => None,
+        }
     }
 
     pub fn set_dictionary(&mut self, dictionary: BlobId) {

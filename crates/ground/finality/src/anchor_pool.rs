@@ -86,11 +86,13 @@ impl AnchorPool {
 
     /// Returns the newest anchor on top of the final one, if other anchors lie between them.
     pub(crate) fn read_merged_anchor(&self, view: &dyn LogView) -> Result<Option<Anchor>, MerkleError> {
-        let newest = self.certificates.last_key_value().filter(|_| self.certificates.len() > 1);
+        if self.certificates.len() <= 1 {
+            return Ok(None);
+        }
         let read_anchor = |(size, certificate): (&u64, &AnchorCertificate)| {
             Ok(Anchor { certificate: certificate.clone(), range: CompactRange::read(view, self.final_size, *size)? })
         };
-        newest.map(read_anchor).transpose()
+        self.certificates.last_key_value().map(read_anchor).transpose()
     }
 
     /// Lists the anchors from `first_size` on, each on top of its predecessor.

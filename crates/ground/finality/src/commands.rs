@@ -280,7 +280,10 @@ impl CommandTracker {
         let awaiting = (self.open.range(first_index..))
             .filter(|(_, command)| now <= command.delivery_end)
             .find(|(_, command)| command.class == Some(CommandClass::Routine) && command.released.is_none());
-        self.first_awaiting_index = awaiting.map(|(index, _)| *index).filter(|_| source.prover.is_acknowledging());
+        self.first_awaiting_index = match awaiting {
+            Some((index, _)) if source.prover.is_acknowledging() => Some(*index),
+            _ => None,
+        };
         Ok(bundles)
     }
 

@@ -157,7 +157,10 @@ impl Prover {
             return Ok(self.assemble_proof(inclusion, Verdict::Orphaned { ground, winner }, record));
         }
         let contested = self.prove_contested_before_anchor(view, certificate, index)?;
-        contested.filter(|_| winner.is_none()).ok_or(ReadError::Unavailable(index))
+        match contested {
+            Some(proof) if winner.is_none() => Ok(proof),
+            _ => Err(ReadError::Unavailable(index)),
+        }
     }
 
     /// A validator stays on a losing branch until the epoch closes, and so lacks the winner's leaf. It proves the entry

@@ -88,7 +88,10 @@ impl NodeConfig {
         if center == self.center {
             return Some(CopyKind::Full);
         }
-        let configured_centers = self.mirrored_centers.as_ref().filter(|_| registry.parameters.has_wan)?;
+        if !registry.parameters.has_wan {
+            return None;
+        }
+        let configured_centers = self.mirrored_centers.as_ref()?;
         let is_assigned = list_mirror_centers(registry, center).first() == Some(&self.center);
         // A new center takes over one assignment. The earlier mirror continues, so that the log never has no copy.
         let is_full = is_assigned || has_full_copy || configured_centers.contains(&center);

@@ -186,9 +186,10 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                     return;
                 }
                 // A gateway on an old head, after a lost disk for example, cannot use anchors on top of a newer one.
-                let has_caught_up = self.lagging_gateways.remove(&gateway);
-                for epoch in epochs.filter(|_| has_caught_up) {
-                    epoch.finality.push_input(origin, FinalityInput::GatewayCaughtUp(gateway));
+                if self.lagging_gateways.remove(&gateway) {
+                    for epoch in epochs {
+                        epoch.finality.push_input(origin, FinalityInput::GatewayCaughtUp(gateway));
+                    }
                 }
                 return self.root_stage.push_input(origin, RootInput::Update(update));
             }

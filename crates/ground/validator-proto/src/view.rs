@@ -82,7 +82,8 @@ impl<Reader: BranchReader> EpochView<Reader> {
     /// Returns the head of [`Self::matching_prover`], if the newest head has an anchor that the log lacks.
     pub fn get_older_head(&self) -> Option<&Arc<RootSnapshot>> {
         let lacks_anchor = self.get_matching_size() < self.get_root_log().get_size();
-        self.matching_prover.as_ref().filter(|_| lacks_anchor).map(|prover| &prover.get_knowledge().snapshot)
+        let prover = self.matching_prover.as_ref()?;
+        lacks_anchor.then(|| &prover.get_knowledge().snapshot)
     }
 
     /// Returns the number of entries that this validator can prove against a final head.
@@ -136,7 +137,7 @@ pub struct NodeView<Reader> {
 impl<Reader> NodeView<Reader> {
     /// Returns a log of this validator's own center.
     pub fn get_epoch(&self, log: LogId) -> Option<&Arc<EpochView<Reader>>> {
-        self.copies.get(&log).filter(|_| log.center == self.config.center)
+        if log.center == self.config.center { self.copies.get(&log) } else { None }
     }
 
     /// Lists the logs of this validator's own center, oldest first.

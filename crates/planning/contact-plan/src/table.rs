@@ -263,10 +263,11 @@ pub fn parse_flag(name: &str, field: &str) -> Result<bool, String> {
 /// Parses an unsigned integer. pandas exports a column with an empty cell as floating point, so `7.0` is 7.
 /// `1.000` may be a thousand, and is refused.
 pub fn parse_integer<T: std::str::FromStr>(field: &str) -> Option<T> {
-    field
-        .parse()
-        .ok()
-        .or_else(|| field.parse::<f64>().ok().filter(|_| !field.ends_with(".000"))?.to_string().parse().ok())
+    match field.parse() {
+        Ok(integer) => Some(integer),
+        Err(_) if field.ends_with(".000") => None,
+        Err(_) => field.parse::<f64>().ok()?.to_string().parse().ok(),
+    }
 }
 
 /// Prefixes an apostrophe to a field that a spreadsheet would evaluate.

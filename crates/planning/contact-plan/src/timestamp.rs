@@ -26,8 +26,8 @@ pub fn parse_timestamp(text: &str) -> Result<Timestamp, String> {
     }
     let local = text.strip_suffix("UTC").or(text.strip_suffix('Z')).unwrap_or(text).trim_end();
     // The ISO 8601 parser would accept a date alone, and discard an offset or a time zone in brackets.
-    let iso_time = local.parse().ok().filter(|_| local.contains(':') && !local.contains('['));
-    let iso_time = iso_time.filter(|_| local.parse::<Timestamp>().is_err());
+    let is_local_time = local.contains(':') && !local.contains('[') && local.parse::<Timestamp>().is_err();
+    let iso_time = if is_local_time { local.parse().ok() } else { None };
     (iso_time.or_else(|| FORMATS.iter().find_map(|format| DateTime::strptime(format, local).ok())))
         .filter(|time| time.year() >= MIN_YEAR)
         .and_then(|time| Offset::UTC.to_timestamp(time).ok())

@@ -59,8 +59,8 @@ impl Topology {
                 Some(*latest_end)
             })
             .collect();
-        let wan_edges = (satellite_count + 1..nodes.len())
-            .filter(|_| has_wan)
+        let wan_centers = if has_wan { satellite_count + 1..nodes.len() } else { 0..0 };
+        let wan_edges = wan_centers
             .flat_map(|center| [(satellite_count, center), (center, satellite_count)])
             .map(|(sender, receiver)| Edge { start: MissionTime(0), end: MissionTime(u64::MAX), sender, receiver })
             .collect();

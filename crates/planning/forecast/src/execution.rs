@@ -113,9 +113,11 @@ impl Run {
         let loaded = prerequisites.image.map_or(uplinked, |image| self.transfer_image(trial, input, image, uplinked));
         let predecessor = prerequisites.predecessor.map(|index| self.times[index]);
         let conditions = [uplinked, loaded, predecessor.map_or(uplinked, |times| times.executed)];
-        let executed =
-            conditions.into_iter().try_fold(prerequisites.earliest_time, |latest, time| Some(latest.max(time?)));
-        let executed = executed.filter(|_| !prerequisites.is_blocked);
+        let executed = if prerequisites.is_blocked {
+            None
+        } else {
+            conditions.into_iter().try_fold(prerequisites.earliest_time, |latest, time| Some(latest.max(time?)))
+        };
         let is_too_late =
             executed.is_none_or(|time| time > input.not_after) || predecessor.is_some_and(|times| times.is_too_late);
         self.times.push(Times { root_final: trial.root_final, uplinked, executed, is_too_late });

@@ -190,8 +190,10 @@ impl ForecastInput<'_> {
                 0 => topology.compute_arrival(self.get_proposer(), self.center, time),
                 _ => self.compute_phase_end(&topology, self.get_proposer(), time, 1),
             });
-            let is_complete = phase == 0 && self.progress.is_prepared;
-            let Some(phase_start) = phase_start.filter(|_| !is_complete) else { continue };
+            if phase == 0 && self.progress.is_prepared {
+                continue;
+            }
+            let Some(phase_start) = phase_start else { continue };
             contacts.retain(|contact| {
                 let satellite = contact.sender.min(contact.receiver);
                 let center = contact.sender.max(contact.receiver);

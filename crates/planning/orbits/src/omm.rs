@@ -54,7 +54,10 @@ fn parse_table(table: &Table) -> Result<Vec<ParsedElementSet>, String> {
 }
 
 fn split_kvn_line(line: &str) -> Option<(&str, &str)> {
-    let (keyword, value) = line.split_once('=').filter(|_| !line.trim_start().starts_with("COMMENT"))?;
+    if line.trim_start().starts_with("COMMENT") {
+        return None;
+    }
+    let (keyword, value) = line.split_once('=')?;
     Some((keyword.trim(), value.trim()))
 }
 

@@ -160,8 +160,8 @@ impl Predictor {
         let slots = self.collect_passes(|index| {
             let (satellite, ephemeris) = &self.satellites[index];
             let ground_windows = self.list_station_passes(index).map(|pass| options.center_window(pass));
-            let peers = self.satellites[index + 1..].iter().filter(|_| options.crosslink_range_km > 0.0);
-            let crosslink_windows = peers.flat_map(move |(peer, peer_ephemeris)| {
+            let peers = if options.crosslink_range_km > 0.0 { &self.satellites[index + 1..] } else { &[] };
+            let crosslink_windows = peers.iter().flat_map(move |(peer, peer_ephemeris)| {
                 let intervals = find_crosslink_intervals([ephemeris, peer_ephemeris], options).into_iter();
                 intervals.filter_map(|interval| Pass::from_interval(interval, *satellite, *peer))
             });

@@ -197,7 +197,7 @@ fn add_mirror_reports(head: &RootSnapshot, centers: Vec<CenterOverview>) -> Vec<
     let statuses: Vec<_> =
         centers.iter().flat_map(|center| center.validators.iter().map(|status| (center.center, status))).collect();
     let summarize_center = |center: &CenterOverview| {
-        MirrorReport::summarize_statuses(head, center.center, &statuses).filter(|_| centers.len() > 1)
+        if centers.len() > 1 { MirrorReport::summarize_statuses(head, center.center, &statuses) } else { None }
     };
     let reports: Vec<_> = centers.iter().map(summarize_center).collect();
     centers.into_iter().zip(reports).map(|(center, mirror)| CenterOverview { mirror, ..center }).collect()

@@ -24,8 +24,10 @@ pub struct Accounting {
 impl Accounting {
     pub fn new(relay: &Relay, records: &mut Records) -> Self {
         let (mut outbox, is_complete) = Outbox::from_records(records);
-        for (report, share) in relay.get_courier().list_unsettled_reports().filter(|_| !is_complete) {
-            outbox.queue_entry(relay.get_setup().node, Arc::new(report.to_entry()), share);
+        if !is_complete {
+            for (report, share) in relay.get_courier().list_unsettled_reports() {
+                outbox.queue_entry(relay.get_setup().node, Arc::new(report.to_entry()), share);
+            }
         }
         Self { outbox, closed_logs: list_closed_logs(relay.get_root_state()), backup_messages: Vec::new() }
     }

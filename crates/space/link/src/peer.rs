@@ -300,7 +300,10 @@ impl PeerLink {
         let needs_answer = transmitter.mode != Mode::TwoWay
             || transmitter.key_index.is_none()
             || transmitter.sender.has_unacknowledged_segments();
-        let start = transmitter.probe_timer_start.filter(|_| needs_answer)?;
+        if !needs_answer {
+            return None;
+        }
+        let start = transmitter.probe_timer_start?;
         Some(start.add_ms(self.round_trip.get_timeout_ms(transmitter.timeout_count)))
     }
 

@@ -156,7 +156,8 @@ impl Plans {
     }
 
     pub(crate) fn get_deadline(&self) -> Option<MissionTime> {
-        self.updated_at.filter(|_| self.is_update_pending()).map(|time| time.add_ms(MIN_UPDATE_INTERVAL_MS))
+        let updated_at = self.updated_at?;
+        self.is_update_pending().then(|| updated_at.add_ms(MIN_UPDATE_INTERVAL_MS))
     }
 
     fn is_update_pending(&self) -> bool {
@@ -231,7 +232,10 @@ impl Plans {
             session.budget_start = now;
             session.sent_bytes = 0;
         }
-        let tags = session.known_tags.as_mut().filter(|_| session.sent_bytes < budget_bytes)?;
+        if session.sent_bytes >= budget_bytes {
+            return None;
+        }
+        let tags = session.known_tags.as_mut()?;
         let (hash, signed) = self.changes.list_changes().rfind(|(hash, _)| !tags.contains(&get_tag(*hash)))?;
         let (message, is_complete) =
             if session.kind == SessionKind::TwoWayPass && codec::get_encoded_size(signed) > CHUNK_SIZE {

@@ -78,13 +78,16 @@ impl HeartbeatTable {
         registry: &Registry,
         view: View,
     ) -> Vec<Proposer> {
+        if !registry.parameters.has_wan {
+            return Vec::new();
+        }
         let sequencer = has_sequencer(registry).then_some(Proposer::Sequencer);
         let gateways = Proposer::list_candidates(registry, view)
             .filter(|candidate| matches!(candidate, Proposer::Node(node) if node.is_center()));
         let is_silent = |&source: &Proposer| {
             now.get_ms_since(self.get_arrival(source).unwrap_or_default().max(start)) > WAN_SILENCE_MS
         };
-        sequencer.into_iter().chain(gateways).filter(|_| registry.parameters.has_wan).filter(is_silent).collect()
+        sequencer.into_iter().chain(gateways).filter(is_silent).collect()
     }
 
     /// Returns whether, since the last heartbeat of `source`, so many gateways have reported it as silent that the

@@ -153,7 +153,10 @@ impl Instance {
     }
 
     pub fn handle_message(&mut self, clock: Clock, peer: NodeId, message: Message) {
-        let Some(index) = self.membership.get_index(peer).filter(|_| message.instance == self.get_id()) else { return };
+        let Some(index) = self.membership.get_index(peer) else { return };
+        if message.instance != self.get_id() {
+            return;
+        }
         match message.content {
             Content::Core(message) => self.core.handle_message(clock.elapsed, index, message),
             Content::Share(share) => {
@@ -199,7 +202,7 @@ impl Instance {
         let deadlines = self.core.get_deadline().into_iter().chain(check_deadline);
         let root_deadline = self.root_deadline.map(|(deadline, _)| deadline).filter(|deadline| *deadline > clock.now);
         let deadline = deadlines.map(|deadline| clock.convert_deadline(deadline)).chain(root_deadline).min();
-        deadline.filter(|_| connected_count + 1 >= self.config.get_quorum_size())
+        if connected_count + 1 >= self.config.get_quorum_size() { deadline } else { None }
     }
 
     fn send_content(&mut self, peer: NodeId, content: Content) {

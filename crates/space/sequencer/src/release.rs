@@ -59,9 +59,10 @@ impl ShareCollector {
     pub fn insert_share(&mut self, membership: &Membership, peer: NodeId, share: Share) {
         let min_height = self.get_height() + u64::from(!self.is_collecting());
         let is_known = self.peer_shares.get(&peer).is_some_and(|known| known.committed == share.committed);
-        let Some(keys) = membership.get_keys(peer).filter(|_| share.committed.height >= min_height && !is_known) else {
+        if share.committed.height < min_height || is_known {
             return;
-        };
+        }
+        let Some(keys) = membership.get_keys(peer) else { return };
         let message = share.committed.proposal.compute_message(&membership.context);
         if membership.context.scheme.verify_bls(&[BlsClaim { key: keys.bls, message, signature: share.signature }]) {
             self.peer_shares.insert(peer, share);
@@ -94,7 +95,10 @@ impl ShareCollector {
         let own_share = self.own_share.as_ref().filter(|share| share.is_request)?;
         let signatures: Vec<_> =
             self.list_signatures(&own_share.committed).chain([(own_node, own_share.signature)]).collect();
-        let own_share = self.own_share.as_mut().filter(|_| signatures.len() >= quorum_size)?;
+        if signatures.len() < quorum_size {
+            return None;
+        }
+        let own_share = self.own_share.as_mut()?;
         own_share.is_request = false;
         Some((Proposal::clone(&own_share.committed.proposal), signatures))
     }

@@ -161,7 +161,9 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
             while let Some(message) = self.root.replica.poll_message(now, peer) {
                 let is_withheld =
                     matches!(message, Message::Item(_)) && complaining_peer.is_some_and(|other| other != peer);
-                if let Some(message) = filter_message(&self.root, message).filter(|_| !is_withheld) {
+                if let Some(message) = filter_message(&self.root, message)
+                    && !is_withheld
+                {
                     wan_messages.push((peer, WanMessage::Relay(orbital_relay::Message::Root(message))));
                 }
             }

@@ -94,6 +94,8 @@ impl Report {
         let result = self.rules.entry(rule).or_default();
         result.evaluation_count += 1;
         result.violation_count += u64::from(violation.is_some());
-        result.examples.extend(violation.filter(|_| result.examples.len() < MAX_EXAMPLE_COUNT));
+        if result.examples.len() < MAX_EXAMPLE_COUNT {
+            result.examples.extend(violation);
+        }
     }
 }

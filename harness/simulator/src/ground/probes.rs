@@ -75,8 +75,8 @@ impl Ground {
         end_index: u64,
         message: &ClientMessage,
     ) -> anyhow::Result<()> {
-        let recipients = self.validators.values().filter(|validator| {
-            let epoch = validator.get_view().and_then(|view| view.get_epoch(log)).filter(|_| !validator.is_faulty);
+        let recipients = self.validators.values().filter(|validator| !validator.is_faulty).filter(|validator| {
+            let epoch = validator.get_view().and_then(|view| view.get_epoch(log));
             epoch.is_some_and(|epoch| match self.is_split(log) {
                 // The other branch of a fork would commit the submission again.
                 true => !epoch.is_taking_submissions() && epoch.get_matching_size() < end_index,

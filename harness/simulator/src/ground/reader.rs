@@ -28,7 +28,9 @@ impl Ground {
     pub(super) fn read_unsettled_entries(&self, context: &mut Context, id: InstanceId) {
         let validator = &self.validators[&id];
         let Some(prover) = validator.get_epoch().map(|epoch| &epoch.prover) else { return };
-        if let Some(evidence) = prover.get_knowledge().evidence.as_ref().filter(|_| !validator.is_faulty) {
+        if !validator.is_faulty
+            && let Some(evidence) = &prover.get_knowledge().evidence
+        {
             context.observe_evidence(&self.client_heads[&id.log.center].state.registry, evidence);
         }
         if let Some(anchor) = &prover.get_knowledge().witnessed_anchor {
@@ -77,7 +79,7 @@ impl Ground {
                 readers.filter_map(|validator| Some((validator.id, validator.get_view()?.get_epoch(anchor.log)?)));
             let (holders, others): (Vec<_>, Vec<_>) =
                 copies.partition(|(_, copy)| holds_checkpoint(&copy.active_branch.reader, &anchor));
-            others.first().filter(|_| !holders.is_empty()).map(|(id, _)| (*id, anchor.log))
+            if holders.is_empty() { None } else { others.first().map(|(id, _)| (*id, anchor.log)) }
         })
     }
 

@@ -223,9 +223,10 @@ impl Validator {
         options: &SimulationOptions,
         input: Input,
     ) -> anyhow::Result<Vec<Output>> {
-        let Some(process) = self.process.as_mut().filter(|_| !(self.is_faulty && input.is_evidence())) else {
+        if self.is_faulty && input.is_evidence() {
             return Ok(Vec::new());
-        };
+        }
+        let Some(process) = self.process.as_mut() else { return Ok(Vec::new()) };
         let clocks = read_clocks(context, self.id.log.center);
         process.node.set_time(clocks);
         let mut step =

@@ -68,8 +68,9 @@ impl Space {
         }
         for ValidatorMessage { center: addressee, message } in validator_messages {
             let host = &self.hosts[&id];
-            if let (FromGateway::Evidence(evidence), Some(relay)) =
-                (&message, host.get_relay().filter(|_| host.is_honest()))
+            if let FromGateway::Evidence(evidence) = &message
+                && let Some(relay) = host.get_relay()
+                && host.is_honest()
             {
                 context.observe_evidence(&relay.get_root_state().registry, evidence);
             }
@@ -104,15 +105,18 @@ impl Space {
         let deadline = deadline.map(|deadline| context.convert_local_time(id.node, deadline));
         // A clock before the mission's start stands still, and the timers of links and of the gate do not.
         let is_clock_stopped = context.get_local_time(id.node).0 == 0;
-        let uptime_deadline =
-            host.get_radio().filter(|_| is_clock_stopped).and_then(|node| match id.node.is_satellite() {
-                true => node.get_deadline(),
-                false => node.get_radio_mut().get_deadline(),
-            });
+        let uptime_deadline = match host.get_radio() {
+            Some(node) if is_clock_stopped && id.node.is_satellite() => node.get_deadline(),
+            Some(node) if is_clock_stopped => node.get_radio_mut().get_deadline(),
+            _ => None,
+        };
         let deadline = deadline.into_iter().chain(uptime_deadline.map(|delay| context.now.add_ms(delay.0))).min();
         host.timer.set_deadline(context, deadline, SpaceEvent::Timeout(id));
 
-        let Some(relay) = host.get_relay().filter(|_| host.is_honest()) else { return };
+        if !host.is_honest() {
+            return;
+        }
+        let Some(relay) = host.get_relay() else { return };
         if id.node.is_satellite() {
             self.disputes.record_chain(id.node, relay.get_replica());
         } else {

@@ -287,7 +287,9 @@ impl Space {
         self.twin_links.retain(|link| link.0 != node);
         self.hosts.remove(&ids[1]);
         let host = self.hosts.entry(ids[0]).or_default();
-        if let Some(relay) = host.get_relay().filter(|_| node.is_satellite()) {
+        if node.is_satellite()
+            && let Some(relay) = host.get_relay()
+        {
             self.lost_votes.record_stop(node, relay.get_replica());
         }
         host.process = None;

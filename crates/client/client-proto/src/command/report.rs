@@ -32,7 +32,9 @@ impl Client {
         let mut lookup = Lookup::new(self, center)?;
         let mut ids = Vec::new();
         let mut next = Some(id);
-        while let Some(command) = next.filter(|_| ids.len() < MAX_CAMPAIGN_COMMAND_COUNT) {
+        while let Some(command) = next
+            && ids.len() < MAX_CAMPAIGN_COMMAND_COUNT
+        {
             if lookup.find_order(command).is_err() {
                 lookup.add_commands(&[command]).await?;
                 let (location, order) = lookup.find_order(command)?;

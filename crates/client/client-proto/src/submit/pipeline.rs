@@ -157,9 +157,10 @@ impl Pipeline {
             return;
         };
         for (sequence, signed) in self.signed.range_mut(transmission.next_sequence..) {
-            let has_capacity =
-                transmission.sent_count < self.window as usize && transmission.sent_bytes < MAX_WINDOW_BYTES;
-            let Some(message) = signed.message.as_ref().filter(|_| has_capacity) else { return };
+            if transmission.sent_count >= self.window as usize || transmission.sent_bytes >= MAX_WINDOW_BYTES {
+                return;
+            }
+            let Some(message) = &signed.message else { return };
             transmission.channel.send_message(message.clone());
             signed.unanswered_count += 1;
             signed.send_time = now;

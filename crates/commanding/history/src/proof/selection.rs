@@ -75,7 +75,9 @@ impl<'a> Selection<'a> {
         let mut known_outcomes = BTreeSet::new();
         for logged in &points {
             self.add_evidence(logged.entry);
-            if let Some(outcome) = self.get_execution(logged.entry).filter(|_| logged.is_event_in(&self.period)) {
+            if let Some(outcome) = self.get_execution(logged.entry)
+                && logged.is_event_in(&self.period)
+            {
                 let is_new = known_outcomes.insert(outcome);
                 chained_executions.extend(is_new.then_some(outcome));
             }

@@ -154,7 +154,7 @@ pub fn parse_buffer(encoding: Node) -> Result<Buffer, String> {
 pub fn parse_size(node: Node) -> Result<Option<Size>, String> {
     if let Some(fixed) = find_element(node, "FixedValue") {
         let intercept = convert_to_offset(Number::parse(&get_text(fixed))?)?.into();
-        return Ok(Some(Size { argument: None, slope: 0, intercept }).filter(|_| intercept >= 0));
+        return Ok((intercept >= 0).then_some(Size { argument: None, slope: 0, intercept }));
     }
     if !get_text(node).is_empty() {
         return Err(format!("{} has text instead of a FixedValue element", node.tag_name().name()));

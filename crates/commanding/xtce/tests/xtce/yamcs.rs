@@ -46,7 +46,10 @@ fn compare_dictionary(paths: &[PathBuf]) -> usize {
     for case in &cases {
         let name = case["name"].as_str().unwrap();
         let arguments = case["arguments"].as_object().unwrap();
-        let Some(expected) = case["hex"].as_str().filter(|_| !unsupported.contains_key(name)) else { continue };
+        if unsupported.contains_key(name) {
+            continue;
+        }
+        let Some(expected) = case["hex"].as_str() else { continue };
         let bytes = match dictionary.encode_container(name, arguments) {
             Err(error) if ["does not fit", "the limit is"].iter().any(|text| error.to_string().contains(text)) => {
                 continue;

@@ -56,8 +56,10 @@ impl Adversary {
 
     /// Returns the votes of all Byzantine members, in both phases, for a proposal that some node receives.
     pub fn support_proposal(&self, message: &TestMessage) -> Vec<(MemberIndex, TestMessage)> {
-        let proposed_vote = extract_vote(message).filter(|_| matches!(message, Message::Proposal { .. }));
-        let votes = proposed_vote.into_iter().flat_map(|vote| [vote, Vote { phase: Phase::Commit, ..vote }]);
+        if !matches!(message, Message::Proposal { .. }) {
+            return Vec::new();
+        }
+        let votes = extract_vote(message).into_iter().flat_map(|vote| [vote, Vote { phase: Phase::Commit, ..vote }]);
         votes.flat_map(|vote| self.members.iter().map(move |member| (*member, create_vote(*member, vote)))).collect()
     }
 }

@@ -327,7 +327,9 @@ impl Cluster {
 
     fn send_message(&mut self, index: usize, recipient: Option<MemberIndex>, message: TestMessage) {
         let sender = self.nodes[index].config.own_index;
-        if let Some(vote) = extract_vote(&message).filter(|_| !self.nodes[index].is_faulty) {
+        if let Some(vote) = extract_vote(&message)
+            && !self.nodes[index].is_faulty
+        {
             let key = (sender, vote.phase, vote.view, vote.block.height);
             let first_block = *self.signed_votes.entry(key).or_insert(vote.block);
             assert_eq!(vote.block, first_block, "member {sender} signed two blocks as {key:?}");

@@ -87,7 +87,8 @@ impl Tail {
     fn split_range(&self, range: &Range<u64>) -> impl Iterator<Item = (usize, Range<usize>)> + use<> {
         let start = range.start.saturating_sub(self.start_offset) as usize;
         let end = range.end.min(self.end_offset).saturating_sub(self.start_offset) as usize;
-        (start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES)).filter(move |_| start < end).map(move |index| {
+        let indexes = if start < end { start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES) } else { 0..0 };
+        indexes.map(move |index| {
             let chunk_start = index * CHUNK_BYTES;
             (index, start.saturating_sub(chunk_start)..(end - chunk_start).min(CHUNK_BYTES))
         })

@@ -359,12 +359,14 @@ impl Finality {
     }
 
     fn get_pending_evidence(&self) -> Option<Box<ForkEvidence>> {
-        let is_final = matches!(self.prover.log_state.status, EpochStatus::Forked { .. });
-        self.prover.knowledge.evidence.as_deref().filter(|_| !is_final).cloned().map(Box::new)
+        if matches!(self.prover.log_state.status, EpochStatus::Forked { .. }) {
+            return None;
+        }
+        self.prover.knowledge.evidence.as_deref().cloned().map(Box::new)
     }
 
     fn get_usable_receipt(&self) -> Option<&Receipt> {
-        self.receipt.as_ref().filter(|_| self.get_branch_status() == BranchStatus::Matching)
+        if self.get_branch_status() == BranchStatus::Matching { self.receipt.as_ref() } else { None }
     }
 
     fn is_anchoring(&self) -> bool {

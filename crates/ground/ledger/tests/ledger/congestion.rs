@@ -38,9 +38,11 @@ impl Load {
     fn run_load(&mut self, duration_ms: u64, origins: &[ValidatorId], byte_count: usize, interval_ms: u64) {
         self.latencies.clear();
         for time_ms in 0..duration_ms {
-            for (id, client) in origins.iter().zip(ALL_CLIENTS).filter(|_| time_ms % interval_ms == 0) {
-                let entries = vec![Entry::OperatorAction { bytes: vec![1; byte_count / 4] }; 4];
-                self.submit_entries(*id, PrincipalId(client), entries);
+            if time_ms % interval_ms == 0 {
+                for (id, client) in origins.iter().zip(ALL_CLIENTS) {
+                    let entries = vec![Entry::OperatorAction { bytes: vec![1; byte_count / 4] }; 4];
+                    self.submit_entries(*id, PrincipalId(client), entries);
+                }
             }
             if time_ms % 100 == 50 {
                 let command = SignedCommand::create_unsigned(TestFleet::create_order(NodeId(1), BURN_APID, 1));

@@ -198,8 +198,10 @@ impl<Reader: BranchReader> EpochView<Reader> {
         let active_branch = &self.active_branch;
         // Without the end of the newest anchor, only an older head can prove an entry.
         let lacks_anchor = active_branch.reader.get_size() < self.get_root_log().get_size();
-        let older_prover = self.matching_prover.as_ref().filter(|_| lacks_anchor && index < self.get_matching_size());
-        let prover = older_prover.unwrap_or(&self.prover);
+        let prover = match &self.matching_prover {
+            Some(older_prover) if lacks_anchor && index < self.get_matching_size() => older_prover,
+            _ => &self.prover,
+        };
         let prove_in_branch = |branch: &Branch<Reader>, winner: Option<&Reader>| {
             let certificate = branch.receipt.as_deref().cloned().map(CheckpointCertificate::Receipt);
             let winner = winner.map(|reader| reader as &dyn LogView);

@@ -38,7 +38,7 @@ pub(super) fn get_tree(epoch: &EpochView<impl BranchReader>) -> Result<Option<Ar
         _ => root_log,
     };
     let anchor_size = frontier.get_end();
-    let receipt = branch.receipt.as_deref().filter(|_| prover.is_acknowledging());
+    let receipt = if prover.is_acknowledging() { branch.receipt.as_deref() } else { None };
     let anchor = if anchor_size <= branch.reader.get_size() { anchor.as_ref() } else { None };
     let checkpoint = match (receipt, anchor) {
         (Some(receipt), _) if anchor.is_none() || receipt.checkpoint.size >= anchor_size => receipt.checkpoint,
@@ -84,7 +84,7 @@ fn prove_extension(
             orbital_merkle::check_root(orbital_merkle::compute_root(reader, anchor_size)?, checkpoint.root)?;
         }
         proof.compute_prefix_root(anchor_size, checkpoint.size, checkpoint.root)?;
-        Ok(Some(proof).filter(|_| anchor_size < checkpoint.size))
+        Ok((anchor_size < checkpoint.size).then_some(proof))
     };
     build_proof().map_err(|error| match error {
         MerkleError::RootMismatch { .. } => Refusal::Unavailable,

@@ -227,7 +227,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             anchored_size: self.machine.get_anchored_size(),
             due_anchor_size: self.machine.get_due_size(),
             certified_size: self.machine.get_certified_size(),
-            deadline: self.machine.get_deadline().filter(|_| output.retry_at.is_none()),
+            deadline: if output.retry_at.is_none() { self.machine.get_deadline() } else { None },
             ..output
         }
     }

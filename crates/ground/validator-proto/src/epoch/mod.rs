@@ -391,10 +391,10 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
         if self.transfer.is_job_due() || (self.transfer.is_idle() && is_due(self.transfer_deadline)) {
             let has_refused_records = std::mem::take(&mut self.has_refused_records);
-            let size = self
-                .get_fetched_end()
-                .filter(|_| !has_refused_records)
-                .unwrap_or(self.view.active_branch.reader.get_size());
+            let size = match self.get_fetched_end() {
+                Some(fetched_end) if !has_refused_records => fetched_end,
+                _ => self.view.active_branch.reader.get_size(),
+            };
             let context =
                 TransferContext { epoch: self.view.clone(), size, target, due_anchor_size: self.due_anchor_size };
             effects.jobs.push(Job(Work::Transfer(log, self.transfer.start_job(clocks, context))));
@@ -407,8 +407,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             WriterState::Consensus(consensus) => consensus.get_deadline(),
             _ => None,
         };
-        let finality_time = self.finality_deadline.monotonic_time.filter(|_| self.finality.is_idle());
-        let transfer_time = self.transfer_deadline.filter(|_| self.transfer.is_idle());
+        let finality_time = if self.finality.is_idle() { self.finality_deadline.monotonic_time } else { None };
+        let transfer_time = if self.transfer.is_idle() { self.transfer_deadline } else { None };
         let monotonic_time = [consensus_time, finality_time, transfer_time].into_iter().flatten().min();
         Deadline { monotonic_time, ..self.finality_deadline }
     }

@@ -88,7 +88,8 @@ impl LogSync {
         let Some(epoch) = node.find_copy(log) else { return Ok(()) };
         let size = self.sync_entries()?;
         node.driver.send_event(move |driver| driver.machine.handle_log_synced(log, size));
-        if let Some(head) = epoch.get_older_head().filter(|_| stores.written_matching_size < epoch.get_matching_size())
+        if let Some(head) = epoch.get_older_head()
+            && stores.written_matching_size < epoch.get_matching_size()
         {
             stores.head_store.write_state(&codec::encode_versioned(MATCHING_HEAD_FORMAT_VERSION, head))?;
             stores.written_matching_size = epoch.get_matching_size();

@@ -88,8 +88,12 @@ async fn find_report(
     unread_centers: &[NodeId],
 ) -> Result<Option<CommandReport>, ClientError> {
     let catalog = state.commands.lock_catalog().await;
-    let read_center = state.centers.iter().find(|center| !unread_centers.contains(center));
-    let Some(center) = read_center.filter(|_| !catalog.get_evicted_principals().is_empty()) else {
+    let read_center = if catalog.get_evicted_principals().is_empty() {
+        None
+    } else {
+        state.centers.iter().find(|center| !unread_centers.contains(center))
+    };
+    let Some(center) = read_center else {
         let Some(mut report) = catalog.get_report(id).cloned() else { return Ok(None) };
         report.unread_centers = unread_centers.to_vec();
         return Ok(Some(report));

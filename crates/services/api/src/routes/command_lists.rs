@@ -159,7 +159,8 @@ impl PageRequest {
         let item_count =
             matches.partition_point(|(key, _)| last_key.is_none_or(|last| compare_keys(key, &last).is_le()));
         let reports = matches[..item_count].iter().map(|(_, report)| (*report).clone()).collect();
-        (reports, last_key.filter(|_| item_count < matches.len()), total_count)
+        let cursor_key = if item_count < matches.len() { last_key } else { None };
+        (reports, cursor_key, total_count)
     }
 }
 

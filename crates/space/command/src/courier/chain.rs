@@ -176,7 +176,10 @@ impl OutcomeChain {
 
     /// Returns `None` while an event is unsigned, because the head would deny it.
     pub fn sign_head(&self, now: MissionTime) -> Option<SignedChainHead> {
-        let ChainTip { incarnation, link_count, hash } = self.state.tip.filter(|_| self.state.unsigned.is_empty())?;
+        if !self.state.unsigned.is_empty() {
+            return None;
+        }
+        let ChainTip { incarnation, link_count, hash } = self.state.tip?;
         let satellite = self.satellite;
         let boot = self.boot;
         let final_count = self.get_final_count();
@@ -212,7 +215,10 @@ impl OutcomeChain {
 
     /// Queues a heartbeat if ground passes do not suffice to deliver a head or to collect proofs.
     pub fn queue_due_heartbeat(&mut self, now: MissionTime, required_center_count: usize) {
-        let Some(tip) = self.state.tip.filter(|_| self.state.unsigned.is_empty()) else { return };
+        if !self.state.unsigned.is_empty() {
+            return;
+        }
+        let Some(tip) = self.state.tip else { return };
         let get_age_ms = |time: MissionTime| now.0.abs_diff(time.0);
         let is_recent = |time: MissionTime| get_age_ms(time) < HEARTBEAT_INTERVAL_MS;
         let gateway_count = self.state.ground_pass_times.values().filter(|time| is_recent(**time)).count();

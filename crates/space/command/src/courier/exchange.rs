@@ -166,7 +166,9 @@ impl Courier {
         for held in keys.iter().filter_map(|key| store.get_reports().get(key)) {
             let is_proven = held.proofs.len() >= get_required_center_count(&self.root.registry)
                 || held.proofs.iter().any(|proof| proof.get_center() == node);
-            if let Some(report) = held.report.clone().filter(|_| !is_proven && !self.exhausted_shares.contains(&share))
+            if !is_proven
+                && !self.exhausted_shares.contains(&share)
+                && let Some(report) = held.report.clone()
             {
                 self.events.push_back(Event::Report { report, peer: None, share, is_key_replaced: false });
             }

@@ -215,7 +215,7 @@ impl Courier {
             return (!unproven.final_centers.contains(&center)).then_some(&unproven.report);
         }
         let held = self.get_store(*satellite)?.get_reports().get(key)?;
-        held.report.as_deref().filter(|_| self.has_proof_capacity(held, center))
+        if self.has_proof_capacity(held, center) { held.report.as_deref() } else { None }
     }
 
     fn has_proof_capacity(&self, held: &HeldReport, center: NodeId) -> bool {

@@ -491,7 +491,10 @@ impl Courier {
         let has_budget = session.carriage_budget > 0 && !session.is_at_limit;
         let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
             let index = missing_count.checked_sub(1)?;
-            let chunk = self.blobs.get_blob(*id)?.get_chunk(index).filter(|_| has_budget || is_for_peer(*id))?;
+            let chunk = self.blobs.get_blob(*id)?.get_chunk(index)?;
+            if !has_budget && !is_for_peer(*id) {
+                return None;
+            }
             *missing_count = index;
             Some((*id, index, chunk.clone()))
         })?;

@@ -431,9 +431,8 @@ impl Replica {
     }
 
     fn get_voting_signer(&self) -> Option<Arc<dyn Signer>> {
-        self.signer
-            .clone()
-            .filter(|_| matches!(self.get_voting_status(), VotingStatus::Voting | VotingStatus::Readmitted))
+        let signer = self.signer.clone()?;
+        matches!(self.get_voting_status(), VotingStatus::Voting | VotingStatus::Readmitted).then_some(signer)
     }
 
     fn get_epoch(&self) -> u32 {

@@ -196,10 +196,11 @@ impl Replica {
             let center_interval_ms = center.map_or(0, |center| self.get_center_interval_ms(center));
             start.add_ms(self.get_block_interval_ms().max(center_interval_ms).min(MAX_SLOWDOWN_ALLOWANCE_MS))
         };
-        let oldest_item = self.pool.list_waits().map(add_allowance).min().filter(|_| !tip.changes_committee());
+        let oldest_item = self.pool.list_waits().map(add_allowance).min();
         let block_wait = match oldest_item {
             _ if self.needs_reports() => Some((Expectation::JustifiedBlock, monitor.view_start)),
             _ if self.is_view_empty() => Some((Expectation::Inclusion, monitor.view_start)),
+            _ if tip.changes_committee() => None,
             oldest_item => oldest_item.map(|start| (Expectation::Inclusion, start)),
         };
         // If the proposer missed the highest certificate or a checkpoint lock, the locked satellites refuse the view's chain.

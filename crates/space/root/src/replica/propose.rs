@@ -95,7 +95,7 @@ impl Replica {
     /// Returns when the sequencer should commit its next proposal, or `None` if the fleet has no sequencer.
     pub fn get_sequencer_deadline(&self) -> Option<MissionTime> {
         let heartbeat_time = self.get_sequencer_heartbeat_time();
-        let block_time = self.get_block_time().filter(|_| self.get_proposer() == Proposer::Sequencer);
+        let block_time = if self.get_proposer() == Proposer::Sequencer { self.get_block_time() } else { None };
         has_sequencer(&self.get_final_state().registry)
             .then(|| block_time.unwrap_or(MissionTime::MAX).min(heartbeat_time))
     }
@@ -249,7 +249,8 @@ impl Replica {
         let base = self.get_justified_base();
         let base_certificate = match &self.prepare_certificate {
             Some((_, certificate)) => Some(QuorumCertificate::clone(certificate)),
-            None => self.get_snapshot().head.certificate.clone().filter(|_| !base.is_epoch_base()),
+            None if base.is_epoch_base() => None,
+            None => self.get_snapshot().head.certificate.clone(),
         };
         let reports: Vec<_> =
             self.list_usable_reports().take(self.get_committee().get_quorum_size()).copied().collect();

@@ -114,7 +114,7 @@ impl Replica {
     /// A complaint binds nothing, so a satellite may sign one as soon as a readmission names it.
     pub(super) fn get_complaint_signer(&self) -> Option<Arc<dyn Signer>> {
         let is_named = || self.find_readmission(|readmission| self.is_named_in(readmission)).is_some();
-        self.get_voting_signer().or_else(|| self.signer.clone().filter(|_| is_named()))
+        self.get_voting_signer().or_else(|| if is_named() { self.signer.clone() } else { None })
     }
 
     /// Returns the incarnation of `satellite` in the certified block. It is ahead of the final one if the root stopped

@@ -203,9 +203,10 @@ impl Replica {
         let includes_certificates = is_from_wan || matches!(message, Message::Jump(_) | Message::Certificate(_));
         for (&peer, session) in &mut self.sessions {
             let is_wan_peer = is_from_wan && session.kind == Some(SessionKind::Wan);
-            let Some(knowledge) = session.knowledge.as_mut().filter(|_| peer == sender || is_wan_peer) else {
+            if peer != sender && !is_wan_peer {
                 continue;
-            };
+            }
+            let Some(knowledge) = &mut session.knowledge else { continue };
             knowledge.record_message(message);
             if includes_certificates
                 && (progress.committee_epoch, progress.head) != (previous.committee_epoch, previous.head)

@@ -110,12 +110,14 @@ impl Replica {
                 // A hash of the time is independent of the periods of any plan.
                 let draw = Hash::compute(&self.now.0.to_le_bytes()).0[0];
                 session.is_sending_all_blocks = is_stalled && draw.is_multiple_of(2);
-                let mut byte_count = 0;
-                for node in self.tree.get_tip_chain().iter().rev().filter(|_| !session.is_sending_all_blocks) {
-                    if byte_count >= MAX_ONE_WAY_BLOCK_BYTES {
-                        knowledge.record_message(&Message::Block(Arc::clone(&node.signed)));
+                if !session.is_sending_all_blocks {
+                    let mut byte_count = 0;
+                    for node in self.tree.get_tip_chain().iter().rev() {
+                        if byte_count >= MAX_ONE_WAY_BLOCK_BYTES {
+                            knowledge.record_message(&Message::Block(Arc::clone(&node.signed)));
+                        }
+                        byte_count += codec::get_encoded_size(&node.signed);
                     }
-                    byte_count += codec::get_encoded_size(&node.signed);
                 }
                 session.knowledge = Some(knowledge);
             }

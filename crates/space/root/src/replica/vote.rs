@@ -98,7 +98,10 @@ impl Replica {
     }
 
     pub(super) fn sign_report(&mut self) {
-        let Some(signer) = self.get_voting_signer().filter(|_| self.needs_reports()) else { return };
+        let Some(signer) = self.get_voting_signer() else { return };
+        if !self.needs_reports() {
+            return;
+        }
         let incarnation = match self.vote_state.is_readmitted {
             true => self.get_certified_incarnation(self.config.node),
             false => self.get_final_state().get_incarnation(self.config.node),

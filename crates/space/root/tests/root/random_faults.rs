@@ -92,7 +92,9 @@ fn run_seed(seed: u64) -> (usize, u16) {
         if rng.random_bool(0.2) {
             network.start_nodes(&[*honest_nodes.choose(&mut rng).unwrap()]);
         }
-        if let Some(&satellite) = wiped.choose(&mut rng).filter(|_| rng.random_bool(0.03)) {
+        if let Some(&satellite) = wiped.choose(&mut rng)
+            && rng.random_bool(0.03)
+        {
             network.start_node(NodeId(satellite), StoredState::Lost);
         }
         // A twin that has noticed the other starts over, and so signs again whatever it signed before.

@@ -165,7 +165,7 @@ impl Network {
         for (index, gateway) in self.gateways.iter_mut().enumerate() {
             let is_censored = matches!(item, Item::Anchor(anchor)
                 if self.censorship == Some((index, anchor.certificate.statement.checkpoint.log.center)));
-            if let Some(gateway) = gateway.as_mut().filter(|_| !is_censored) {
+            if !is_censored && let Some(gateway) = gateway {
                 gateway.root.submit_item(self.now, item.clone());
             }
         }
