@@ -5,7 +5,7 @@ use crate::forgery::{Forger, corrupt_bytes, tamper_bundle, wrap_bundle};
 use orbital_command::{Blob, CHUNK_BYTES, Chunk, courier};
 use orbital_link::Event;
 use orbital_protocol::*;
-use orbital_relay::{Message, NodeSetup, Radio, Transmit};
+use orbital_relay::{NodeSetup, PassMessage, Radio, Transmit};
 use orbital_root::{Item, Replica, SessionKind, StoredState};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,8 +17,8 @@ pub const FLOOD_BYTES: usize = 192_000;
 const MAX_FRAME_REPLAY_COUNT: usize = 8;
 const MAX_QUEUED_MESSAGE_COUNT: usize = 1024;
 
-struct Session {
-    queue: VecDeque<Message>,
+struct AdversarySession {
+    queue: VecDeque<PassMessage>,
     flood_budget: usize,
 }
 
@@ -29,8 +29,8 @@ pub struct Attacker {
     /// Follows the chain. It has no key, and nothing but its summaries is ever sent.
     pub replica: Replica,
     pub random: ChaCha8Rng,
-    sessions: BTreeMap<NodeId, Session>,
-    messages: Archive<Message>,
+    sessions: BTreeMap<NodeId, AdversarySession>,
+    messages: Archive<PassMessage>,
     items: Archive<Item>,
     bundles: Archive<CommandBundle>,
     /// The newest bundles, which are attacked before their targets have them.
@@ -74,7 +74,7 @@ impl Adversary {
                 }
                 Event::SessionClosed { peer } => attacker.close_session(peer),
                 Event::Message { peer, bytes, .. } => {
-                    Message::decode_message(&bytes)
+                    PassMessage::decode_message(&bytes)
                         .into_iter()
                         .for_each(|message| attacker.handle_message(now, peer, message));
                 }
@@ -95,15 +95,15 @@ impl Attacker {
         let summary = self.replica.poll_message(now, peer);
         let summary = summary.filter(|message| matches!(message, orbital_root::Message::Summary(_)));
         // An empty inventory makes the peer send everything, and an empty return hides the peer's own outcomes.
-        let inventory = courier::Message::Inventory { tags: Vec::new(), is_starting: true };
-        let mut queue: VecDeque<_> = summary.map(Message::Root).into_iter().collect();
-        queue.extend([inventory, courier::Message::ReturnedOutcomes(Vec::new())].map(Message::Courier));
+        let inventory = courier::CourierMessage::Inventory { tags: Vec::new(), is_starting: true };
+        let mut queue: VecDeque<_> = summary.map(PassMessage::Root).into_iter().collect();
+        queue.extend([inventory, courier::CourierMessage::ReturnedOutcomes(Vec::new())].map(PassMessage::Courier));
         queue.push_front(self.create_false_briefing(now));
         queue.extend(self.create_equivocations(now));
         for bundle in self.recent_bundles.clone() {
             queue.extend(self.attack_bundle(now, peer, bundle));
         }
-        self.sessions.insert(peer, Session { queue, flood_budget: FLOOD_BYTES });
+        self.sessions.insert(peer, AdversarySession { queue, flood_budget: FLOOD_BYTES });
     }
 
     pub fn close_session(&mut self, peer: NodeId) {
@@ -115,19 +115,19 @@ impl Attacker {
         self.sessions.keys().copied().collect()
     }
 
-    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message) {
+    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: PassMessage) {
         self.messages.record_value(&mut self.random, now, message.clone());
         match message {
-            Message::Root(message) => {
+            PassMessage::Root(message) => {
                 if let orbital_root::Message::Item(item) = &message {
                     self.record_item(now, item.clone());
                 }
                 self.replica.handle_message(now, peer, message);
             }
-            Message::Courier(courier::Message::Bundles { finality, leaves }) => {
+            PassMessage::Courier(courier::CourierMessage::Bundles { finality, leaves }) => {
                 leaves.into_iter().for_each(|leaf| self.record_bundle(now, leaf.into_bundle(finality.clone())));
             }
-            Message::Courier(courier::Message::BlobRequests(requests)) => {
+            PassMessage::Courier(courier::CourierMessage::BlobRequests(requests)) => {
                 let chunks: Vec<_> =
                     requests.into_iter().filter_map(|request| self.forge_corrupt_chunk(request)).collect();
                 self.queue_messages(peer, chunks);
@@ -160,7 +160,7 @@ impl Attacker {
         Some(bytes)
     }
 
-    fn queue_messages(&mut self, peer: NodeId, messages: Vec<Message>) {
+    fn queue_messages(&mut self, peer: NodeId, messages: Vec<PassMessage>) {
         if let Some(session) = self.sessions.get_mut(&peer) {
             session.queue.extend(messages);
             session.queue.truncate(MAX_QUEUED_MESSAGE_COUNT);
@@ -168,9 +168,9 @@ impl Attacker {
     }
 
     /// Returns a valid briefing with a wrong time, and with a head that is either reached already or never.
-    fn create_false_briefing(&mut self, now: MissionTime) -> Message {
+    fn create_false_briefing(&mut self, now: MissionTime) -> PassMessage {
         let max_offset_ms = if self.random.random() { 7_200_000 } else { 365 * 86_400_000 };
-        Message::Briefing(courier::Briefing {
+        PassMessage::Briefing(courier::Briefing {
             time: MissionTime(now.0.saturating_add_signed(self.random.random_range(-max_offset_ms..=max_offset_ms))),
             head_position: if self.random.random() { (0, 0) } else { (u32::MAX, u64::MAX) },
             commands: courier::CommandList::Cancelled(Vec::new()),
@@ -178,7 +178,7 @@ impl Attacker {
         })
     }
 
-    fn create_equivocations(&mut self, now: MissionTime) -> Vec<Message> {
+    fn create_equivocations(&mut self, now: MissionTime) -> Vec<PassMessage> {
         let forger = Forger { node: self.node, signer: &*self.signer, replica: &self.replica };
         let items = (0..4).filter_map(|_| self.items.choose_any(&mut self.random).cloned());
         let (own_block, proposal) = forger.create_block(items.collect::<Vec<_>>());
@@ -192,7 +192,7 @@ impl Attacker {
         messages
     }
 
-    fn attack_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) -> Vec<Message> {
+    fn attack_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) -> Vec<PassMessage> {
         let forger = Forger { node: self.node, signer: &*self.signer, replica: &self.replica };
         let class = bundle
             .get_command()
@@ -207,19 +207,19 @@ impl Attacker {
         messages.into_iter().flatten().collect()
     }
 
-    fn forge_corrupt_chunk(&mut self, (blob, missing_count): (BlobId, u32)) -> Option<Message> {
+    fn forge_corrupt_chunk(&mut self, (blob, missing_count): (BlobId, u32)) -> Option<PassMessage> {
         let index = missing_count.min(Blob::count_chunks(blob)).checked_sub(1)?;
         let size = CHUNK_BYTES.min(blob.size as usize - index as usize * CHUNK_BYTES);
         let chunk = Arc::new(Chunk { chaining_value: self.random.random(), bytes: vec![0xee; size] });
-        Some(Message::Courier(courier::Message::Chunk { blob, index, chunk }))
+        Some(PassMessage::Courier(courier::CourierMessage::Chunk { blob, index, chunk }))
     }
 
     fn create_flood_bytes(&mut self, now: MissionTime, peer: NodeId) -> Vec<u8> {
         let random = &mut self.random;
         let forger = Forger { node: self.node, signer: &*self.signer, replica: &self.replica };
-        let encode = |message: Message| message.encode_message();
+        let encode = |message: PassMessage| message.encode_message();
         let bytes = match random.random_range(0..6) {
-            0 => self.messages.choose_old(random, now).map(Message::encode_message),
+            0 => self.messages.choose_old(random, now).map(PassMessage::encode_message),
             1 => self.bundles.choose_old(random, now).and_then(wrap_bundle).map(encode),
             2 => self.messages.choose_any(random).map(|message| corrupt_bytes(random, message.encode_message())),
             3 => (self.bundles.choose_any(random).cloned())

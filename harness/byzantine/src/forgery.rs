@@ -2,7 +2,7 @@
 
 use orbital_command::courier;
 use orbital_protocol::*;
-use orbital_relay::Message;
+use orbital_relay::PassMessage;
 use orbital_root::{Authorization, Block, Complaint, Complaints, Item, Parent, Replica, SignedBlock};
 use rand::{Rng, RngExt};
 use std::sync::Arc;
@@ -16,32 +16,32 @@ pub struct Forger<'a> {
 
 impl Forger<'_> {
     /// Complains toward the next ranks and the next term.
-    pub fn create_complaints(&self, now: MissionTime) -> Vec<Message> {
+    pub fn create_complaints(&self, now: MissionTime) -> Vec<PassMessage> {
         let status = self.replica.get_status();
         let next_ranks = (1..=3).map(|step| View { rank: status.view.rank.saturating_add(step), ..status.view });
         let create_message = |target| {
             let period = Complaint::compute_period(now);
             let complaint = Complaint { committee_epoch: status.committee_epoch, target, period };
             let signatures = vec![(self.node, self.replica.get_context().sign_bls(self.signer, &complaint))];
-            Message::Root(orbital_root::Message::Complaints(Complaints { complaint, signatures }))
+            PassMessage::Root(orbital_root::Message::Complaints(Complaints { complaint, signatures }))
         };
         next_ranks.chain([View { term: status.view.term + 1, rank: 0 }]).map(create_message).collect()
     }
 
     /// Proposes a child of the final head with `items`. It is valid if this node is the proposer.
-    pub fn create_block(&self, items: impl IntoIterator<Item = Item>) -> (BlockId, Message) {
+    pub fn create_block(&self, items: impl IntoIterator<Item = Item>) -> (BlockId, PassMessage) {
         let context = self.replica.get_context();
         let parent = Parent::from_snapshot(self.replica.get_snapshot());
         let block = Block::build(context, parent, self.replica.get_view(), items);
         let authorization = Authorization::Node(self.signer.sign_bls(&block.compute_message(context)));
         (
             block.compute_id(),
-            Message::Root(orbital_root::Message::Block(Arc::new(SignedBlock { block, authorization }))),
+            PassMessage::Root(orbital_root::Message::Block(Arc::new(SignedBlock { block, authorization }))),
         )
     }
 
     /// Votes in every phase for `block`.
-    pub fn create_votes(&self, block: BlockId) -> Message {
+    pub fn create_votes(&self, block: BlockId) -> PassMessage {
         let sign_vote = |phase| {
             let statement = VoteStatement { phase, block };
             Vote {
@@ -50,7 +50,7 @@ impl Forger<'_> {
                 signature: self.replica.get_context().sign_bls(self.signer, &statement),
             }
         };
-        Message::Root(orbital_root::Message::Votes(Phase::ALL.map(sign_vote).to_vec()))
+        PassMessage::Root(orbital_root::Message::Votes(Phase::ALL.map(sign_vote).to_vec()))
     }
 
     /// Returns a block that conflicts with the tip and that nobody has.
@@ -61,7 +61,7 @@ impl Forger<'_> {
     }
 
     /// Claims that `bundle` was executed: once in the name of its target, and once in this node's own.
-    pub fn create_outcomes(&self, now: MissionTime, bundle: &CommandBundle) -> Option<Message> {
+    pub fn create_outcomes(&self, now: MissionTime, bundle: &CommandBundle) -> Option<PassMessage> {
         let order = &bundle.get_command().ok()?.order;
         let command = order.compute_id();
         let center = bundle.get_checkpoint().log.center;
@@ -71,7 +71,7 @@ impl Forger<'_> {
             courier::ForwardedReport::new(report, u64::MAX)
         };
         let outcomes = [order.satellite, self.node].map(sign_outcome).to_vec();
-        (order.satellite != self.node).then_some(Message::Courier(courier::Message::Reports(outcomes)))
+        (order.satellite != self.node).then_some(PassMessage::Courier(courier::CourierMessage::Reports(outcomes)))
     }
 }
 
@@ -102,6 +102,6 @@ pub fn corrupt_bytes(random: &mut impl Rng, mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-pub fn wrap_bundle(bundle: &CommandBundle) -> Option<Message> {
-    courier::Message::from_bundles([bundle]).map(Message::Courier)
+pub fn wrap_bundle(bundle: &CommandBundle) -> Option<PassMessage> {
+    courier::CourierMessage::from_bundles([bundle]).map(PassMessage::Courier)
 }

@@ -6,7 +6,7 @@ use orbital_command::courier::UploadError;
 use orbital_gateway::{GatewayEffects, GatewayMachine, ValidatorMessage, WanMessage};
 use orbital_net::gateway::GatewayStatus;
 use orbital_protocol::*;
-use orbital_relay::{Message, NodeSetup, Radio, RadioNode, Records};
+use orbital_relay::{NodeSetup, PassMessage, Radio, RadioNode, Records};
 use orbital_root::{Item, SessionKind};
 use std::sync::Arc;
 
@@ -89,7 +89,7 @@ impl GatewayMachine for ByzantineGateway {
         let attacker = &mut self.adversary.attacker;
         for peer in attacker.list_peers().into_iter().filter(|peer| peer.is_center()) {
             let messages = std::iter::from_fn(|| attacker.poll_bytes(now, peer));
-            let messages = messages.filter_map(|bytes| Message::decode_message(&bytes).ok());
+            let messages = messages.filter_map(|bytes| PassMessage::decode_message(&bytes).ok());
             effects.wan_messages.extend(messages.map(|message| (peer, WanMessage::Relay(message))));
         }
         effects

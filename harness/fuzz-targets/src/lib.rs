@@ -64,7 +64,7 @@ pub const TARGETS: &[Target] = &[
     define_target("link-frame", |bytes| _ = orbital_link::check_frame_format(bytes)),
     define_target("to-modem", |bytes| drop(ToModem::decode_packet(bytes))),
     define_target("from-modem", |bytes| drop(FromModem::decode_packet(bytes))),
-    define_target("relay-message", |bytes| drop(orbital_relay::Message::decode_message(bytes))),
+    define_target("relay-message", |bytes| drop(orbital_relay::PassMessage::decode_message(bytes))),
     define_target("root-messages", run_root_messages),
     // Disks.
     define_target("wal-frames", |bytes| drop(orbital_storage::wal::decode_frames(0, bytes))),

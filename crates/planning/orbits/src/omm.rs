@@ -33,7 +33,7 @@ pub(crate) fn parse_messages(text: &str) -> Result<Option<Vec<ParsedElementSet>>
     } else {
         return Ok(None);
     };
-    let parse_message = |(fields, number)| Message::new(fields).parse_elements(&format!("OMM {number}"));
+    let parse_message = |(fields, number)| OmmMessage::new(fields).parse_elements(&format!("OMM {number}"));
     Ok(Some(messages.into_iter().zip(1..).map(parse_message).collect()))
 }
 
@@ -46,7 +46,7 @@ fn parse_table(table: &Table) -> Result<Vec<ParsedElementSet>, String> {
         (keyword, _) => (keyword.to_owned(), value.to_owned()),
     };
     table.parse_rows(|row| {
-        let message = Message::new(table.list_fields(row).map(convert_field).collect());
+        let message = OmmMessage::new(table.list_fields(row).map(convert_field).collect());
         // This tells a message from a title row.
         parse_timestamp(message.get_value("EPOCH")?)?;
         Ok(message.parse_elements(&format!("line {}", row.line_number)))
@@ -124,9 +124,9 @@ fn split_json(text: &str) -> Result<Vec<Fields>, String> {
 }
 
 /// The values of each keyword that are not empty.
-struct Message(BTreeMap<String, Vec<String>>);
+struct OmmMessage(BTreeMap<String, Vec<String>>);
 
-impl Message {
+impl OmmMessage {
     fn new(fields: Fields) -> Self {
         let mut values: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (keyword, value) in fields.iter().filter(|(_, value)| !value.trim().is_empty()) {
@@ -174,7 +174,7 @@ impl Message {
     }
 }
 
-fn convert_message(message: &Message) -> Result<ElementSet, String> {
+fn convert_message(message: &OmmMessage) -> Result<ElementSet, String> {
     for (keyword, expected) in METADATA {
         if let Some(value) = message.find_value(keyword)?
             && !expected.contains(&value.to_uppercase().as_str())

@@ -10,8 +10,8 @@ use std::sync::Arc;
 /// What gateways send each other.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum WanMessage {
-    Relay(orbital_relay::Message),
-    Sequencer(orbital_sequencer::Message),
+    Relay(orbital_relay::PassMessage),
+    Sequencer(orbital_sequencer::SequencerMessage),
     /// A copy of an uplink or expiry for the ledger of `center`. The receiver logs it unless the sender does in time.
     Delivery {
         center: NodeId,

@@ -22,7 +22,7 @@ mod traffic;
 mod versions;
 
 pub use briefings::Briefings;
-pub use message::{MESSAGE_FORMAT_VERSION, Message};
+pub use message::{MESSAGE_FORMAT_VERSION, PassMessage};
 pub use node::{NodeEvent, NodeSetup, RadioNode};
 pub use orbital_link::Transmit;
 pub use orbital_root::StoredState;

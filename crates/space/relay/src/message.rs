@@ -10,16 +10,16 @@ pub const MESSAGE_FORMAT_VERSION: u8 = 2;
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
-pub enum Message {
+pub enum PassMessage {
     Root(orbital_root::Message) = 0,
-    Courier(courier::Message) = 1,
+    Courier(courier::CourierMessage) = 1,
     Briefing(courier::Briefing) = 2,
     /// Ignored. A gateway of release 10e8ad4 sends it over the WAN, and discriminant 4 is the answer.
     Obsolete(NodeId) = 3,
     Plan(crate::PlanMessage) = 5,
 }
 
-impl Message {
+impl PassMessage {
     /// Returns the bytes of one link message.
     pub fn encode_message(&self) -> Vec<u8> {
         codec::encode_versioned(MESSAGE_FORMAT_VERSION, self)

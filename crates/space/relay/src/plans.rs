@@ -31,7 +31,7 @@ pub enum PlanMessage {
     Chunk(PlanChunk),
 }
 
-struct Session {
+struct PlanSession {
     kind: SessionKind,
     /// The changes that the peer holds or was sent. `None` until a two-way peer has sent its inventory.
     known_tags: Option<BTreeSet<ChangeTag>>,
@@ -56,7 +56,7 @@ pub struct Plans {
     /// The hash of the final registry and the pending revocations from which `changes` has its planners.
     registry_inputs: (Hash, Vec<OperationId>),
     /// The newest session with each peer, open or not.
-    sessions: BTreeMap<NodeId, Session>,
+    sessions: BTreeMap<NodeId, PlanSession>,
     chunk_buffers: BTreeMap<NodeId, ChunkBuffer>,
 }
 
@@ -178,7 +178,7 @@ impl Plans {
             (kind == SessionKind::OneWayPass).then(|| previous_tags.filter(is_incomplete).unwrap_or_default());
         self.sessions.insert(
             peer,
-            Session {
+            PlanSession {
                 kind,
                 known_tags,
                 next_position: None,

@@ -2,8 +2,8 @@
 
 use crate::traffic::Traffic;
 use crate::{
-    Briefings, MESSAGE_FORMAT_VERSION, Message, NodeEvent, NodeSetup, Plans, Radio, RecordName, RecordValue, Records,
-    StoredState, Transmit, Write,
+    Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PassMessage, Plans, Radio, RecordName, RecordValue,
+    Records, StoredState, Transmit, Write,
 };
 use orbital_command::courier::{self, Courier, CourierConfig, CourierStateV1, Urgency};
 use orbital_contact_plan::ContactPlan;
@@ -192,19 +192,19 @@ impl Relay {
     }
 
     /// `is_fresh`: the message cannot be a recording from before this node's start.
-    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message, is_fresh: bool) {
-        if is_fresh && peer.is_satellite() && matches!(message, Message::Briefing(_)) {
+    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: PassMessage, is_fresh: bool) {
+        if is_fresh && peer.is_satellite() && matches!(message, PassMessage::Briefing(_)) {
             self.heard_satellites.insert(peer);
         }
         match message {
-            Message::Root(message) => self.protocols.replica.handle_message(now, peer, message),
-            Message::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),
-            Message::Obsolete(_) => {}
-            Message::Plan(message) => {
+            PassMessage::Root(message) => self.protocols.replica.handle_message(now, peer, message),
+            PassMessage::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),
+            PassMessage::Obsolete(_) => {}
+            PassMessage::Plan(message) => {
                 self.protocols.plans.follow_registry(&self.protocols.replica);
                 self.protocols.plans.handle_message(now, peer, message);
             }
-            Message::Courier(message) => {
+            PassMessage::Courier(message) => {
                 self.follow_head(now);
                 self.protocols.courier.handle_message(now, peer, message, is_fresh);
             }
@@ -227,7 +227,7 @@ impl Relay {
             }
         }
         for bytes in self.radio.take_unauthenticated_messages(now) {
-            if let Ok(Message::Root(message)) = Message::decode_message(&bytes) {
+            if let Ok(PassMessage::Root(message)) = PassMessage::decode_message(&bytes) {
                 self.protocols.replica.handle_unauthenticated_message(now, &message);
             }
         }
@@ -263,13 +263,13 @@ impl Relay {
                 traffic.record_frame(transmit.datagram.len());
             }
         }
-        let create_request = || Message::Root(self.protocols.replica.create_head_request()).encode_message();
+        let create_request = || PassMessage::Root(self.protocols.replica.create_head_request()).encode_message();
         transmits.extend(self.radio.poll_head_requests(now, create_request));
         transmits
     }
 
     /// Returns the next message of a WAN session.
-    pub fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
+    pub fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PassMessage> {
         self.protocols.poll_message(now, peer)
     }
 
@@ -317,7 +317,7 @@ impl Relay {
     fn handle_encoded_message(&mut self, now: MissionTime, peer: NodeId, bytes: &[u8], is_fresh: bool) {
         let layer = LinkLayer::Message;
         let expected_version = MESSAGE_FORMAT_VERSION;
-        match (Message::decode_message(bytes), bytes.first()) {
+        match (PassMessage::decode_message(bytes), bytes.first()) {
             (Ok(message), _) => {
                 self.radio.versions.record_match(peer, layer);
                 self.handle_message(now, peer, message, is_fresh);
@@ -385,14 +385,14 @@ impl Relay {
 impl Protocols {
     /// The priority order: the briefing, the courier's inventory and cancellations, root traffic,
     /// the courier's other data, then plan changes.
-    fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
+    fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PassMessage> {
         if !self.peers.contains(&peer) {
             return None;
         }
         let traffic = self.traffic.get_mut(&peer)?;
         let head_position = self.replica.get_snapshot().head.header.get_position();
         if let Some(briefing) = self.briefings.poll_briefing(now, peer, &self.courier, head_position) {
-            return Some(Message::Briefing(briefing));
+            return Some(PassMessage::Briefing(briefing));
         }
         traffic.renew_budget_if_due(now);
         let satellite_count = self.replica.get_final_state().registry.committee.members.len();
@@ -401,15 +401,15 @@ impl Protocols {
         let is_at_limit = traffic.is_at_limit(satellite_count);
         self.courier.set_pass_limit(peer, is_at_limit);
         if is_at_limit {
-            let message = Message::Courier(self.courier.poll_message(now, peer, Urgency::Normal)?);
+            let message = PassMessage::Courier(self.courier.poll_message(now, peer, Urgency::Normal)?);
             traffic.record_message(&message);
             return Some(message);
         }
         let urgency = if traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
-        let message = (self.courier.poll_message(now, peer, urgency).map(Message::Courier))
-            .or_else(|| self.replica.poll_message(now, peer).map(Message::Root))
-            .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(Message::Courier))
-            .or_else(|| self.plans.poll_message(now, peer).map(Message::Plan))?;
+        let message = (self.courier.poll_message(now, peer, urgency).map(PassMessage::Courier))
+            .or_else(|| self.replica.poll_message(now, peer).map(PassMessage::Root))
+            .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(PassMessage::Courier))
+            .or_else(|| self.plans.poll_message(now, peer).map(PassMessage::Plan))?;
         traffic.record_message(&message);
         Some(message)
     }

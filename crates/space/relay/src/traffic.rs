@@ -1,6 +1,6 @@
 //! How one session is divided between the root and the courier, and how much of a pass is left to the mission.
 
-use crate::Message;
+use crate::PassMessage;
 use orbital_command::courier;
 use orbital_protocol::{MissionTime, codec};
 use orbital_root::BudgetState;
@@ -44,13 +44,13 @@ impl Traffic {
         self.renew_budget_if_due(now);
     }
 
-    pub fn record_message(&mut self, message: &Message) {
+    pub fn record_message(&mut self, message: &PassMessage) {
         let byte_count = codec::get_encoded_size(message);
         match message {
-            Message::Root(_) => self.root_bytes += byte_count,
+            PassMessage::Root(_) => self.root_bytes += byte_count,
             _ => self.courier_bytes += byte_count,
         }
-        if matches!(message, Message::Courier(courier::Message::Chunk { .. })) {
+        if matches!(message, PassMessage::Courier(courier::CourierMessage::Chunk { .. })) {
             self.chunk_bytes += byte_count;
         }
     }

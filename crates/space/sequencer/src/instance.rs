@@ -10,7 +10,7 @@ use orbital_root::{Authorization, Proposal, Replica as RootReplica};
 
 use crate::ordering::{SequencedProposal, advance_position};
 use crate::release::{CommittedProposal, ShareCollector};
-use crate::{Clock, Content, DurableState, Message, ProposalBuilder, Status};
+use crate::{Clock, Content, DurableState, ProposalBuilder, SequencerMessage, Status};
 
 /// A gateway that is further behind than this many bytes jumps to the newest commit certificate.
 const RETAINED_BYTE_COUNT: usize = 64 << 10;
@@ -85,7 +85,7 @@ pub(crate) struct Instance {
     /// The view of the core whose leader left an old item out of a block, and when the block was released.
     censored_view: Option<(u64, Duration)>,
     is_state_changed: bool,
-    outbox: Vec<(NodeId, Message)>,
+    outbox: Vec<(NodeId, SequencerMessage)>,
 }
 
 impl Instance {
@@ -152,7 +152,7 @@ impl Instance {
         }
     }
 
-    pub fn handle_message(&mut self, clock: Clock, peer: NodeId, message: Message) {
+    pub fn handle_message(&mut self, clock: Clock, peer: NodeId, message: SequencerMessage) {
         let Some(index) = self.membership.get_index(peer) else { return };
         if message.instance != self.get_id() {
             return;
@@ -174,7 +174,7 @@ impl Instance {
         clock: Clock,
         root: &mut RootReplica,
         build_proposal: ProposalBuilder<'_>,
-    ) -> Vec<(NodeId, Message)> {
+    ) -> Vec<(NodeId, SequencerMessage)> {
         if self.core.get_deadline().is_some_and(|deadline| deadline <= clock.elapsed) {
             self.core.handle_timeout(clock.elapsed);
         }
@@ -206,7 +206,7 @@ impl Instance {
     }
 
     fn send_content(&mut self, peer: NodeId, content: Content) {
-        self.outbox.push((peer, Message { instance: self.get_id(), content }));
+        self.outbox.push((peer, SequencerMessage { instance: self.get_id(), content }));
     }
 
     fn broadcast_content(&mut self, content: &Content) {

@@ -55,7 +55,7 @@ impl SequencerConfig {
 
 /// A WAN message between two gateways. The transport adds the format version.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Message {
+pub struct SequencerMessage {
     /// Identifies the set of gateways.
     instance: Hash,
     content: Content,
@@ -101,7 +101,7 @@ pub struct Sequencer {
 
 enum Input {
     Connection(bool),
-    Message(Message),
+    Message(SequencerMessage),
 }
 
 /// Mission time, which can step back, beside the monotonic time that the core needs.
@@ -144,7 +144,7 @@ impl Sequencer {
     }
 
     /// Queues a message from the authenticated `peer` for the next poll.
-    pub fn handle_message(&mut self, peer: NodeId, message: Message) {
+    pub fn handle_message(&mut self, peer: NodeId, message: SequencerMessage) {
         let message_count = self.message_counts.entry(peer).or_default();
         if *message_count < MAX_INBOX_MESSAGE_COUNT {
             *message_count += 1;
@@ -154,7 +154,11 @@ impl Sequencer {
 
     /// Handles the queued input and the timers, releases committed proposals to `root`, and returns what to send.
     #[must_use]
-    pub fn poll_messages(&mut self, now: MissionTime, root: &mut orbital_root::Replica) -> Vec<(NodeId, Message)> {
+    pub fn poll_messages(
+        &mut self,
+        now: MissionTime,
+        root: &mut orbital_root::Replica,
+    ) -> Vec<(NodeId, SequencerMessage)> {
         self.poll_with_builder(now, root, &mut |root| root.build_sequencer_proposal(now))
     }
 
@@ -165,7 +169,7 @@ impl Sequencer {
         now: MissionTime,
         root: &mut orbital_root::Replica,
         build_proposal: ProposalBuilder<'_>,
-    ) -> Vec<(NodeId, Message)> {
+    ) -> Vec<(NodeId, SequencerMessage)> {
         self.clock.set_time(now);
         self.follow_registry(root);
         self.message_counts.clear();

@@ -56,7 +56,7 @@ pub(crate) trait ProposalPolicy {
         _now: MissionTime,
         _replica: &Replica,
         _peer: NodeId,
-    ) -> Option<courier::Message> {
+    ) -> Option<courier::CourierMessage> {
         None
     }
 }
@@ -148,8 +148,9 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
         self.publish_anchor(now);
         let mut wan_messages = self.take_turns(now);
         let complaining_peer = self.select_complaining_peer();
-        let mut poll_courier_message =
-            |peer| self.policy.poll_courier_message(now, &self.root.replica, peer).map(orbital_relay::Message::Courier);
+        let mut poll_courier_message = |peer| {
+            self.policy.poll_courier_message(now, &self.root.replica, peer).map(orbital_relay::PassMessage::Courier)
+        };
         for &peer in &self.wan_peers {
             wan_messages.extend(std::iter::from_fn(|| Some((peer, WanMessage::Relay(poll_courier_message(peer)?)))));
         }
@@ -164,7 +165,7 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
                 if let Some(message) = filter_message(&self.root, message)
                     && !is_withheld
                 {
-                    wan_messages.push((peer, WanMessage::Relay(orbital_relay::Message::Root(message))));
+                    wan_messages.push((peer, WanMessage::Relay(orbital_relay::PassMessage::Root(message))));
                 }
             }
         }
@@ -203,7 +204,7 @@ impl<Policy: ProposalPolicy> GatewayStrategy for ProposingCenter<Policy> {
         }
         match message {
             WanMessage::Delivery { .. } | WanMessage::DeliveryLogged(_) => {}
-            WanMessage::Relay(orbital_relay::Message::Root(message)) => {
+            WanMessage::Relay(orbital_relay::PassMessage::Root(message)) => {
                 self.root.replica.handle_message(now, peer, message);
             }
             WanMessage::Relay(_) => {}

@@ -77,7 +77,7 @@ impl ProposalPolicy for Delay {
     }
 
     fn observe_input(&mut self, _peer: NodeId, input: PeerInput<'_>) {
-        if let PeerInput::Message(orbital_relay::Message::Root(Message::Complaints(batch))) = input {
+        if let PeerInput::Message(orbital_relay::PassMessage::Root(Message::Complaints(batch))) = input {
             self.complaints.entry(batch.complaint).or_default().extend(batch.signatures.iter().map(|entry| entry.0));
         }
     }

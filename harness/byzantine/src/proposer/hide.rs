@@ -4,7 +4,7 @@
 use super::PeerInput;
 use super::center::{ProposalPolicy, Turn};
 use crate::Collusion;
-use orbital_command::courier::{Message, ReportInclusion};
+use orbital_command::courier::{CourierMessage, ReportInclusion};
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
 use orbital_root::{Proposal, Replica};
@@ -28,11 +28,11 @@ pub(crate) struct Hide {
     unsigned_orders: Vec<CommandOrder>,
     /// The cancellations of other operators that it has copied.
     copied_orders: BTreeSet<CommandId>,
-    sessions: BTreeMap<NodeId, Session>,
+    sessions: BTreeMap<NodeId, HidingSession>,
 }
 
 #[derive(Default)]
-struct Session {
+struct HidingSession {
     has_sent_inventory: bool,
     next_bundle_time: MissionTime,
     /// The peer's reports, each with the position among the centers of the log that will be said to hold it.
@@ -108,14 +108,14 @@ impl Hide {
     }
 
     /// A target gets its own commands. Other gateways get every second command, which they then uplink.
-    fn poll_bundle(&mut self, peer: NodeId) -> Option<Message> {
+    fn poll_bundle(&mut self, peer: NodeId) -> Option<CourierMessage> {
         let session = self.sessions.get_mut(&peer)?;
         let (time, bundle) = self.bundles.range(session.next_bundle_time..).find(|(_, bundle)| {
             bundle.get_command().is_ok_and(|command| command.order.satellite == peer)
                 || (peer.is_center() && bundle.leaf.sequence % 2 == 1)
         })?;
         session.next_bundle_time = time.add_ms(1);
-        Message::from_bundles([bundle])
+        CourierMessage::from_bundles([bundle])
     }
 }
 
@@ -138,8 +138,8 @@ impl ProposalPolicy for Hide {
     fn observe_input(&mut self, peer: NodeId, input: PeerInput<'_>) {
         let session = self.sessions.entry(peer).or_default();
         match input {
-            PeerInput::SessionOpened => *session = Session::default(),
-            PeerInput::Message(orbital_relay::Message::Courier(Message::Reports(reports))) => {
+            PeerInput::SessionOpened => *session = HidingSession::default(),
+            PeerInput::Message(orbital_relay::PassMessage::Courier(CourierMessage::Reports(reports))) => {
                 for forwarded in reports {
                     let satellite = forwarded.report.get_satellite();
                     let key = forwarded.report.compute_key();
@@ -149,7 +149,7 @@ impl ProposalPolicy for Hide {
                 }
                 session.false_inclusions.truncate(MAX_QUEUED_PROOF_COUNT);
             }
-            PeerInput::Message(orbital_relay::Message::Courier(Message::Bundles { finality, leaves })) => {
+            PeerInput::Message(orbital_relay::PassMessage::Courier(CourierMessage::Bundles { finality, leaves })) => {
                 for bundle in leaves.iter().map(|leaf| leaf.clone().into_bundle(finality.clone())) {
                     if let Some(order) = bundle.leaf.entry.get_order()
                         && order.compute_cancelled_id().is_some()
@@ -163,7 +163,7 @@ impl ProposalPolicy for Hide {
         }
     }
 
-    fn poll_courier_message(&mut self, now: MissionTime, replica: &Replica, peer: NodeId) -> Option<Message> {
+    fn poll_courier_message(&mut self, now: MissionTime, replica: &Replica, peer: NodeId) -> Option<CourierMessage> {
         if now >= self.next_command_time {
             self.next_command_time = now.add_ms(COMMAND_INTERVAL_MS);
             self.bundles.retain(|time, _| now.get_ms_since(*time) < COMMAND_VALIDITY_MS);
@@ -176,7 +176,7 @@ impl ProposalPolicy for Hide {
         }
         // An empty inventory makes the peer send all its reports.
         if !std::mem::replace(&mut self.sessions.get_mut(&peer)?.has_sent_inventory, true) {
-            return Some(Message::Inventory { tags: Vec::new(), is_starting: false });
+            return Some(CourierMessage::Inventory { tags: Vec::new(), is_starting: false });
         }
         if let Some(message) = self.poll_bundle(peer) {
             return Some(message);
@@ -184,6 +184,9 @@ impl ProposalPolicy for Hide {
         let (position, inclusion) = self.sessions.get_mut(&peer)?.false_inclusions.pop_front()?;
         let registry = &replica.get_final_state().registry;
         let log = registry.get_current_log(*registry.centers.keys().cycle().nth(position)?)?;
-        Some(Message::Proofs { record: replica.get_snapshot().prove_record(log)?.into(), inclusions: vec![inclusion] })
+        Some(CourierMessage::Proofs {
+            record: replica.get_snapshot().prove_record(log)?.into(),
+            inclusions: vec![inclusion],
+        })
     }
 }

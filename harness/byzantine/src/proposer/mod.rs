@@ -24,7 +24,7 @@ use std::sync::Arc;
 /// What a peer does in a pass or a WAN session.
 pub(crate) enum PeerInput<'a> {
     SessionOpened,
-    Message(&'a orbital_relay::Message),
+    Message(&'a orbital_relay::PassMessage),
 }
 
 /// A production root replica that leaves every block of this node to its owner. It stores nothing.
@@ -64,9 +64,9 @@ impl RootNode {
                 }
                 Event::SessionClosed { peer } => self.replica.close_session(peer),
                 Event::Message { peer, bytes, .. } => {
-                    let Ok(message) = orbital_relay::Message::decode_message(&bytes) else { continue };
+                    let Ok(message) = orbital_relay::PassMessage::decode_message(&bytes) else { continue };
                     observe_input(peer, PeerInput::Message(&message));
-                    if let orbital_relay::Message::Root(message) = message {
+                    if let orbital_relay::PassMessage::Root(message) = message {
                         self.replica.handle_message(now, peer, message);
                     }
                 }
@@ -88,7 +88,7 @@ impl RootNode {
             loop {
                 let message = self.replica.poll_message(now, peer)?;
                 if let Some(message) = alter_message(self, message) {
-                    return Some(orbital_relay::Message::Root(message).encode_message());
+                    return Some(orbital_relay::PassMessage::Root(message).encode_message());
                 }
             }
         })

@@ -4,7 +4,7 @@ use crate::fleet::*;
 use orbital_fixtures::create_stand_in_signer;
 use orbital_link::Event;
 use orbital_protocol::{OutcomeKind::*, *};
-use orbital_relay::{Message, NodeEvent, NodeSetup, Radio, Records, Relay, StoredState};
+use orbital_relay::{NodeEvent, NodeSetup, PassMessage, Radio, Records, Relay, StoredState};
 use std::sync::Arc;
 
 const TARGET: NodeId = NodeId(3);
@@ -114,14 +114,14 @@ fn send_only_a_head_request_to_the_holder_of_a_replaced_key() {
         let mut gateway = Relay::new(fleet.now, gateway_setup.clone(), votes, &mut records);
         let mut radio = Radio::new(&create_setup(TARGET, signer), fleet.keys.genesis.registry.clone());
         let messages = run_pass(fleet.now, &mut gateway, &mut radio);
-        (messages, Message::Root(gateway.get_replica().create_head_request()).encode_message())
+        (messages, PassMessage::Root(gateway.get_replica().create_head_request()).encode_message())
     };
 
     let (messages, head_request) = collect_messages(fleet.keys.create_signer(KeyOwner::Satellite(TARGET)));
     assert_eq!(messages, [head_request]);
 
     let (messages, _) = collect_messages(create_next_signer(TARGET));
-    assert!(messages.iter().any(|bytes| matches!(Message::decode_message(bytes), Ok(Message::Courier(_)))));
+    assert!(messages.iter().any(|bytes| matches!(PassMessage::decode_message(bytes), Ok(PassMessage::Courier(_)))));
 }
 
 /// Returns what `radio` can decrypt in a pass of two minutes.

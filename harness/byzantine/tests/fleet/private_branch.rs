@@ -2,7 +2,7 @@
 
 use crate::accounting::{create_private_bundle, send_to_gateway};
 use crate::fleet::*;
-use orbital_command::courier::{ForwardedReport, Message, Report};
+use orbital_command::courier::{CourierMessage, ForwardedReport, Report};
 use orbital_finality::{Finality, RootKnowledge};
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_gateway::WanMessage;
@@ -105,9 +105,9 @@ fn send_receipt_to_connecting_validator_although_a_satellite_forges_receipts() {
             receipt.signatures.truncate(1);
             ForwardedReport { report: Report::Link(link.sign(&fleet.keys.context, &*signer)), lifetime_minutes: 60 }
         };
-        let message = Message::Reports((0..forgery_count).map(create_forgery).collect());
+        let message = CourierMessage::Reports((0..forgery_count).map(create_forgery).collect());
         let gateway = fleet.get_gateway(CENTERS[1]);
-        gateway.handle_wan_message(now, CENTERS[0], WanMessage::Relay(orbital_relay::Message::Courier(message)));
+        gateway.handle_wan_message(now, CENTERS[0], WanMessage::Relay(orbital_relay::PassMessage::Courier(message)));
         let messages = gateway.list_validator_messages(LOG.center);
         let mut validator = Validator::new(&fleet);
         validator.commit_to_size(&fleet, receipt_size + 1);

@@ -72,7 +72,7 @@ impl ForwardedReport {
 
 /// Every message but the first two verifies on its own.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Message {
+pub enum CourierMessage {
     /// Opens a session: what the sender does not need, and its requests for proofs. `is_starting` asks for
     /// [`Self::ReturnedOutcomes`].
     Inventory {
@@ -103,7 +103,7 @@ pub enum Message {
     },
 }
 
-impl Message {
+impl CourierMessage {
     /// All of `bundles` must have the same finality proof. Returns `None` if there are none.
     pub fn from_bundles<'a>(bundles: impl IntoIterator<Item = &'a CommandBundle>) -> Option<Self> {
         let mut bundles = bundles.into_iter().peekable();

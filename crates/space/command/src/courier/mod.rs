@@ -29,7 +29,7 @@ mod state;
 pub use briefing::{Briefing, CommandList};
 pub use bundles::{Priority, Source};
 pub use chain::{ChainConfig, OutcomeChainState};
-pub use message::{ForwardedReport, Message, Tag};
+pub use message::{CourierMessage, ForwardedReport, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
 pub use session::{SessionKind, Urgency};
 pub use shares::{Share, ShareUsage, interleave_shares};
@@ -45,7 +45,7 @@ use orbital_protocol::*;
 use report_store::ReportStore;
 use reports::StoreId;
 use routing::Router;
-use session::Session;
+use session::CourierSession;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
@@ -133,7 +133,7 @@ pub struct Courier {
     /// Caches the valid signers of held software loads.
     load_signers: BTreeMap<CommandId, BTreeSet<PrincipalId>>,
     router: Router,
-    sessions: BTreeMap<NodeId, Session>,
+    sessions: BTreeMap<NodeId, CourierSession>,
     pass_histories: BTreeMap<NodeId, PassHistory>,
     /// Per peer and blob, the number of chunks left in the current cycle of one-way passes.
     blind_cursors: BTreeMap<(NodeId, BlobId), u32>,
@@ -250,21 +250,21 @@ impl Courier {
     }
 
     /// `is_fresh`: the message cannot be a recording from before this node's start.
-    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: Message, is_fresh: bool) {
+    pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: CourierMessage, is_fresh: bool) {
         match message {
-            Message::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, is_starting),
-            Message::BlobRequests(requests) => self.handle_blob_requests(peer, requests),
-            Message::ReturnedOutcomes(outcomes) => {
+            CourierMessage::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, is_starting),
+            CourierMessage::BlobRequests(requests) => self.handle_blob_requests(peer, requests),
+            CourierMessage::ReturnedOutcomes(outcomes) => {
                 self.has_returned_outcomes |= self.handle_reports(now, peer, outcomes) && is_fresh;
             }
-            Message::Reports(reports) => drop(self.handle_reports(now, peer, reports)),
-            Message::ChainHead(head) if is_fresh => self.handle_chain_head(now, peer, head),
-            Message::ChainHead(_) => tracing::debug!(%peer, "ignored a chain head that may be a recording"),
-            Message::Proofs { record, inclusions } => self.handle_proofs(peer, &record, inclusions),
-            Message::Bundles { finality, leaves } => {
+            CourierMessage::Reports(reports) => drop(self.handle_reports(now, peer, reports)),
+            CourierMessage::ChainHead(head) if is_fresh => self.handle_chain_head(now, peer, head),
+            CourierMessage::ChainHead(_) => tracing::debug!(%peer, "ignored a chain head that may be a recording"),
+            CourierMessage::Proofs { record, inclusions } => self.handle_proofs(peer, &record, inclusions),
+            CourierMessage::Bundles { finality, leaves } => {
                 leaves.into_iter().for_each(|leaf| self.handle_bundle(now, peer, leaf.into_bundle(finality.clone())));
             }
-            Message::Chunk { blob, index, chunk } => match self.blobs.insert_chunk(blob, index, chunk) {
+            CourierMessage::Chunk { blob, index, chunk } => match self.blobs.insert_chunk(blob, index, chunk) {
                 Ok(is_new) => self.revision += u64::from(is_new),
                 Err(error) => {
                     self.invalid_count += 1;

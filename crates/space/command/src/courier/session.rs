@@ -3,7 +3,7 @@
 use super::bundles::{HeldBundle, Priority};
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::{Courier, Event, ForwardedReport, Message, OVERDUE_MS, Tag, is_overdue};
+use super::{Courier, CourierMessage, Event, ForwardedReport, OVERDUE_MS, Tag, is_overdue};
 use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
@@ -46,7 +46,7 @@ pub enum Urgency {
     Normal,
 }
 
-pub struct Session {
+pub struct CourierSession {
     kind: SessionKind,
     is_inventory_due: bool,
     /// When the last inventory was sent, and when that of the peer arrived.
@@ -73,7 +73,7 @@ pub struct Session {
     is_at_limit: bool,
 }
 
-impl Session {
+impl CourierSession {
     /// Lets a session that lasts for days recover what the peer has dropped or refused, and request new proofs.
     pub fn refresh_knowledge(&mut self, now: MissionTime) {
         self.routes = None;
@@ -109,7 +109,7 @@ impl Session {
 impl Courier {
     pub fn open_session(&mut self, now: MissionTime, peer: NodeId, kind: SessionKind) {
         self.pass_histories.entry(peer).or_default().record_pass(now);
-        let session = Session {
+        let session = CourierSession {
             kind,
             is_inventory_due: kind != SessionKind::OneWayPass,
             inventory_time: now,
@@ -186,7 +186,7 @@ impl Courier {
     }
 
     /// Returns the next message for `peer`, if there is one that is at least as urgent as `urgency`.
-    pub fn poll_message(&mut self, now: MissionTime, peer: NodeId, urgency: Urgency) -> Option<Message> {
+    pub fn poll_message(&mut self, now: MissionTime, peer: NodeId, urgency: Urgency) -> Option<CourierMessage> {
         let mut session = self.sessions.remove(&peer)?;
         let message = self.select_message(now, peer, &mut session, urgency);
         self.sessions.insert(peer, session);
@@ -243,9 +243,9 @@ impl Courier {
         &mut self,
         now: MissionTime,
         peer: NodeId,
-        session: &mut Session,
+        session: &mut CourierSession,
         urgency: Urgency,
-    ) -> Option<Message> {
+    ) -> Option<CourierMessage> {
         if std::mem::take(&mut session.is_inventory_due) {
             session.inventory_time = now;
             session.is_head_due = session.kind == SessionKind::TwoWayPass && peer.is_center();
@@ -257,14 +257,14 @@ impl Courier {
         if std::mem::take(&mut session.is_return_due) {
             let returned = self.list_returned_reports(now, peer, &session.known);
             session.known.extend(returned.iter().map(|forwarded| Tag::from_report(&forwarded.report)));
-            return Some(Message::ReturnedOutcomes(returned));
+            return Some(CourierMessage::ReturnedOutcomes(returned));
         }
         // The peer's inventory has arrived, so the link is up and the head's clock reading is not delayed.
         if session.is_head_due
             && let Some(head) = self.chain.as_ref().and_then(|chain| chain.sign_head(now))
         {
             session.is_head_due = false;
-            return Some(Message::ChainHead(head));
+            return Some(CourierMessage::ChainHead(head));
         }
         if session.queue_revision.replace(self.revision) != Some(self.revision) {
             self.build_queue(now, peer, session);
@@ -282,7 +282,7 @@ impl Courier {
     }
 
     /// Returns whether carriage must end, because the data for `peer` and from this node needs the rest of the pass's budget.
-    fn is_remaining_pass_reserved(&self, peer: NodeId, session: &Session) -> bool {
+    fn is_remaining_pass_reserved(&self, peer: NodeId, session: &CourierSession) -> bool {
         let frame_bytes_percent = match session.kind {
             SessionKind::TwoWayPass => 110,
             SessionKind::OneWayPass => 155,
@@ -298,22 +298,22 @@ impl Courier {
         direct_bytes * frame_bytes_percent / 100 >= session.remaining_pass_bytes as u64
     }
 
-    fn select_blob_message(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
+    fn select_blob_message(&self, peer: NodeId, session: &mut CourierSession) -> Option<CourierMessage> {
         if self.is_retired_peer(peer) {
             return None;
         }
         self.announce_blob_requests(session).or_else(|| self.select_chunk(peer, session))
     }
 
-    fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> Message {
+    fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> CourierMessage {
         let tags = self.bundles.list_inventory_tags().chain(self.list_report_tags(now, peer));
-        Message::Inventory {
+        CourierMessage::Inventory {
             tags: tags.take(kind.get_max_tag_count()).collect(),
             is_starting: !self.has_returned_outcomes,
         }
     }
 
-    fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) {
+    fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
         // A two-way pass delivers in order. Gateways need each command, to send it once its cancellation is on board.
         let cancelled = self.list_withheld_commands(|target, tag| match session.kind {
             SessionKind::TwoWayPass => target == peer && session.known.contains(&tag),
@@ -360,7 +360,7 @@ impl Courier {
     }
 
     /// An inventory shows what the peer lacks. Without one, repetitions become rarer.
-    fn is_repetition_due(&self, peer: NodeId, session: &Session, received_at: MissionTime) -> bool {
+    fn is_repetition_due(&self, peer: NodeId, session: &CourierSession, received_at: MissionTime) -> bool {
         session.kind != SessionKind::OneWayPass
             || self.pass_histories.get(&peer).is_none_or(|history| history.is_repetition_due(received_at))
     }
@@ -379,7 +379,7 @@ impl Courier {
         &mut self,
         now: MissionTime,
         peer: NodeId,
-        session: &mut Session,
+        session: &mut CourierSession,
         command: CommandId,
         held: &HeldBundle,
     ) -> bool {
@@ -420,7 +420,7 @@ impl Courier {
     }
 
     /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.
-    fn infer_blob_requests(&self, peer: NodeId, session: &mut Session) {
+    fn infer_blob_requests(&self, peer: NodeId, session: &mut CourierSession) {
         let loads = self.bundles.list_bundles().filter(|held| held.get_order().satellite == peer);
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
         let images = loads.filter_map(|held| Some((held.get_image()?, held.received_at)));
@@ -433,7 +433,12 @@ impl Courier {
         }
     }
 
-    fn pop_queued_message(&mut self, now: MissionTime, peer: NodeId, session: &mut Session) -> Option<Message> {
+    fn pop_queued_message(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &mut CourierSession,
+    ) -> Option<CourierMessage> {
         let (rank, items) = session.queue.pop_batch()?;
         let mut bundles = Vec::new();
         let mut reports = Vec::new();
@@ -462,9 +467,9 @@ impl Courier {
             }
         }
         let message = match &items[0] {
-            Item::Bundle { .. } => Message::from_bundles(bundles)?,
-            Item::Report { .. } => Message::Reports(reports),
-            Item::Proof(proof) => Message::Proofs { record: proof.record.clone(), inclusions },
+            Item::Bundle { .. } => CourierMessage::from_bundles(bundles)?,
+            Item::Report { .. } => CourierMessage::Reports(reports),
+            Item::Proof(proof) => CourierMessage::Proofs { record: proof.record.clone(), inclusions },
         };
         if rank.is_carriage() {
             session.charge_budget(codec::get_encoded_size(&message));
@@ -472,21 +477,21 @@ impl Courier {
         Some(message)
     }
 
-    fn announce_blob_requests(&self, session: &mut Session) -> Option<Message> {
+    fn announce_blob_requests(&self, session: &mut CourierSession) -> Option<CourierMessage> {
         let requests = self.blobs.list_requests();
         let ids: Vec<_> = requests.iter().map(|request| request.0).collect();
         if session.kind == SessionKind::OneWayPass || ids == session.announced_blobs {
             return None;
         }
         session.announced_blobs = ids;
-        Some(Message::BlobRequests(requests))
+        Some(CourierMessage::BlobRequests(requests))
     }
 
     fn is_blob_for_peer(&self, id: BlobId, peer: NodeId) -> bool {
         id == self.root.registry.contact_plan || self.bundles.has_load(peer, id)
     }
 
-    fn select_chunk(&self, peer: NodeId, session: &mut Session) -> Option<Message> {
+    fn select_chunk(&self, peer: NodeId, session: &mut CourierSession) -> Option<CourierMessage> {
         let is_for_peer = |id| self.is_blob_for_peer(id, peer);
         let has_budget = session.carriage_budget > 0 && !session.is_at_limit;
         let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
@@ -501,6 +506,6 @@ impl Courier {
         if !is_for_peer(blob) {
             session.charge_budget(CHUNK_BYTES);
         }
-        Some(Message::Chunk { blob, index, chunk })
+        Some(CourierMessage::Chunk { blob, index, chunk })
     }
 }

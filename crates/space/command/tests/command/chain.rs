@@ -54,7 +54,7 @@ impl Satellite {
 
     fn list_sent_reports(&mut self, now: MissionTime) -> Vec<Report> {
         let batches = run_pass(&mut self.courier, now, CENTERS[0]).into_iter().filter_map(|message| match message {
-            Message::Reports(reports) => Some(reports),
+            CourierMessage::Reports(reports) => Some(reports),
             _ => None,
         });
         batches.flatten().map(|forwarded| forwarded.report).collect()
@@ -62,7 +62,7 @@ impl Satellite {
 }
 
 /// Makes `entry` root-final as the only entry of `center`, and returns that proof in the name of `report`.
-fn prove_entry(ledger: &Ledger, center: NodeId, entry: Entry, report: &Report) -> Message {
+fn prove_entry(ledger: &Ledger, center: NodeId, entry: Entry, report: &Report) -> CourierMessage {
     let log = LogId { center, epoch: 0 };
     let mut view = FillerLog::default();
     let leaf = TestFleet::create_leaf(START, entry);
@@ -71,7 +71,7 @@ fn prove_entry(ledger: &Ledger, center: NodeId, entry: Entry, report: &Report) -
     let record = Arc::new(ledger.keys.finalize_log(&ledger.head, &view, log).prove_record(log).unwrap());
     let inclusion =
         ReportInclusion { satellite: TARGET, key: report.compute_key(), leaf_header, index, path: Vec::new() };
-    Message::Proofs { record, inclusions: vec![inclusion] }
+    CourierMessage::Proofs { record, inclusions: vec![inclusion] }
 }
 
 #[test]
@@ -97,7 +97,7 @@ fn offer_link_whatever_the_clock_and_the_gateways_claim() {
     let report = satellite.list_sent_reports(START).remove(0);
     for center in CENTERS {
         satellite.courier.open_session(START, center, SessionKind::TwoWayPass);
-        let inventory = Message::Inventory { tags: vec![Tag::from_report(&report)], is_starting: false };
+        let inventory = CourierMessage::Inventory { tags: vec![Tag::from_report(&report)], is_starting: false };
         satellite.courier.handle_message(START, center, inventory, true);
     }
     for hour in [1, 9000, 2, 100, 1000] {

@@ -26,26 +26,26 @@ fn create_config(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> CourierCon
 }
 
 /// Returns what `courier` sends in a pass with a peer that holds nothing.
-pub fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<Message> {
+pub fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<CourierMessage> {
     courier.handle_timeout(now);
     courier.open_session(now, peer, SessionKind::TwoWayPass);
-    courier.handle_message(now, peer, Message::Inventory { tags: Vec::new(), is_starting: false }, true);
+    courier.handle_message(now, peer, CourierMessage::Inventory { tags: Vec::new(), is_starting: false }, true);
     let messages = std::iter::from_fn(|| courier.poll_message(now, peer, Urgency::Normal)).collect();
     courier.close_session(peer);
     messages
 }
 
 /// Lists the log indexes in each message that carries bundles.
-fn list_sent_indexes(messages: &[Message]) -> Vec<Vec<u64>> {
+fn list_sent_indexes(messages: &[CourierMessage]) -> Vec<Vec<u64>> {
     let batches = messages.iter().filter_map(|message| match message {
-        Message::Bundles { leaves, .. } => Some(leaves.iter().map(|leaf| leaf.index).collect()),
+        CourierMessage::Bundles { leaves, .. } => Some(leaves.iter().map(|leaf| leaf.index).collect()),
         _ => None,
     });
     batches.collect()
 }
 
 fn send_bundle(courier: &mut Courier, peer: NodeId, bundle: &CommandBundle) {
-    courier.handle_message(START, peer, Message::from_bundles([bundle]).unwrap(), true);
+    courier.handle_message(START, peer, CourierMessage::from_bundles([bundle]).unwrap(), true);
 }
 
 fn sign_outcome(ledger: &Ledger, signer: NodeId, satellite: NodeId, command: CommandId) -> Report {
@@ -315,7 +315,8 @@ fn forward_outcome_from_a_record_of_version_1() {
     let state = codec::decode::<CourierStateV1>(&bytes).unwrap().migrate_state(now);
     for node in [TARGET, NodeId(1)] {
         let mut courier = restore_courier(&ledger, now, node, ContactPlan::default(), state.clone());
-        let expected = Message::Reports(vec![ForwardedReport { report: report.clone(), lifetime_minutes: 48 * 60 }]);
+        let expected =
+            CourierMessage::Reports(vec![ForwardedReport { report: report.clone(), lifetime_minutes: 48 * 60 }]);
         assert!(run_pass(&mut courier, now, GATEWAY).contains(&expected));
     }
 }

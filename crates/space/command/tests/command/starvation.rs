@@ -10,8 +10,8 @@ use std::sync::Arc;
 const GATEWAY: NodeId = NodeId::FIRST_CENTER;
 const START: MissionTime = MissionTime::ZERO;
 
-fn has_bundles(messages: &[Message]) -> bool {
-    messages.iter().any(|message| matches!(message, Message::Bundles { .. }))
+fn has_bundles(messages: &[CourierMessage]) -> bool {
+    messages.iter().any(|message| matches!(message, CourierMessage::Bundles { .. }))
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn carry_outcome_although_satellites_with_lower_numbers_exhaust_the_budget() {
     }
     let mut messages = (0..3).flat_map(|hour| run_pass(&mut carrier, from_hours(hour), GATEWAY));
     assert!(messages.any(|message| {
-        matches!(message, Message::Reports(reports) if reports.iter().any(|sent| sent.report.get_satellite() == TARGET))
+        matches!(message, CourierMessage::Reports(reports) if reports.iter().any(|sent| sent.report.get_satellite() == TARGET))
     }));
 }
 
@@ -110,7 +110,7 @@ fn send_every_direct_command_and_few_carried_ones_beyond_pass_budget() {
         gateway.open_session(START, peer, SessionKind::OneWayPass);
         gateway.set_pass_budget(peer, remaining_bytes);
         let count_commands = |message| match message {
-            Message::Bundles { leaves, .. } => leaves.len(),
+            CourierMessage::Bundles { leaves, .. } => leaves.len(),
             _ => 0,
         };
         let messages = std::iter::from_fn(|| gateway.poll_message(START, peer, Urgency::Normal));
@@ -145,7 +145,12 @@ fn stop_exceeding_pass_limit_for_untimed_command_that_its_target_ignores() {
         gateway.insert_bundle(START, Source::Local, bundle).unwrap();
         let results = [40, 42, 44].map(from_hours).map(|now| {
             gateway.open_session(now, TARGET, SessionKind::TwoWayPass);
-            gateway.handle_message(now, TARGET, Message::Inventory { tags: Vec::new(), is_starting: false }, true);
+            gateway.handle_message(
+                now,
+                TARGET,
+                CourierMessage::Inventory { tags: Vec::new(), is_starting: false },
+                true,
+            );
             gateway.set_pass_limit(TARGET, true);
             has_bundles(&Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(now, TARGET, Urgency::Normal))))
         });

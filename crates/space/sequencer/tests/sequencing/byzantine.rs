@@ -21,7 +21,7 @@ fn create_highest_proposal() -> (u64, Proposal) {
 }
 
 /// Returns the share of process `index` for [`create_highest_proposal`].
-fn forge_share(network: &Network, index: usize) -> orbital_sequencer::Message {
+fn forge_share(network: &Network, index: usize) -> orbital_sequencer::SequencerMessage {
     const SHARE_TAG: u8 = 1;
     let centers = network.fleet.genesis.registry.centers.iter();
     let gateways: Vec<_> = centers.map(|(node, center)| (*node, center.gateway.clone())).collect();

@@ -16,7 +16,7 @@ pub type ProposalSource = Box<dyn FnMut(MissionTime, &Replica) -> Option<Proposa
 #[derive(Clone)]
 enum WanMessage {
     Root(orbital_root::Message),
-    Sequencer(orbital_sequencer::Message),
+    Sequencer(orbital_sequencer::SequencerMessage),
 }
 
 #[derive(Clone, Default)]
@@ -43,7 +43,7 @@ pub struct Network {
     /// This process proposes what the function returns whenever it leads.
     pub faulty_leader: Option<(usize, ProposalSource)>,
     /// Every gateway gets thousands of copies of this message from this peer after each poll.
-    pub inbox_flood: Option<(NodeId, orbital_sequencer::Message)>,
+    pub inbox_flood: Option<(NodeId, orbital_sequencer::SequencerMessage)>,
     pub message_count: u64,
     sessions: BTreeSet<(usize, usize)>,
     in_flight: BTreeMap<(MissionTime, u64), (usize, usize, WanMessage)>,
