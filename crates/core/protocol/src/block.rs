@@ -4,22 +4,9 @@ use crate::{codec::hash_value, derive::*, *};
 use std::fmt;
 
 /// Ordered by term, then rank. Rank 0 is the sequencer; rank `r` is a single proposer.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct View {
     pub term: u32,
     pub rank: u16,

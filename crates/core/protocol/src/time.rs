@@ -4,22 +4,9 @@ use crate::derive::*;
 use std::{fmt, ops::Add, time::Duration};
 
 /// Milliseconds since the mission's start. Test clocks can run it faster than wall time.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(transparent)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MissionTime(pub u64);
 
 impl MissionTime {
