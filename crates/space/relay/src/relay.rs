@@ -400,16 +400,11 @@ impl Protocols {
         self.courier.set_pass_budget(peer, traffic.get_remaining_bytes(satellite_count));
         let is_at_limit = traffic.is_at_limit(satellite_count);
         self.courier.set_pass_limit(peer, is_at_limit);
-        if is_at_limit {
-            let message = PassMessage::Courier(self.courier.poll_message(now, peer, Urgency::Normal)?);
-            traffic.record_message(&message);
-            return Some(message);
-        }
-        let urgency = if traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
+        let urgency = if is_at_limit || traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(PassMessage::Courier))
             .or_else(|| self.replica.poll_message(now, peer).map(PassMessage::Root))
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(PassMessage::Courier))
-            .or_else(|| self.plans.poll_message(now, peer).map(PassMessage::Plan))?;
+            .or_else(|| if is_at_limit { None } else { self.plans.poll_message(now, peer).map(PassMessage::Plan) })?;
         traffic.record_message(&message);
         Some(message)
     }

@@ -16,8 +16,8 @@ const PASS_BUDGET_BYTES: usize = 140_000;
 const BUDGET_BYTES_PER_SATELLITE: usize = 4_000;
 /// Blocks that the peer lacks are sent up to this percentage of the budget.
 const BLOCK_LIMIT_PERCENT: usize = 110;
-/// From this percentage on, only cancellations and the peer's commands and images are sent. With the last message and its
-/// repair symbols, all else then stays below 200 kB in a fleet of 31 satellites.
+/// From this percentage on, only cancellations, the peer's commands and images, and the head of a one-way pass are sent. With
+/// the last message and its repair symbols, all else then stays below 200 kB in a fleet of 31 satellites.
 const PASS_LIMIT_PERCENT: usize = 120;
 /// A pass with this many bytes of chunks is an upload, which may fill the link. No limit stops the votes in it.
 const MIN_UPLOAD_BYTES: usize = 64 * 1024;
@@ -85,6 +85,7 @@ impl Traffic {
         match self.frame_bytes * 100 / compute_budget_bytes(satellite_count) {
             0..100 => BudgetState::Available,
             100..BLOCK_LIMIT_PERCENT => BudgetState::Exhausted,
+            _ if self.is_at_limit(satellite_count) => BudgetState::AtPassLimit,
             _ => BudgetState::AtBlockLimit,
         }
     }

@@ -35,6 +35,9 @@ pub enum BudgetState {
     Exhausted,
     /// In addition, the peer gets no blocks. It votes for those that it has, and gets the others in its next pass.
     AtBlockLimit,
+    /// Only the peer of a one-way pass gets anything: the final head with its committee changes and registry. Each such pass
+    /// starts at the first change, so a limit would withhold the later ones for good.
+    AtPassLimit,
 }
 
 #[derive(Clone, Default)]

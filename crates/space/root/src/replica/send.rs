@@ -34,7 +34,7 @@ impl SendLimits {
         match self.budget {
             BudgetState::Available => true,
             BudgetState::Exhausted => self.last_budgeted_block.is_some_and(|last| Position::from(block) > last),
-            BudgetState::AtBlockLimit => false,
+            BudgetState::AtBlockLimit | BudgetState::AtPassLimit => false,
         }
     }
 
@@ -61,7 +61,11 @@ impl Replica {
     /// Returns the next message for `peer`, and assumes that it arrives unless the session closes.
     pub fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<Message> {
         let session = self.sessions.get_mut(&peer).filter(|session| session.kind.is_some())?;
-        if session.is_summary_due {
+        let is_at_limit = session.budget == BudgetState::AtPassLimit;
+        if is_at_limit && session.summary_received.is_some() {
+            return None;
+        }
+        if session.is_summary_due && !is_at_limit {
             session.record_summary_sent(now);
             let needs_reply = session.summary_received.is_none();
             self.prune_knowledge(now, peer);
@@ -210,6 +214,9 @@ impl Replica {
         }
         if (peer.progress.committee_epoch, peer.progress.head) < (own.committee_epoch, own.head) {
             return Some(self.select_head(peer, &own));
+        }
+        if limits.budget == BudgetState::AtPassLimit {
+            return None;
         }
         if let Some(message) = self.select_heartbeat(peer).or_else(|| self.select_equivocation(peer)) {
             return Some(message);

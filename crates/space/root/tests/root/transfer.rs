@@ -161,6 +161,31 @@ fn exceed_pass_budget_only_for_first_copy_of_each_block() {
 }
 
 #[test]
+fn exceed_pass_limit_only_for_the_registry_of_a_one_way_pass() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let retirement =
+        forge.fleet.sign_queued_governance(0, 0, vec![GovernanceAction::RetireSatellite { id: NodeId(3) }]);
+    let change = forge.build_block(&forge.get_genesis_block(), 1, vec![Item::Governance(retirement.into())]);
+    let (now, peer) = (MissionTime::ZERO, NodeId(2));
+    for (is_one_way, expected_epoch) in [(false, 0), (true, 1)] {
+        let mut sender = forge.start_voter(StoredState::Provisioned);
+        deliver(&mut sender, forge.sign_block(&change, None));
+        deliver(&mut sender, forge.create_certificate(Phase::Commit, &change, &[2, 3, 4]));
+        sender.open_session(now, peer, SessionKind::Pass);
+        if is_one_way {
+            sender.mark_session_one_way(peer);
+        } else {
+            sender.handle_message(now, peer, Message::Summary(Default::default()));
+        }
+        sender.handle_timeout(now);
+        sender.set_budget_state(peer, BudgetState::AtPassLimit);
+        let mut receiver = forge.start_node(peer, StoredState::Provisioned);
+        std::iter::from_fn(|| sender.poll_message(now, peer)).for_each(|message| deliver(&mut receiver, message));
+        assert_eq!(receiver.get_status().committee_epoch, expected_epoch, "is_one_way {is_one_way}");
+    }
+}
+
+#[test]
 fn start_one_way_pass_at_oldest_block_only_while_stalled() {
     let mut replica = start_voter_with_long_chain();
     let peer = NodeId(2);
