@@ -37,7 +37,7 @@ pub async fn draft_readmission(
     ensure!(plan.base.committee_epoch == registry.committee.epoch, "the committee has just changed; draft again");
     if discards_uncertified_blocks && plan.base != plan.certified {
         eprintln!(
-            "warning: blocks {} to {} can be final, and may be reverted",
+            "warning: blocks {} to {} can be final, and may be reverted with their governance operations; a forked log may lose root-final entries, and commands under them may have run",
             plan.certified.height + 1,
             plan.base.height
         );
