@@ -28,6 +28,7 @@ first ruling needed `q` locks on one branch, a holder of that branch, and a clai
 - **The ruling's end needs no claim any more.** One honest lock with `f` silent satellites looks exactly like one Byzantine lock that was made after the
   closing. Deciding the first lets the second extend a closed log, if five validators sign. They could do that alone a few hours earlier, and no entry of
   the tail has been reported as orphaned. Requiring a proposer's signature on the lock was considered; it needs a header, a record proof and an old registry per denial, and one faulty proposer defeats it.
+  [The review](root-review.md#a-closed-log-could-grow) reversed this decision.
 - A satellite now signs its denial even if the same head retires it. A first version let it sign at any later time, until seed 1796 showed a retired
   satellite that ran on an old disk for days: it casts no vote by which a peer could reveal that. The simulator's check had taken the same satellite for one without a lock.
 - A valid ruling or resolution could exceed a block, with ranges of 4 kB each. Its deadline would have ended every view. Pools now ignore it.

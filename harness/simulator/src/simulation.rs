@@ -180,6 +180,12 @@ impl Simulation {
         })
     }
 
+    /// Tests whether a running satellite holds a checkpoint lock from a block above `certified`.
+    pub fn has_checkpoint_lock_above(&self, certified: &BlockId) -> bool {
+        let relays = self.context.scenario.fleet.get_satellites().filter_map(|satellite| self.get_relay(satellite));
+        relays.flat_map(|relay| relay.get_replica().list_checkpoint_locks()).any(|lock| lock.get_block() > *certified)
+    }
+
     /// Fails if a running gateway knows a higher certified block or view than `readmission` names. A defect in the plan
     /// must not make the lost votes look like a fault outside the model.
     pub fn check_readmission(
@@ -278,7 +284,7 @@ impl Simulation {
     }
 
     /// Tests whether the tail of `log` is undecided, and the locks of no quorum of honest satellites, in the committee of
-    /// the dispute, are equal or on the branch of an honest validator.
+    /// the dispute, are equal or on the branch of an honest validator. A claim or more than `f` locks must cover that quorum's.
     pub fn is_tail_undecidable(&self, log: LogId) -> bool {
         let head = self.get_client_head(log.center);
         let base = head.state.chain.logs[&log].get_checkpoint(log);
@@ -302,7 +308,16 @@ impl Simulation {
                 Some(CheckpointLock::Unknown { .. }) => false,
                 None => true,
             });
-            supporting_locks.count() >= committee.get_quorum_size()
+            let certificates = supporting_locks.map(|lock| lock.and_then(CheckpointLock::get_certificate));
+            let mut sizes =
+                Vec::from_iter(certificates.map(|lock| lock.map_or(0, |lock| lock.statement.checkpoint.size)));
+            sizes.sort_unstable();
+            let Some(&ruled_size) = sizes.get(committee.get_quorum_size() - 1) else { return false };
+            let mut claims =
+                head.state.chain.logs[&log].dispute.get_claims().iter().map(|claim| &claim.statement.checkpoint);
+            ruled_size <= base.size
+                || claims.any(|claim| claim.size >= ruled_size && is_on_branch(claim))
+                || sizes.iter().filter(|&&size| size >= ruled_size).count() > committee.get_fault_count()
         };
         let mut certificates = locks.iter().flatten().filter_map(|lock| lock.get_certificate());
         !has_quorum(&|_| false)

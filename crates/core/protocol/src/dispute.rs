@@ -78,9 +78,9 @@ pub struct ResolutionRequest {
 }
 
 impl ResolutionRequest {
-    /// The request for a closed log lists one lock per satellite, and some of their cosigned checkpoints.
+    /// The request for a closed log lists one claim and one lock per satellite, and some of their cosigned checkpoints.
     pub fn get_max_claim_count(committee: &Committee) -> usize {
-        committee.members.len() + MAX_COSIGNED_COUNT
+        2 * committee.members.len() + MAX_COSIGNED_COUNT
     }
 
     /// Links the claims that lie on the branch in `source`. Returns `None` if there is none. Verifies no signature.
@@ -131,6 +131,8 @@ pub enum DisputeError {
     UndeniedCheckpoint(LogId),
     #[error("the ruling on {0} has an anchor that none of its denials lists")]
     UnlistedAnchor(LogId),
+    #[error("the ruling on {0} links its last anchor neither to a claim nor to the locks of enough satellites")]
+    UnclaimedAnchor(LogId),
 }
 
 impl RootState {

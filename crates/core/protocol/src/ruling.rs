@@ -2,7 +2,8 @@
 //!
 //! A quorum that denies a checkpoint shares an honest satellite with any quorum of witness votes, so that checkpoint is
 //! not root-final. A [`Ruling`] keeps one branch, and shows that a quorum denies each checkpoint outside it. The quorums
-//! can differ from checkpoint to checkpoint.
+//! can differ from checkpoint to checkpoint. It also shows that the kept branch is no extension of the closed log that its
+//! validators have signed since.
 
 use crate::{codec::Statement, derive::*, *};
 use std::collections::HashMap;
@@ -127,6 +128,8 @@ pub struct Ruling {
     pub log: LogId,
     /// Consecutive from the closing checkpoint. Empty if the whole tail is orphaned.
     pub anchors: Vec<Anchor>,
+    /// Consecutive from the last of `anchors`, which they link to a claim or to larger locks. Their entries are orphaned.
+    pub links: Vec<Anchor>,
     /// In strictly ascending order of signer.
     pub denials: Vec<SignedDenial>,
     /// The committee of the dispute. It may be absent while that is the current one.
@@ -134,6 +137,20 @@ pub struct Ruling {
 }
 
 impl Ruling {
+    /// Returns whether the last of `anchors`, if any, is a prefix of one of the closing's `claims`, or of a checkpoint that an
+    /// honest satellite has cosigned. Up to `f` denials can name checkpoints that were signed after the closing.
+    pub fn predates_closing(&self, committee: &Committee, claims: &[AnchorCertificate]) -> bool {
+        let Some(last_anchor) = self.anchors.last() else { return true };
+        let is_linked = |certificate: &AnchorCertificate| {
+            self.links
+                .iter()
+                .chain([last_anchor])
+                .any(|anchor| *anchor.get_checkpoint() == certificate.statement.checkpoint)
+        };
+        let cosigners = self.denials.iter().filter(|signed| signed.denial.list_certificates().any(is_linked));
+        claims.iter().any(is_linked) || cosigners.count() > committee.get_fault_count()
+    }
+
     /// Checks everything but the signatures and the ranges.
     fn check_support(&self, committee: &Committee, closing_size: u64) -> Result<(), StateError> {
         if !self.denials.is_sorted_by(|left, right| left.signer < right.signer) {
@@ -143,7 +160,6 @@ impl Ruling {
         if !DenialTally::new(&self.denials, &self.anchors).is_decided(committee) {
             return Err(DisputeError::UndeniedCheckpoint(self.log).into());
         }
-        // Otherwise faulty validators could extend their closed log without the help of any satellite.
         let is_listed = |anchor: &Anchor| {
             let mut certificates = self.denials.iter().flat_map(|signed| signed.denial.list_certificates());
             certificates.any(|certificate| certificate.statement.checkpoint == *anchor.get_checkpoint())
@@ -169,7 +185,7 @@ impl RootSnapshot {
 impl RootState {
     pub fn apply_ruling(&mut self, context: &CryptoContext, ruling: &Ruling) -> Result<(), StateError> {
         let (state, validators) = self.get_log(ruling.log)?;
-        let (Dispute::Disputed { committee_hash, .. }, false) = (&state.dispute, state.status.is_active()) else {
+        let (Dispute::Disputed { committee_hash, claims }, false) = (&state.dispute, state.status.is_active()) else {
             return Err(DisputeError::NoUndecidedTail(ruling.log).into());
         };
         let committee = ruling.committee.as_ref().unwrap_or(&self.registry.committee);
@@ -177,11 +193,15 @@ impl RootState {
             return Err(DisputeError::WrongCommittee(ruling.log).into());
         }
         ruling.check_support(committee, state.get_size())?;
+        if !ruling.predates_closing(committee, claims) {
+            return Err(DisputeError::UnclaimedAnchor(ruling.log).into());
+        }
         ruling.denials.iter().try_for_each(|signed| signed.verify(context, committee))?;
         let mut next = LogState { dispute: Dispute::Ruled, ..state.clone() };
         for anchor in &ruling.anchors {
             next.frontier = anchor.extend_frontier(&next.frontier)?;
         }
+        ruling.links.iter().try_fold(next.frontier.clone(), |frontier, link| link.extend_frontier(&frontier))?;
         if let Some(anchor) = ruling.anchors.last() {
             anchor.certificate.verify(context, validators)?;
             next.certificate = Some(anchor.certificate.clone());

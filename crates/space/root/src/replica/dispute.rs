@@ -144,14 +144,22 @@ impl Replica {
         self.form_own_ruling(log);
     }
 
-    /// Returns the checkpoints that a ruling on `log` may have to link: the locks, and the smallest undenied ones, which
-    /// several branches can share. Returns `None` if there is none.
+    /// Returns the checkpoints that a ruling on `log` may have to link: the claims, the locks, and the smallest undenied
+    /// ones, which several branches can share. Returns `None` if no denial has a lock.
     fn find_denial_exceptions(&self, log: LogId) -> Option<Claims> {
         let tally = DenialTally::new(self.list_denials(log), &[]);
         let mut undenied = Claims::new(log, tally.list_undenied(self.find_denying_committee(log)?).cloned());
         undenied.certificates.truncate(MAX_COSIGNED_COUNT);
-        let claims = Claims::new(log, self.list_denial_locks(log).cloned().chain(undenied.certificates));
-        (!claims.certificates.is_empty()).then_some(claims)
+        let certificates = self.list_claims_and_locks(log).cloned().chain(undenied.certificates);
+        self.list_denial_locks(log).next().is_some().then(|| Claims::new(log, certificates))
+    }
+
+    fn get_final_claims(&self, log: LogId) -> &[AnchorCertificate] {
+        self.get_final_state().chain.logs[&log].dispute.get_claims()
+    }
+
+    fn list_claims_and_locks(&self, log: LogId) -> impl Iterator<Item = &AnchorCertificate> {
+        self.get_final_claims(log).iter().chain(self.list_denial_locks(log))
     }
 
     fn list_denial_locks(&self, log: LogId) -> impl Iterator<Item = &AnchorCertificate> {
@@ -180,7 +188,8 @@ impl Replica {
         let committee = self.find_denying_committee(log)?;
         let is_decided = |anchors: &[Anchor]| DenialTally::new(self.list_denials(log), anchors).is_decided(committee);
         let prefixes = Vec::from_iter((0..=anchors.len()).map(|anchor_count| &anchors[..anchor_count]));
-        let anchors = *prefixes.get(prefixes.partition_point(|prefix| !is_decided(prefix)))?;
+        let (anchors, later_anchors) =
+            anchors.split_at_checked(prefixes.partition_point(|prefix| !is_decided(prefix)))?;
 
         let is_lock = |anchor: &&Anchor| {
             self.list_denial_locks(log).any(|lock| lock.statement.checkpoint == *anchor.get_checkpoint())
@@ -193,11 +202,21 @@ impl Replica {
         };
         let merge_run =
             |run: &[Anchor]| run[1..].iter().try_fold(run[0].clone(), |merged, next| merged.merge(next).ok());
-        Some(Ruling {
+        let mut ruling = Ruling {
             log,
             anchors: anchors.split_inclusive(is_needed).map(merge_run).collect::<Option<_>>()?,
+            links: Vec::new(),
             denials: self.list_denials(log).cloned().collect(),
             committee: (committee.epoch != self.get_epoch()).then(|| committee.clone()),
-        })
+        };
+
+        let is_link_end = |anchor: &Anchor| {
+            self.list_claims_and_locks(log).any(|known| known.statement.checkpoint == *anchor.get_checkpoint())
+        };
+        let mut later_runs = later_anchors.split_inclusive(is_link_end);
+        while !ruling.predates_closing(committee, self.get_final_claims(log)) {
+            ruling.links.push(merge_run(later_runs.next()?)?);
+        }
+        Some(ruling)
     }
 }

@@ -31,15 +31,21 @@ impl Forge {
 }
 
 /// Returns whether the tail beyond `closing_branch` may stay undecided among `satellite_count` satellites: more than `f`
-/// are silent, or two conflicting branches each have more than `f` that are silent or locked on them. `locks` has the
-/// locked branch of each satellite that is not silent.
-pub fn is_tail_undecidable(satellite_count: usize, closing_branch: &str, locks: &[&str]) -> bool {
+/// are silent, or two conflicting branches each have more than `f` that are silent or locked on them, or one such branch has
+/// at most `f` locks and none of `claims`. `locks` has the locked branch of each satellite that is not silent.
+pub fn is_tail_undecidable(satellite_count: usize, closing_branch: &str, claims: &[&str], locks: &[&str]) -> bool {
     let quorum_size = compute_quorum_size(satellite_count);
     let is_undenied = |branch: &&str| locks.iter().filter(|lock| !lock.starts_with(*branch)).count() < quorum_size;
     let tail_locks = locks.iter().filter(|lock| lock.starts_with(closing_branch));
     let branches = tail_locks.flat_map(|lock| (closing_branch.len() + 1..=lock.len()).map(|size| &lock[..size]));
     let undenied = Vec::from_iter(branches.filter(is_undenied));
-    locks.len() < quorum_size || undenied.iter().any(|left| undenied.iter().any(|right| !is_consistent(left, right)))
+    let predates_closing = |branch: &&str| {
+        claims.iter().any(|claim| claim.starts_with(*branch))
+            || locks.iter().filter(|lock| lock.starts_with(*branch)).count() > satellite_count - quorum_size
+    };
+    locks.len() < quorum_size
+        || !undenied.iter().all(predates_closing)
+        || undenied.iter().any(|left| undenied.iter().any(|right| !is_consistent(left, right)))
 }
 
 pub fn is_consistent(left: &str, right: &str) -> bool {

@@ -76,8 +76,15 @@ impl ForkedRun {
             }
         }
         let closing_branch = &self.branches[&self.get_final_log(self.log).get_checkpoint(self.log).root];
-        println!("the tail beyond {closing_branch:?} is undecided with the locks {locks:?}");
-        is_tail_undecidable(self.network.forge.genesis.registry.committee.members.len(), closing_branch, &locks)
+        let claims = self.get_final_log(self.log).dispute.get_claims().iter();
+        let claims = Vec::from_iter(claims.map(|claim| self.branches[&claim.statement.checkpoint.root].as_str()));
+        println!("the tail beyond {closing_branch:?} is undecided with the claims {claims:?} and the locks {locks:?}");
+        is_tail_undecidable(
+            self.network.forge.genesis.registry.committee.members.len(),
+            closing_branch,
+            &claims,
+            &locks,
+        )
     }
 
     /// Checks that the root-final checkpoints lie on one branch, and that the closing has orphaned none.

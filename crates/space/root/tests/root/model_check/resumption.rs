@@ -187,8 +187,9 @@ impl<'a> Resumption<'a> {
     fn is_honest_log_settled(&self) -> bool {
         let log = get_log(HONEST_CENTER_INDEX);
         let unknown_locks = self.list_replicas().filter(|replica| replica.is_voting() && lacks_lock(replica, log));
-        get_branch(self.gateway.get_final_state(), log) == HONEST_BRANCH
-            || unknown_locks.count() > SATELLITE_COUNT - QUORUM_SIZE
+        let head = self.gateway.get_final_state();
+        get_branch(head, log) == HONEST_BRANCH
+            || (head.chain.logs[&log].is_disputed() && unknown_locks.count() > SATELLITE_COUNT - QUORUM_SIZE)
     }
 
     /// An active dispute can always be closed.
@@ -205,7 +206,9 @@ impl<'a> Resumption<'a> {
         };
         let replicas = self.satellites.iter().map(|satellite| &satellite.replica);
         let locks = Vec::from_iter(replicas.filter(|replica| !lacks_lock(replica, log)).map(find_locked_branch));
-        !is_tail_undecidable(SATELLITE_COUNT, find_branch(&state.get_checkpoint(log)), &locks)
+        let claims =
+            Vec::from_iter(state.dispute.get_claims().iter().map(|claim| find_branch(&claim.statement.checkpoint)));
+        !is_tail_undecidable(SATELLITE_COUNT, find_branch(&state.get_checkpoint(log)), &claims, &locks)
     }
 
     fn run_honest_validators(&mut self) {

@@ -178,7 +178,13 @@ fn list_rulings(tree: &ModelTree<'_>, state: &RootState, denials: &Denials) -> B
         let byzantine_denial = [sign_denial(SATELLITE_COUNT as u16, tree.forge.create_denial(log, path))];
         for honest_denials in &selections {
             let denials = [&honest_denials[..], &byzantine_denial].concat();
-            let ruling = Ruling { log, anchors: anchors.clone(), denials, committee: Some(committee.clone()) };
+            let ruling = Ruling {
+                log,
+                anchors: anchors.clone(),
+                links: Vec::new(),
+                denials,
+                committee: Some(committee.clone()),
+            };
             let mut ruled_state = state.clone();
             if ruled_state.apply_ruling(&tree.forge.fleet.context, &ruling).is_ok() {
                 branches.insert(get_branch(&ruled_state, log));

@@ -44,14 +44,16 @@ fn deny_only_after_the_closing_is_final() {
 #[test]
 fn rule_once_a_quorum_denies_all_branches_but_one() {
     let head = build_closing(&build_dispute(2, &["aa", "b"]), 2);
-    let cases: [(&[&[&str]], Option<u64>); 10] = [
+    let cases: [(&[&[&str]], Option<u64>); 12] = [
         (&[&[], &[]], None),
         (&[&[], &[], &[], &["b"]], Some(0)),
         (&[&[], &["a"], &["aa"]], Some(2)),
         (&[&["aa"], &["b"], &["b"], &[]], Some(1)),
         (&[&["aa"], &["aa"], &["b"], &["b"]], None),
         (&[&[], &["aa"], &["b"]], None),
-        (&[&[], &[], &["c"]], Some(1)),
+        (&[&[], &[], &["c"]], None),
+        (&[&[], &["c"], &["c"]], Some(1)),
+        (&[&[], &[], &["a"]], Some(1)),
         (&[&["aa"], &["b"], &["c"], &["d"]], Some(0)),
         (&[&["aa"], &["aa"], &["b"], &["c"]], Some(2)),
         (&[&["a", "ab"], &["a", "ac"], &["a", "ad"], &[]], Some(1)),
@@ -67,7 +69,7 @@ fn reject_ruling_without_a_quorum_of_matching_denials() {
     let closing = build_closing(&dispute, 2);
     let is_applied = |block: &TestBlock, last_denial: Option<SignedDenial>| {
         let denials = [1, 2].map(|signer| sign_denial(signer, &[])).into_iter().chain(last_denial).collect();
-        let ruling = Ruling { log: LOG, anchors: Vec::new(), denials, committee: None };
+        let ruling = Ruling { log: LOG, anchors: Vec::new(), links: Vec::new(), denials, committee: None };
         block.state.clone().apply_ruling(&FORGE.fleet.context, &ruling).is_ok()
     };
     let forged = SignedDenial { signer: NodeId(3), ..sign_denial(2, &[]) };
@@ -107,8 +109,49 @@ fn keep_locks_and_count_denials_of_the_former_committee() {
 fn reject_ruling_for_an_anchor_that_no_denial_lists() {
     let mut state = build_closing(&build_dispute(2, &["a", "b"]), 2).state;
     let denials = QUORUM.iter().map(|&signer| sign_denial(signer, &[])).collect();
-    let ruling = Ruling { log: LOG, anchors: vec![FORGE.anchor_branch(LOG, 0, "a")], denials, committee: None };
+    let ruling = Ruling {
+        log: LOG,
+        anchors: vec![FORGE.anchor_branch(LOG, 0, "a")],
+        links: Vec::new(),
+        denials,
+        committee: None,
+    };
     assert_eq!(state.apply_ruling(&FORGE.fleet.context, &ruling), Err(DisputeError::UnlistedAnchor(LOG).into()));
+}
+
+#[test]
+fn reject_ruling_for_an_anchor_that_can_be_newer_than_the_closing() {
+    let closing = build_closing(&build_dispute(2, &["aa", "b"]), 2);
+    let apply_ruling = |branch: &str, link: Option<&str>, other_lock: &[&str]| {
+        let locks = [&[], &[], other_lock, &[branch]];
+        let denials = (1..).zip(locks).map(|(signer, lock)| sign_denial(signer, lock));
+        let ruling = Ruling {
+            log: LOG,
+            anchors: vec![FORGE.anchor_branch(LOG, 0, branch)],
+            links: Vec::from_iter(link.map(|link| FORGE.anchor_branch(LOG, branch.len() as u64, link))),
+            denials: denials.collect(),
+            committee: None,
+        };
+        let mut state = closing.state.clone();
+        state.apply_ruling(&FORGE.fleet.context, &ruling).map(|()| state.get_log_size(LOG))
+    };
+    for (branch, link) in [("c", None), ("c", Some("cc")), ("aaa", None)] {
+        assert_eq!(apply_ruling(branch, link, &[]), Err(DisputeError::UnclaimedAnchor(LOG).into()), "{branch}");
+    }
+    assert!(apply_ruling("c", Some("aa"), &[]).is_err(), "the claim does not extend the branch");
+    assert_eq!(apply_ruling("a", Some("aa"), &[]), Ok(1));
+    assert_eq!(apply_ruling("c", Some("cc"), &["cc"]), Ok(1));
+}
+
+#[test]
+fn rule_on_distinct_unclaimed_locks_without_cosigned_lists() {
+    let mut replica = start_cosigner("aaaa", &build_closing(&build_dispute(2, &["b"]), 2));
+    for (signer, branch) in (2..).zip(["a", "aa", "aaa"]) {
+        let exception = Some(DenialException { lock: certify_branch(branch), cosigned: None });
+        deliver(&mut replica, Message::Denial(sign_statement(signer, Denial { log: LOG, exception }).into()));
+    }
+    let ruled = FORGE.extend_parent(replica.get_tip(), create_view(2), replica.list_pending_items());
+    assert_eq!(ruled.state.get_log_size(LOG), 3);
 }
 
 /// Returns a satellite that has witness-voted in view 1 for one block per entry of `branch`, and then learned of `head`.
@@ -130,8 +173,8 @@ fn list_every_cosigned_checkpoint_in_a_denial() {
 
 #[test]
 fn rule_for_a_branch_that_its_center_withholds() {
-    let head = build_closing(&build_dispute(2, &["b"]), 2);
     for size in [2, MAX_COSIGNED_COUNT + 1] {
+        let head = build_closing(&build_dispute(2, &["b", &"a".repeat(size)]), 2);
         let mut replica = start_cosigner(&"a".repeat(size), &head);
         [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
         let state = FORGE.build_block(&head, 2, replica.list_pending_items()).state;
