@@ -1,11 +1,14 @@
 //! Changes to the observations of a correct run, each with the rule that must detect it.
 
+use orbital_client::CommandStage;
+use orbital_contact_plan::Pass;
 use orbital_promise_check::checker::{Observations, Rule, Rule::*};
-use orbital_promise_check::faults::{DestroyedLog, Fork, Outage};
+use orbital_promise_check::faults::{DestroyedLog, Fork, Outage, SatellitePeriod};
 use orbital_promise_check::node_log::Execution;
 use orbital_promise_check::record::{
-    Acknowledged, Answer, Event, Head, Location, Read, Search, SearchPage, TimedEvent,
+    Acknowledged, Answer, Event, Head, Location, Read, Reported, Search, SearchPage, TimedEvent, WriteResult,
 };
+use orbital_promise_check::station_log::ScheduleUpdate;
 use orbital_promise_check::store::{Fingerprint, StoredLog, StoredSubmission};
 use orbital_protocol::*;
 
@@ -28,6 +31,19 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (AcknowledgedIsStored, |run| get_log(run).submissions.retain(|submission| submission.sequence != 1)),
     (AcknowledgedIsStored, |run| get_acknowledgement(run).first_index += 1),
     (ReceiptMatchesLog, |run| get_acknowledgement(run).checkpoint.root = WRONG_HASH),
+    (AcknowledgedIsStored, |run| {
+        declare_later_fork(run);
+        get_acknowledgement(run).checkpoint.root = WRONG_HASH;
+        get_acknowledgement(run).first_index += 1;
+    }),
+    (AcknowledgedIsStored, |run| {
+        declare_fork(run);
+        get_acknowledgement(run).sequence += 1;
+    }),
+    (ReceiptMatchesLog, |run| {
+        declare_later_fork(run);
+        get_acknowledgement(run).checkpoint.root = WRONG_HASH;
+    }),
     (ReceiptHasQuorum, |run| find_event!(run, Event::Receipt(receipt) => receipt).signatures.truncate(4)),
     (ReceiptHasQuorum, |run| find_event!(run, Event::Receipt(receipt) => receipt).checkpoint.size += 1),
     (StoredOnce, |run| {
@@ -68,6 +84,26 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     }),
     (AuditAgrees, |run| run.audits[0].1.is_intact = false),
     (AuditAgrees, |run| run.audits.iter_mut().for_each(|(_, audit)| audit.logs[0].root = WRONG_HASH)),
+    (BackupIsComplete, |run| {
+        for (_, audit) in &mut run.audits {
+            audit.complete_until_ms = Some(u64::MAX);
+            audit.logs[0].entry_count = 1;
+        }
+    }),
+    (OperationIsTaken, |run| get_registry(run).governance_sequence += 1),
+    (OperationIsTaken, |run| {
+        let operation = GovernanceOperation::create_queued(0, 0, Vec::new());
+        let record = OperationRecord { hash: operation.compute_id().hash, height: 1, result: OperationResult::Applied };
+        get_registry(run).extensions.governance.operations.push(record);
+        get_registry(run).governance_sequence += 1;
+        get_log(run).control_entries.push((0, Entry::Governance(SignedGovernance::create_unsigned(operation).into())));
+    }),
+    (RegistryMatchesOperations, |run| get_registry(run).governance_keys.threshold = 1),
+    (RegistryMatchesOperations, |run| get_registry(run).principals.clear()),
+    (RegistryMatchesOperations, |run| {
+        let principals = &mut get_registry(run).principals;
+        principals.insert(PrincipalId(99), principals[&PrincipalId(1)].clone());
+    }),
     (RevokedIsRefused, |run| {
         let action = GovernanceAction::RevokePrincipal { id: get_submission(run).client };
         let operation = SignedGovernance::create_unsigned(GovernanceOperation::create_queued(0, 0, vec![action]));
@@ -85,6 +121,15 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (HeadsAdvance, |run| get_final_head(run).position = (0, 0)),
     (HeadsAdvance, |run| get_final_head(run).anchors[0].0.size = 0),
     (AnchorMatchesLog, |run| get_final_head(run).anchors[0].0.root = WRONG_HASH),
+    (WitnessedIsKept, |run| witness_checkpoint(run).root = WRONG_HASH),
+    (WitnessedIsKept, |run| {
+        let checkpoint = *witness_checkpoint(run);
+        get_final_head(run).anchors[0] = (Checkpoint { size: checkpoint.size - 1, ..checkpoint }, EpochStatus::Closed);
+    }),
+    (TailIsDecided, |run| {
+        get_final_head(run).anchors[0].1 = EpochStatus::Closed;
+        get_final_head(run).undecided_logs.push(LOG);
+    }),
     (NoReceiptAgainstRoot, know_final_head_at_start),
     (StatusIsCurrent, know_final_head_at_start),
     (StatusIsCurrent, |run| get_read(run, EntryStatus::GroundFinal).is_last = true),
@@ -142,13 +187,39 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (EventStreamMatchesLog, |run| insert_event(run, Event::StreamRewound(Location { log: LOG, index: 0 }))),
     (ForwardedWasSent, |run| *find_event!(run, Event::PacketForwarded(digest) => digest) = WRONG_HASH),
     (ForwardedIsLogged, |run| get_log(run).packet_digests.clear()),
-    (ForwardedIsLogged, |run| get_log(run).packet_digests.reverse()),
+    (ForwardedIsLogged, |run| {
+        let digests = &mut get_log(run).packet_digests;
+        *digests = digests.iter().zip(digests.iter().rev()).map(|(entry, opposite)| (entry.0, opposite.1)).collect();
+    }),
     (ForwardedIsLogged, |run| get_log(run).packet_digests.extend_from_within(..)),
+    (ForwardedIsRootFinal, orphan_digests),
+    (ForwardedIsFound, |run| *find_event!(run, Event::PacketSearch { result, .. } => result) = Ok(Vec::new())),
+    (HttpWriteIsLogged, |run| get_log(run).packet_digests.clear()),
+    (HttpWriteIsLogged, |run| get_log(run).packet_digests.extend_from_within(..)),
+    (HttpWriteIsLogged, |run| {
+        let Event::HttpWrite { result, .. } = &mut run.python_records[0].events[0].event else { unreachable!() };
+        *result = WriteResult::Refused(String::new());
+    }),
+    (DurableIsRootFinal, orphan_digests),
+    (BookedOnce, |run| book_shifted_pass(run, 0)),
+    (BookedOnce, |run| book_shifted_pass(run, 1)),
+    (BookedOnce, |run| {
+        run.schedule_updates.push(ScheduleUpdate::default());
+        insert_event(run, Event::Bookings(vec![shift_pass(run, 0), shift_pass(run, 1)]));
+    }),
+    (PlannedIsBooked, |run| {
+        run.schedule_updates.push(ScheduleUpdate::default());
+        insert_event(run, Event::Bookings(vec![shift_pass(run, 1)]));
+    }),
     (ExecutedOnce, |run| {
         let execution = get_execution(run).clone();
         run.nodes.get_mut(&NodeId(1)).unwrap().executions.push(execution);
     }),
     (ExecutedIsLogged, |run| remove_entries(run, |entry| matches!(entry, Entry::Command(_)))),
+    (ExecutedIsLogged, |run| {
+        run.faults.hacked_centers.push(LOG.center);
+        remove_entries(run, |entry| matches!(entry, Entry::Command(_)));
+    }),
     (ExecutedAsOrdered, |run| get_execution(run).payload_digest = WRONG_HASH),
     (ExecutedAsOrdered, |run| get_execution(run).time = MissionTime(1 << 50)),
     (ExecutedAsOrdered, |run| run.nodes.values_mut().for_each(|node| node.executions.reverse())),
@@ -181,6 +252,34 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::PredecessorFailed)),
     (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::Unauthorized)),
     (RefusalHasCause, |run| replace_outcomes(run, OutcomeKind::WrongIncarnation)),
+    (CancelledNeverRuns, |run| {
+        let outcomes = run.nodes.values_mut().flat_map(|node| &mut node.outcomes);
+        outcomes.for_each(|outcome| outcome.kind = OutcomeKind::Cancelled);
+    }),
+    (AcceptedIsNotMissed, |run| drop(decide_timed_command(run, OutcomeKind::Missed))),
+    (AcceptedIsNotMissed, |run| {
+        let order = decide_timed_command(run, OutcomeKind::Missed);
+        let start_ms = run.genesis.mission_start_unix_ms + (order.not_before.0 as f64 / run.speed) as u64;
+        run.faults.satellite_outages.push(SatellitePeriod {
+            satellite: order.satellite,
+            start_ms,
+            end_ms: start_ms + 1,
+        });
+        remove_entries(run, |entry| matches!(entry, Entry::ChainHead(_)));
+    }),
+    (HoldHasCause, |run| drop(decide_timed_command(run, OutcomeKind::Held))),
+    (ReportIsTrue, |run| get_executed_report(run).stage = Some(CommandStage::Reported(OutcomeKind::Expired))),
+    (ReportIsTrue, |run| get_executed_report(run).stage = Some(CommandStage::Orphaned)),
+    (ReportIsTrue, |run| {
+        let report = get_executed_report(run);
+        report.stage = None;
+        report.start_us = u64::MAX;
+    }),
+    (ReportIsTrue, |run| {
+        let command = get_execution(run).command;
+        let stage = Some(CommandStage::WindowEnded);
+        insert_event(run, Event::Reported(Reported { command, start_us: 0, stage, denies_execution: true }));
+    }),
     (UplinkIsLogged, |run| remove_entries(run, |entry| matches!(entry, Entry::Delivery(_)))),
     (HistoryIsTrue, |run| run.nodes.values_mut().for_each(|node| node.executions.clear())),
     (HistoryIsTrue, |run| find_event!(run, Event::History(Ok(proof)) => proof).summary.content_hash = WRONG_HASH),
@@ -264,7 +363,55 @@ fn know_final_head_at_start(run: &mut Observations) {
 }
 
 fn declare_fork(run: &mut Observations) {
-    run.faults.forks.push(Fork { log: LOG, culprits: [1, 2, 3].map(ValidatorId).into() });
+    run.faults.forks.push(Fork { log: LOG, culprits: [1, 2, 3].map(ValidatorId).into(), start_ms: 0 });
+}
+
+fn declare_later_fork(run: &mut Observations) {
+    declare_fork(run);
+    run.faults.forks[0].start_ms = u64::MAX;
+}
+
+fn orphan_digests(run: &mut Observations) {
+    declare_fork(run);
+    run.logs.values_mut().flat_map(|log| &mut log.packet_digests).for_each(|(index, _)| *index += 1 << 40);
+}
+
+fn get_registry(run: &mut Observations) -> &mut Registry {
+    find_event!(run, Event::Registry(registry) => registry)
+}
+
+/// Makes the head of a root-final proof a witnessed one, and returns its checkpoint.
+fn witness_checkpoint(run: &mut Observations) -> &mut Checkpoint {
+    let record = &mut get_proof(run).root_record;
+    record.head.certificate.as_mut().unwrap().phase = Phase::Witness;
+    &mut record.record.checkpoint
+}
+
+fn shift_pass(run: &Observations, delay_ms: u64) -> Pass {
+    let pass = run.schedule_updates[0].booked[0];
+    Pass { start: pass.start.add_ms(delay_ms), ..pass }
+}
+
+fn book_shifted_pass(run: &mut Observations, delay_ms: u64) {
+    run.schedule_updates.push(ScheduleUpdate { cancelled: Vec::new(), booked: vec![shift_pass(run, delay_ms)] });
+}
+
+/// Lets the target of a timed command accept it in time, and then decide `kind`.
+fn decide_timed_command(run: &mut Observations, kind: OutcomeKind) -> CommandOrder {
+    let mut orders = get_log(run).control_entries.iter().filter_map(|(_, entry)| entry.get_order());
+    let order = orders.find(|order| order.execute_at.is_some()).unwrap().clone();
+    let satellite = order.satellite;
+    for kind in [OutcomeKind::Accepted, kind] {
+        let outcome =
+            Outcome { command: order.compute_id(), center: LOG.center, satellite, kind, time: order.not_before };
+        run.nodes.get_mut(&satellite).unwrap().outcomes.insert(0, outcome);
+    }
+    order
+}
+
+fn get_executed_report(run: &mut Observations) -> &mut Reported {
+    let stage = Some(CommandStage::Reported(OutcomeKind::Executed));
+    find_event!(run, Event::Reported(report) if report.stage == stage => report)
 }
 
 fn convict_validators(run: &mut Observations, culprits: [u8; 3]) {

@@ -2,7 +2,7 @@
 
 use super::corruptions::remove_entries;
 use orbital_promise_check::checker::{Observations, Rule, check_run};
-use orbital_promise_check::faults::DiskLoss;
+use orbital_promise_check::faults::SatellitePeriod;
 use orbital_promise_check::record::Event;
 use orbital_protocol::*;
 use std::path::Path;
@@ -14,7 +14,7 @@ struct Account {
     is_disk_current: bool,
     disk_time: MissionTime,
     start_time: MissionTime,
-    loss: DiskLoss,
+    loss: SatellitePeriod,
 }
 
 /// `outcome-is-logged` must accept the true account, and no account that differs from it in one field.
@@ -27,7 +27,7 @@ pub fn assert_only_true_account_is_accepted(run: &Observations, cluster_director
     let is_accepted = |Account { kind, is_disk_current, disk_time, start_time, loss }| {
         let mut run = run.clone();
         run.faults.disk_losses.push(loss);
-        run.records[0].events.retain(|timed| !matches!(timed.event, Event::Reported { .. }));
+        run.records[0].events.retain(|timed| !matches!(timed.event, Event::Reported(_)));
         let entries = &run.logs.values().next().unwrap().control_entries;
         let is_result = |entry: &Entry| entry.get_outcome().is_some_and(|outcome| outcome.command == execution.command);
         let (index, result) = entries.iter().find(|(_, entry)| is_result(entry)).unwrap().clone();
@@ -45,7 +45,7 @@ pub fn assert_only_true_account_is_accepted(run: &Observations, cluster_director
 
     let before = MissionTime(execution.time.0 - 1);
     let after = execution.time.add_ms(1);
-    let loss = DiskLoss { satellite, start_ms: 0, end_ms: u64::MAX };
+    let loss = SatellitePeriod { satellite, start_ms: 0, end_ms: u64::MAX };
     let truth = Account {
         kind: OutcomeKind::EffectUnknown,
         is_disk_current: false,
@@ -61,9 +61,9 @@ pub fn assert_only_true_account_is_accepted(run: &Observations, cluster_director
         Account { is_disk_current: true, ..truth },
         Account { disk_time: after, ..truth },
         Account { start_time: before, ..truth },
-        Account { loss: DiskLoss { end_ms: 0, ..loss }, ..truth },
-        Account { loss: DiskLoss { start_ms: u64::MAX, ..loss }, ..truth },
-        Account { loss: DiskLoss { satellite: NodeId(satellite.0 + 1), ..loss }, ..truth },
+        Account { loss: SatellitePeriod { end_ms: 0, ..loss }, ..truth },
+        Account { loss: SatellitePeriod { start_ms: u64::MAX, ..loss }, ..truth },
+        Account { loss: SatellitePeriod { satellite: NodeId(satellite.0 + 1), ..loss }, ..truth },
     ] {
         assert!(!is_accepted(account), "{account:?}");
     }

@@ -9,9 +9,10 @@ use clap::{Parser, ValueEnum};
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster, wait_until};
 use orbital_contact_plan::ContactPlan;
 use orbital_promise_check::checker::{Observations, Rule, check_run};
+use orbital_promise_check::record::{Event, Location, Record, TimedEvent, WriteResult};
 use orbital_promise_check::recorder::{RecorderOptions, run_recorder};
 use orbital_promise_check::store::compute_fingerprints;
-use orbital_protocol::{NodeId, Role, ValidatorId};
+use orbital_protocol::{LogId, NodeId, Role, ValidatorId};
 use std::path::Path;
 use std::time::Duration;
 
@@ -70,6 +71,15 @@ fn inject_faults(cluster: &Cluster, supervisor: &mut Supervisor, record_path: &P
     wait_for_progress();
 }
 
+/// Stands for the Python recorder, which needs the Python package: it claims one of the mission gate's digests.
+fn create_write_record(run: &Observations) -> Record {
+    let log = LogId { center: CENTER, epoch: 0 };
+    let (index, digest) = run.logs[&log].packet_digests[0];
+    let write = Event::HttpWrite { digest, result: WriteResult::Logged(Location { log, index }) };
+    let events = [write, Event::DurablyStored(digest), Event::Finish];
+    Record { name: "writes".into(), events: events.map(|event| TimedEvent { time_us: 0, event }).into() }
+}
+
 fn record_run(directory: &Path) -> Observations {
     let cluster = create_small_cluster(directory);
     let mut supervisor = Supervisor::new(&cluster, Path::new(env!("CARGO_BIN_EXE_orbital")));
@@ -78,6 +88,7 @@ fn record_run(directory: &Path) -> Observations {
     let paths = ["record", "--cluster", directory.to_str().unwrap(), "--output", record_path.to_str().unwrap()];
     let load = "--center 1001 --rate 500 --max-batch-size 8 --submitter-count 2 --command-interval-ms 200".split(' ');
     let mut options = RecorderArguments::parse_from(paths.into_iter().chain(load)).options;
+    options.timed_delay_s = 3_600;
     let service_processes = services::start_services(&mut options);
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -100,6 +111,7 @@ fn record_run(directory: &Path) -> Observations {
         run.fingerprints.extend(compute_fingerprints(&cluster.get_data_directory(id), None, number).unwrap());
         run.audits.push((id.to_string(), services::run_audit(&cluster, id)));
     }
+    run.python_records.push(create_write_record(&run));
     // Speed is not tested here.
     run.faults.max_stall_ms = TIMEOUT.as_millis() as u64;
     run

@@ -15,9 +15,16 @@ pub struct Faults {
     pub center_outages: Vec<Outage>,
     /// Periods in which fewer than a quorum of the satellites run.
     pub root_outages: Vec<Outage>,
-    pub disk_losses: Vec<DiskLoss>,
-    /// Each counts as a disk loss over the whole run.
-    pub wiped_satellites: Vec<NodeId>,
+    /// Periods in which a satellite is off or paused. They excuse only the miss of a command that needs a later pass.
+    pub satellite_outages: Vec<SatellitePeriod>,
+    /// Periods in which a satellite's clock is wrong.
+    pub clock_faults: Vec<SatellitePeriod>,
+    /// A satellite lost what it wrote in the period, and started at its end. For a wipe, `start_ms` is omitted.
+    pub disk_losses: Vec<SatellitePeriod>,
+    /// A satellite was stopped for the period, in which its monotonic counter was initialized.
+    pub counter_resets: Vec<SatellitePeriod>,
+    /// Centers that sign receipts for commands that are in no log.
+    pub hacked_centers: Vec<NodeId>,
     pub destroyed_logs: Vec<DestroyedLog>,
     /// The promises about commands assume an honest target.
     pub byzantine_satellites: Vec<NodeId>,
@@ -34,7 +41,10 @@ impl Default for Faults {
             center_outages: Vec::new(),
             root_outages: Vec::new(),
             disk_losses: Vec::new(),
-            wiped_satellites: Vec::new(),
+            satellite_outages: Vec::new(),
+            clock_faults: Vec::new(),
+            counter_resets: Vec::new(),
+            hacked_centers: Vec::new(),
             destroyed_logs: Vec::new(),
             byzantine_satellites: Vec::new(),
             byzantine_validators: Vec::new(),
@@ -47,6 +57,8 @@ impl Default for Faults {
 pub struct Fork {
     pub log: LogId,
     pub culprits: Vec<ValidatorId>,
+    /// The Unix time before which there was one branch.
+    pub start_ms: u64,
 }
 
 /// Times are Unix times.
@@ -58,10 +70,10 @@ pub struct Outage {
     pub end_ms: u64,
 }
 
-/// A satellite lost what it wrote between two Unix times. For a wipe, `start_ms` is omitted.
+/// Times are Unix times.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct DiskLoss {
+pub struct SatellitePeriod {
     pub satellite: NodeId,
     #[serde(default)]
     pub start_ms: u64,

@@ -9,5 +9,6 @@ pub mod faults;
 pub mod node_log;
 pub mod record;
 pub mod recorder;
+pub mod station_log;
 pub mod store;
 pub mod tree;

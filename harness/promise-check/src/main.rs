@@ -7,7 +7,10 @@ use orbital_config::{ClientProfile, ConfigFile};
 use orbital_promise_check::checker::{Observations, check_run};
 use orbital_promise_check::recorder::{RecorderOptions, run_recorder};
 use orbital_promise_check::store::compute_fingerprints;
-use orbital_promise_check::{faults::Faults, record::read_json_lines};
+use orbital_promise_check::{
+    faults::Faults,
+    record::{Record, read_json_lines},
+};
 use orbital_protocol::ValidatorId;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -48,6 +51,9 @@ enum Command {
         cluster: PathBuf,
         #[arg(long, required = true, num_args = 1..)]
         records: Vec<PathBuf>,
+        /// The records of `tools/promise_check/python_recorder.py`.
+        #[arg(long, num_args = 1..)]
+        python_records: Vec<PathBuf>,
         /// The data directory of one honest, stopped validator per center.
         #[arg(long, required = true, num_args = 1..)]
         stores: Vec<PathBuf>,
@@ -85,8 +91,11 @@ fn main() -> anyhow::Result<()> {
             }
             Ok(())
         }
-        Command::Check { cluster, records, stores, fingerprints, audits, faults } => {
+        Command::Check { cluster, records, python_records, stores, fingerprints, audits, faults } => {
             let mut run = Observations::read_files(&cluster, &records, &stores)?;
+            for path in python_records {
+                run.python_records.push(Record::read_file(&path)?);
+            }
             for path in fingerprints {
                 run.fingerprints.extend(read_json_lines(&path)?);
             }

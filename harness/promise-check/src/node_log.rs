@@ -1,7 +1,7 @@
 //! The `events.jsonl` and `executions.jsonl` of a satellite or gateway, as `docs/commands.md` describes them.
 
 use crate::record::read_json_lines;
-use orbital_protocol::{CommandId, Hash, MissionTime};
+use orbital_protocol::{CommandId, Hash, MissionTime, Outcome};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::path::Path;
 
@@ -10,6 +10,8 @@ pub struct NodeLog {
     pub heads: Vec<NodeHead>,
     pub witnessed_headers: Vec<NodeHead>,
     pub executions: Vec<Execution>,
+    /// Every decision of the gate, including those that no center has logged.
+    pub outcomes: Vec<Outcome>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -32,6 +34,7 @@ pub struct Execution {
 enum NodeEvent {
     Head(NodeHead),
     Witnessed(NodeHead),
+    Outcome(Outcome),
     #[serde(other)]
     Other,
 }
@@ -43,6 +46,7 @@ impl NodeLog {
             match event {
                 NodeEvent::Head(head) => log.heads.push(head),
                 NodeEvent::Witnessed(header) => log.witnessed_headers.push(header),
+                NodeEvent::Outcome(outcome) => log.outcomes.push(outcome),
                 NodeEvent::Other => {}
             }
         }

@@ -1,9 +1,11 @@
 //! The record: one JSON line per event of one client session.
 
 use anyhow::Context;
+use orbital_client::CommandStage;
+use orbital_contact_plan::Pass;
 use orbital_history::HistoryProof;
 use orbital_protocol::{
-    Checkpoint, CommandId, EntryProof, EpochStatus, Hash, LogId, MissionTime, NodeId, OutcomeKind, PrincipalId, Receipt,
+    Checkpoint, CommandId, EntryProof, EpochStatus, Hash, LogId, MissionTime, NodeId, PrincipalId, Receipt, Registry,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{BufRead, BufReader};
@@ -55,6 +57,22 @@ pub enum Event {
     PacketSent(Hash),
     /// The digest of a datagram that the mission gate passed on.
     PacketForwarded(Hash),
+    /// The matches of all centers for the digest of a forwarded packet, after the end of all faults.
+    PacketSearch {
+        digest: Hash,
+        result: Result<Vec<Location>, String>,
+    },
+    /// A submission of one telemetry digest through the HTTP API.
+    HttpWrite {
+        digest: Hash,
+        result: WriteResult,
+    },
+    /// A durable submitter has synced this telemetry digest to its outbox.
+    DurablyStored(Hash),
+    /// The passes of the next hours that the HTTP API lists as booked.
+    Bookings(Vec<Pass>),
+    /// The registry of the session's last head.
+    Registry(Box<Registry>),
     /// A subscription's batch. `digest` covers its leaf hashes.
     Batch {
         start: Location,
@@ -65,11 +83,7 @@ pub enum Event {
     Rewound(Location),
     /// Written after the session has accepted the head.
     Head(Head),
-    /// The terminal outcome that the center reports for a command.
-    Reported {
-        command: CommandId,
-        kind: OutcomeKind,
-    },
+    Reported(Reported),
     /// The proof of one satellite's whole history, or the error. It follows the wait for all outcomes.
     History(Result<Box<HistoryProof>, String>),
     /// The client library discarded answers of a validator that did not verify.
@@ -114,6 +128,26 @@ impl Acknowledged {
     pub fn get_location(&self) -> Location {
         Location { log: self.checkpoint.log, index: self.first_index }
     }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WriteResult {
+    Logged(Location),
+    /// The error states that the entry is not logged.
+    Refused(String),
+    Unknown(String),
+}
+
+/// What the client library reports about a command, as `orbital command status` shows it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reported {
+    pub command: CommandId,
+    pub start_us: u64,
+    /// `None`: no center has the command.
+    pub stage: Option<CommandStage>,
+    /// The report expects nothing further, and excludes that the command has run.
+    pub denies_execution: bool,
 }
 
 /// A read of an entry whose acknowledgement precedes `start_us`.
@@ -202,6 +236,10 @@ pub struct Record {
 impl Record {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         Ok(Self { name: path.file_stem().unwrap_or_default().to_string_lossy().into(), events: read_json_lines(path)? })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.events.last().is_some_and(|timed| matches!(timed.event, Event::Finish))
     }
 
     pub fn list_heads(&self) -> impl Iterator<Item = (u64, &Head)> {

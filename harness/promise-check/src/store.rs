@@ -20,8 +20,8 @@ pub struct StoredLog {
     pub submissions: Vec<StoredSubmission>,
     /// Commands, deliveries, outcomes and governance entries, with their indexes.
     pub control_entries: Vec<(u64, Entry)>,
-    /// The telemetry digests of all satellites but [`LOAD_SATELLITE`], in log order.
-    pub packet_digests: Vec<Hash>,
+    /// The telemetry digests of all satellites but [`LOAD_SATELLITE`], with their indexes.
+    pub packet_digests: Vec<(u64, Hash)>,
     pub tree: Tree,
     /// The size of the anchor in the validator's own root head.
     pub anchor_size: u64,
@@ -55,6 +55,8 @@ pub struct Audit {
     pub is_intact: bool,
     pub logs: Vec<AuditedLog>,
     pub mirrored_logs: Vec<AuditedLog>,
+    /// Added for a backup or archive: it must hold every entry that was acknowledged before this Unix time.
+    pub complete_until_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -145,7 +147,7 @@ impl StoredLog {
                     if let Entry::Telemetry { satellite, digest } = entry
                         && satellite != LOAD_SATELLITE
                     {
-                        packet_digests.push(digest);
+                        packet_digests.push((tree.get_size() - 1, digest));
                     } else if entry.is_control() {
                         control_entries.push((tree.get_size() - 1, entry));
                     }

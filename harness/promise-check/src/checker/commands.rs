@@ -14,15 +14,17 @@ use std::collections::{BTreeMap, BTreeSet};
 const DEFAULT_TOLERANCE_MS: u64 = 60_000;
 
 /// What the records and logs hold about one command.
-#[derive(Default)]
-struct CommandFacts<'a> {
-    order: Option<CommandOrder>,
+#[derive(Debug, Default)]
+pub(super) struct CommandFacts<'a> {
+    pub order: Option<CommandOrder>,
     /// The Unix time at which a recorder first sent it.
     send_us: Option<u64>,
-    /// Each stored copy, and each copy that has a receipt from a forked log.
-    copies: Vec<LoggedCopy>,
+    /// The Unix time of its first receipt from a log that neither forked nor was destroyed.
+    pub receipt_us: Option<u64>,
+    /// Each stored copy, and each copy that has a receipt from a forked log or a hacked center.
+    pub copies: Vec<LoggedCopy>,
     /// Outcomes with the target's signature that are not orphaned.
-    outcomes: BTreeSet<OutcomeKind>,
+    pub outcomes: BTreeSet<OutcomeKind>,
     /// The subset of `outcomes` under the final head's anchors.
     root_final_outcomes: BTreeSet<OutcomeKind>,
     /// The time of the newest outcome, by the target's clock.
@@ -30,19 +32,20 @@ struct CommandFacts<'a> {
     /// The centers that have logged a terminal outcome.
     outcome_centers: BTreeSet<NodeId>,
     is_uplink_logged: bool,
-    executions: Vec<(NodeId, &'a Execution)>,
+    pub executions: Vec<(NodeId, &'a Execution)>,
 }
 
-struct LoggedCopy {
-    location: Location,
+#[derive(Debug)]
+pub(super) struct LoggedCopy {
+    pub location: Location,
     is_authorized: bool,
     is_root_final: bool,
 }
 
-type Commands<'a> = BTreeMap<CommandId, CommandFacts<'a>>;
+pub(super) type Commands<'a> = BTreeMap<CommandId, CommandFacts<'a>>;
 
 /// Returns the end of the tolerance of a timed order.
-fn compute_latest_start(order: &CommandOrder) -> Option<MissionTime> {
+pub(super) fn compute_latest_start(order: &CommandOrder) -> Option<MissionTime> {
     Some(order.execute_at?.add_ms(order.extensions.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS)))
 }
 
@@ -68,8 +71,12 @@ impl Checker<'_> {
                 self.require(Rule::ExecutedIsLogged, !facts.copies.is_empty(), || format!("{node}: {execution:?}"));
                 facts.order.iter().for_each(|order| self.check_execution(node, execution, order, &commands));
             }
-            facts.order.iter().for_each(|order| self.check_outcomes(id, order, &commands));
+            if let Some(order) = &facts.order {
+                self.check_outcomes(id, order, &commands);
+                self.check_decisions(id, order, facts);
+            }
         }
+        self.run.records.iter().for_each(|record| self.check_reports(record, &commands));
     }
 
     fn collect_logged_facts(&self) -> Commands<'_> {
@@ -86,6 +93,18 @@ impl Checker<'_> {
                     let Some(outcome) = signed.link.get_outcome() else { continue };
                     let is_signed = self.is_link_signed(outcome.satellite, signed);
                     self.require(Rule::OutcomeIsTrue, is_signed, || format!("{location:?} has an invalid signature"));
+                    if let ChainEvent::Outcome { copy: Some(copy), .. } = &signed.link.event
+                        && self.is_private(Location { log: copy.log, index: copy.index })
+                        && log.center != copy.log.center
+                        && self.is_anchored(location)
+                    {
+                        self.add_copy(
+                            &mut commands,
+                            &copy.command,
+                            Location { log: copy.log, index: copy.index },
+                            false,
+                        );
+                    }
                     let facts = commands.entry(outcome.command).or_default();
                     facts.outcomes.insert(outcome.kind);
                     facts.outcome_time = facts.outcome_time.max(signed.link.time);
@@ -98,6 +117,11 @@ impl Checker<'_> {
             }
         }
         commands
+    }
+
+    /// Returns whether a hacked center has claimed `location` beyond the end of its public log.
+    fn is_private(&self, location: Location) -> bool {
+        self.run.faults.hacked_centers.contains(&location.log.center) && self.get_leaf_hashes(location, 1).is_none()
     }
 
     fn is_link_signed(&self, satellite: NodeId, signed: &SignedLink) -> bool {
@@ -117,7 +141,7 @@ impl Checker<'_> {
             .any(|keys| verify_statement(self.genesis_hash, domain, &statement, &keys.ed25519, &signed.signature))
     }
 
-    fn convert_to_unix_ms(&self, mission_ms: u64) -> u64 {
+    pub(super) fn convert_to_unix_ms(&self, mission_ms: u64) -> u64 {
         self.run.genesis.mission_start_unix_ms + (mission_ms as f64 / self.run.speed) as u64
     }
 
@@ -132,7 +156,7 @@ impl Checker<'_> {
                 && unix_ms <= loss.end_ms.saturating_add(skew_ms)
         });
         let admits_loss = |link: &ChainLink| matches!(link.event, ChainEvent::Start { is_disk_current: false, disk_time } if (disk_time..=link.time).contains(&execution.time));
-        (is_declared || self.run.faults.wiped_satellites.contains(&node))
+        is_declared
             && self.list_control_entries().any(|(log, index, entry)| {
                 entry.get_link().is_some_and(|signed| admits_loss(&signed.link) && self.is_link_signed(node, signed))
                     && self.is_anchored(Location { log, index })
@@ -155,11 +179,6 @@ impl Checker<'_> {
                     }
                     continue;
                 }
-                Event::Reported { command, kind } => {
-                    let is_logged = commands.get(command).is_some_and(|facts| facts.outcomes.contains(kind));
-                    self.require(Rule::OutcomeIsLogged, is_logged, || format!("{command} was reported as {kind:?}"));
-                    continue;
-                }
                 Event::Acknowledged { content, acknowledgement } => (content, Some(acknowledgement.get_location())),
                 // The receipt may have reached a gateway on a losing branch, but not the recorder.
                 Event::Failed { content, is_definite: false, .. } => {
@@ -168,10 +187,11 @@ impl Checker<'_> {
                 }
                 _ => continue,
             };
-            if let Some((command, location)) = sent.get(content).zip(location)
-                && self.run.faults.may_have_orphans(location.log)
-            {
+            let Some((command, location)) = sent.get(content).zip(location) else { continue };
+            if self.run.faults.may_have_orphans(location.log) {
                 self.add_copy(commands, command, location, false);
+            } else {
+                commands.entry(command.order.compute_id()).or_default().receipt_us.get_or_insert(timed.time_us);
             }
         }
     }
@@ -223,8 +243,10 @@ impl Checker<'_> {
             facts.copies.iter().any(|copy| copy.is_authorized),
             describe_execution,
         );
+        let is_private = facts.copies.iter().any(|copy| self.is_private(copy.location));
+        self.add_count("executions on a private receipt", is_private.into());
         // Only outcomes are logged again after a fork.
-        if !facts.copies.iter().any(|copy| self.run.faults.may_have_orphans(copy.location.log)) {
+        if !is_private && !facts.copies.iter().any(|copy| self.run.faults.may_have_orphans(copy.location.log)) {
             self.require(Rule::UplinkIsLogged, facts.is_uplink_logged, describe_execution);
         }
         let is_hazardous = self.is_hazardous(order);
@@ -278,10 +300,7 @@ impl Checker<'_> {
                 facts.copies.iter().any(|copy| faults.may_have_orphans(copy.location.log))
                     || self.list_governance_actions().any(|(_, action)| *action == retirement)
             }
-            OutcomeKind::WrongIncarnation => {
-                faults.disk_losses.iter().any(|loss| loss.satellite == order.satellite)
-                    || faults.wiped_satellites.contains(&order.satellite)
-            }
+            OutcomeKind::WrongIncarnation => faults.disk_losses.iter().any(|loss| loss.satellite == order.satellite),
             _ => true,
         }
     }

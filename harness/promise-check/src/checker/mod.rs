@@ -1,6 +1,10 @@
 //! Judges what was observed in a run against each [`Rule`].
 
+mod bookings;
 mod commands;
+mod digests;
+mod gate;
+mod governance;
 mod history;
 mod reads;
 mod report;
@@ -16,7 +20,9 @@ pub use report::{Report, Rule};
 use crate::faults::Faults;
 use crate::node_log::NodeLog;
 use crate::record::{Head, Location, Record};
+use crate::station_log::{ScheduleUpdate, read_schedule_updates};
 use crate::store::{Audit, Fingerprint, StoredLog, StoredSubmission};
+use crate::tree::Tree;
 use anyhow::Context;
 use orbital_config::{ClockConfig, ConfigFile};
 use orbital_protocol::{Genesis, Hash, LogId, NodeId};
@@ -32,32 +38,41 @@ pub struct Observations {
     pub speed: f64,
     pub faults: Faults,
     pub records: Vec<Record>,
+    /// The records of the Python client.
+    pub python_records: Vec<Record>,
     /// One honest validator's copy of each log.
     pub logs: BTreeMap<LogId, StoredLog>,
     pub fingerprints: Vec<Fingerprint>,
     /// Each audit report, with the name of its file.
     pub audits: Vec<(String, Audit)>,
     pub nodes: BTreeMap<NodeId, NodeLog>,
+    pub schedule_updates: Vec<ScheduleUpdate>,
 }
 
 impl Observations {
-    /// Reads everything but the fingerprints, the audits and the faults. `stores` are data directories.
+    /// Reads everything but the Python records, the fingerprints, the audits and the faults. `stores` are data directories.
     pub fn read_files(cluster_directory: &Path, records: &[PathBuf], stores: &[PathBuf]) -> anyhow::Result<Self> {
         let genesis = orbital_config::read_genesis(&cluster_directory.join("genesis.json"))?;
-        let satellites = genesis.registry.committee.members.iter().map(|member| ("satellite", member.id));
-        let gateways = genesis.registry.centers.keys().map(|center| ("gateway", *center));
-        let read_node = |(role, node)| {
-            anyhow::Ok((node, NodeLog::read_directory(&cluster_directory.join(format!("{role}-{node}/logs")))?))
-        };
+        let records = read_in_parallel(records, Record::read_file)?;
         let logs = read_in_parallel(stores, StoredLog::read_logs)?.into_iter().flatten();
+        let logs: BTreeMap<_, _> = logs.map(|log| (log.id, log)).collect();
+        let mut nodes = BTreeMap::new();
+        for entry in std::fs::read_dir(cluster_directory)? {
+            let entry = entry?;
+            if let Some(("satellite" | "gateway", number)) = entry.file_name().to_string_lossy().split_once('-') {
+                nodes.insert(number.parse()?, NodeLog::read_directory(&entry.path().join("logs"))?);
+            }
+        }
         Ok(Self {
             speed: ClockConfig::read_file(&cluster_directory.join("clock.toml"))?.speed,
             faults: Faults::default(),
-            logs: logs.map(|log| (log.id, log)).collect(),
-            records: read_in_parallel(records, Record::read_file)?,
+            logs,
+            records,
+            python_records: Vec::new(),
             fingerprints: Vec::new(),
             audits: Vec::new(),
-            nodes: satellites.chain(gateways).map(read_node).collect::<Result<_, _>>()?,
+            nodes,
+            schedule_updates: read_schedule_updates(cluster_directory)?,
             genesis,
         })
     }
@@ -78,6 +93,8 @@ struct Checker<'a> {
     final_head: &'a Head,
     /// The first stored submission with each content.
     stored: HashMap<Hash, (LogId, &'a StoredSubmission)>,
+    /// Where each digest of [`StoredLog::packet_digests`] is.
+    digest_locations: HashMap<Hash, Vec<Location>>,
     report: Mutex<Report>,
 }
 
@@ -86,8 +103,15 @@ pub fn check_run(run: &Observations) -> anyhow::Result<Report> {
         run.records.iter().flat_map(Record::list_heads).map(|(_, head)| (head.position, head)).collect();
     let final_head = *heads.values().next_back().context("no record holds a root head")?;
     let genesis_hash = signatures::compute_genesis_hash(&run.genesis);
-    let mut checker =
-        Checker { run, genesis_hash, heads, final_head, stored: HashMap::new(), report: Mutex::default() };
+    let mut checker = Checker {
+        run,
+        genesis_hash,
+        heads,
+        final_head,
+        stored: HashMap::new(),
+        digest_locations: digests::index_digests(run),
+        report: Mutex::default(),
+    };
     checker.index_logs();
     let checker = &checker;
     std::thread::scope(|scope| {
@@ -98,10 +122,17 @@ pub fn check_run(run: &Observations) -> anyhow::Result<Report> {
             scope.spawn(|| checker.check_histories(record));
             scope.spawn(|| checker.check_services(record));
         }
+        for record in &run.python_records {
+            scope.spawn(|| checker.check_reads(record));
+            scope.spawn(|| checker.check_services(record));
+            scope.spawn(|| checker.check_writes(record));
+        }
         checker.check_stores();
         checker.check_mirrors();
         checker.check_audits();
         checker.check_revocations();
+        checker.check_governance();
+        checker.check_bookings();
         checker.check_root();
         checker.check_commands();
     });
@@ -124,7 +155,8 @@ impl Checker<'_> {
     }
 
     fn compute_root(&self, log: LogId, size: u64) -> Option<Hash> {
-        self.run.logs.get(&log)?.tree.compute_root(size)
+        // The last epoch of a retired center has no store.
+        self.run.logs.get(&log).map_or(&Tree::default(), |stored| &stored.tree).compute_root(size)
     }
 
     fn get_leaf_hashes(&self, start: Location, entry_count: u64) -> Option<&[Hash]> {

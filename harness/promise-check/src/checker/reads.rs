@@ -56,10 +56,13 @@ impl Checker<'_> {
             let is_winner = is_stored && self.is_anchored(location);
             let is_undecided = self.final_head.undecided_logs.contains(&location.log) && !self.is_anchored(location);
             let is_witnessed = proof.root_record.is_witnessed();
+            if is_witnessed {
+                self.check_witnessed_checkpoint(name, &proof.root_record.record.checkpoint);
+            }
             let (is_true, is_ruling) = match status {
                 EntryStatus::RootFinal => (is_winner || (is_undecided && is_witnessed), true),
                 EntryStatus::Orphaned => (may_have_orphans && !is_winner && (is_witnessed || !is_undecided), true),
-                EntryStatus::Contested => (has_forked, false),
+                EntryStatus::Contested => (has_forked || (may_have_orphans && self.was_undecided(location.log)), false),
                 _ => (has_forked || is_stored || (may_have_orphans && !self.is_anchored(location)), false),
             };
             self.require(Rule::StatusMatchesRoot, is_true, describe_read);

@@ -2,7 +2,7 @@
 
 use super::{Checker, Rule};
 use crate::record::{Answer, Event, Head, Record};
-use orbital_protocol::{EpochStatus, Hash, LogId};
+use orbital_protocol::{Checkpoint, EpochStatus, Hash, LogId};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MIN_CULPRIT_COUNT: usize = 3;
@@ -76,10 +76,31 @@ impl Checker<'_> {
         }
     }
 
+    /// Returns whether any head has left the tail of `log` undecided.
+    pub(super) fn was_undecided(&self, log: LogId) -> bool {
+        self.heads.values().any(|head| head.undecided_logs.contains(&log))
+    }
+
+    /// A witnessed checkpoint is root-final even if its block is abandoned, so no ruling may orphan a part of it.
+    pub(super) fn check_witnessed_checkpoint(&self, name: &str, checkpoint: &Checkpoint) {
+        let log = checkpoint.log;
+        let is_orphaned =
+            self.final_head.is_tail_orphaned(log) && self.final_head.get_anchor_size(log) < checkpoint.size;
+        let is_kept = !is_orphaned && self.compute_root(log, checkpoint.size) == Some(checkpoint.root);
+        self.require(Rule::WitnessedIsKept, is_kept, || format!("{name}: {checkpoint:?}"));
+    }
+
     fn check_forks(&self) {
         for (anchor, status) in &self.final_head.anchors {
             let log = anchor.log;
             let fork = self.run.faults.get_fork(anchor.log);
+            if !status.is_active() {
+                let is_decided = !self.final_head.undecided_logs.contains(&log);
+                self.require(Rule::TailIsDecided, is_decided, || {
+                    format!("the root has not ruled on the tail of {log}")
+                });
+                self.add_count("closed logs whose tail was undecided", self.was_undecided(log).into());
+            }
             let is_attributed = match (status, fork) {
                 (EpochStatus::Forked { culprits }, Some(fork)) => {
                     culprits.iter().collect::<BTreeSet<_>>().len() >= MIN_CULPRIT_COUNT

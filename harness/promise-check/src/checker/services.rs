@@ -1,9 +1,8 @@
-//! Rules about the search and the event stream of the HTTP API and about the mission gate.
+//! Rules about the search and the event stream of the HTTP API.
 
 use super::{Checker, Rule};
-use crate::record::{Event, Location, Record, Search};
+use crate::record::{Event, Location, Record, Search, WriteResult};
 use orbital_protocol::{Entry, NodeId};
-use std::collections::{HashMap, HashSet};
 
 impl Checker<'_> {
     pub(super) fn check_services(&self, record: &Record) {
@@ -47,6 +46,7 @@ impl Checker<'_> {
                 Event::Acknowledged { acknowledgement, .. } => {
                     last_acknowledged = last_acknowledged.max(Some(acknowledgement.get_location()))
                 }
+                Event::HttpWrite { result: WriteResult::Logged(location), .. } => last_acknowledged = Some(*location),
                 Event::Streamed(location) => streamed.push(*location),
                 Event::StreamRewound(first) => {
                     streamed.retain(|location| location.log != first.log || location < first)
@@ -72,41 +72,5 @@ impl Checker<'_> {
             format!("{}: first mismatch (actual, expected): {mismatch:?}; next expected: {omitted:?}", record.name)
         });
         self.add_count("streamed commands", streamed.len() as u64);
-    }
-
-    fn check_packets(&self, record: &Record, center: NodeId) {
-        let logs = self.run.logs.values();
-        let own_digests = HashSet::<_>::from_iter(record.events.iter().filter_map(|timed| match &timed.event {
-            Event::PacketSent(digest) => Some(digest),
-            _ => None,
-        }));
-        // A gate that has changed its center, or whose receipts were orphaned, logs digests again.
-        let may_repeat = logs.clone().any(|log| match log.id.center == center {
-            true => self.run.faults.may_have_orphans(log.id),
-            false => log.packet_digests.iter().any(|digest| own_digests.contains(digest)),
-        });
-        let mut logged_ranks = HashMap::<_, Vec<_>>::new();
-        for (rank, digest) in logs.flat_map(|log| &log.packet_digests).enumerate() {
-            logged_ranks.entry(digest).or_default().push(rank);
-        }
-        let name = &record.name;
-        let mut sent_digests = HashSet::new();
-        let mut previous_rank = None;
-        for timed in &record.events {
-            match &timed.event {
-                Event::PacketSent(digest) => drop(sent_digests.insert(digest)),
-                Event::PacketForwarded(digest) => {
-                    self.require(Rule::ForwardedWasSent, sent_digests.remove(digest), || format!("{name}: {digest}"));
-                    let ranks = logged_ranks.get(digest).map_or(&[][..], Vec::as_slice);
-                    self.add_count(format!("forwarded packets, logged {} times", ranks.len()), 1);
-                    let is_next = ranks.len() == 1 && ranks.first() > previous_rank;
-                    self.require(Rule::ForwardedIsLogged, is_next || (may_repeat && !ranks.is_empty()), || {
-                        format!("{name}: {digest} is logged at ranks {ranks:?}, after rank {previous_rank:?}")
-                    });
-                    previous_rank = ranks.first();
-                }
-                _ => {}
-            }
-        }
     }
 }

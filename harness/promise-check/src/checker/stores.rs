@@ -1,8 +1,9 @@
 //! Rules about the validators' final logs.
 
 use super::{Checker, Rule};
-use crate::record::{Event, Location};
-use orbital_protocol::{Checkpoint, Entry, GovernanceAction, LogId, MissionTime, NodeId, ValidatorId};
+use crate::record::Event;
+use crate::store::Audit;
+use orbital_protocol::{Checkpoint, Entry, LogId, MissionTime, NodeId, ValidatorId};
 use std::collections::{HashMap, HashSet};
 
 const VALIDATOR_COUNT: u8 = 7;
@@ -49,7 +50,7 @@ impl Checker<'_> {
 
     /// Every honest validator must hold each log up to the final anchor. Above it, only a forked log may differ.
     pub(super) fn check_stores(&self) {
-        for (anchor, _) in &self.final_head.anchors {
+        for (anchor, _) in self.final_head.anchors.iter().filter(|(anchor, _)| anchor.size > 0) {
             let fork = self.run.faults.get_fork(anchor.log);
             let validators = (1..=VALIDATOR_COUNT).map(ValidatorId);
             for validator in validators.filter(|number| fork.is_none_or(|fork| !fork.culprits.contains(number))) {
@@ -99,41 +100,28 @@ impl Checker<'_> {
                 may_differ || expected_root.is_none_or(|root| root == audited.root)
             });
             self.require(Rule::AuditAgrees, audit.is_intact && is_equal, || format!("{name}: {audit:?}"));
-        }
-    }
-
-    /// The log that holds a revocation has no submission of that principal from over `max_stall_ms` later.
-    pub(super) fn check_revocations(&self) {
-        let delay_ms = (self.run.faults.max_stall_ms as f64 * self.run.speed) as u64;
-        for (location, action) in self.list_governance_actions() {
-            let GovernanceAction::RevokePrincipal { id } = action else { continue };
-            let mut actions = self.list_governance_actions();
-            // A stored submission does not show which of a principal's keys signed it.
-            if actions
-                .any(|(_, other)| matches!(other, GovernanceAction::SetPrincipal { id: other, .. } if other == id))
-            {
-                continue;
+            if let Some(complete_until_ms) = audit.complete_until_ms {
+                self.check_backup(name, audit, complete_until_ms);
             }
-            let submissions = &self.run.logs[&location.log].submissions;
-            let revocation = submissions.iter().rfind(|submission| submission.first_index <= location.index);
-            let deadline = revocation.map(|submission| submission.time.add_ms(delay_ms));
-            let last = submissions.iter().rfind(|submission| submission.client == *id);
-            self.require(Rule::RevokedIsRefused, last.map(|submission| submission.time) <= deadline, || {
-                format!("{last:?} follows the revocation at {location:?}")
-            });
         }
     }
 
-    /// Returns the actions of all root-final operations, whether or not the root has applied them.
-    pub(super) fn list_governance_actions(&self) -> impl Iterator<Item = (Location, &GovernanceAction)> {
-        self.list_control_entries().flat_map(|(log, index, entry)| {
-            let location = Location { log, index };
-            let actions = match entry {
-                Entry::Governance(governance) if self.is_anchored(location) => &governance.operation.actions[..],
-                _ => &[],
-            };
-            actions.iter().map(move |action| (location, action))
-        })
+    fn check_backup(&self, name: &str, audit: &Audit, complete_until_ms: u64) {
+        let events = self.run.records.iter().flat_map(|record| &record.events);
+        let mut checkpoints = events.filter_map(|timed| match &timed.event {
+            Event::Acknowledged { acknowledgement, .. } if timed.time_us / 1000 < complete_until_ms => {
+                Some(acknowledgement.checkpoint)
+            }
+            _ => None,
+        });
+        let omitted = checkpoints.find(|checkpoint| {
+            audit.logs.iter().all(|audited| audited.log.center == checkpoint.log.center)
+                && !audit
+                    .logs
+                    .iter()
+                    .any(|audited| audited.log == checkpoint.log && audited.entry_count >= checkpoint.size)
+        });
+        self.require(Rule::BackupIsComplete, omitted.is_none(), || format!("{name} lacks {omitted:?}: {audit:?}"));
     }
 
     /// Returns the command, delivery, outcome and governance entries of all logs, orphaned ones included.

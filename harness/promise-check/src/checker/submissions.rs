@@ -67,7 +67,7 @@ impl Checker<'_> {
                 _ => {}
             }
         }
-        let is_finished = record.events.last().is_some_and(|timed| matches!(timed.event, Event::Finish));
+        let is_finished = record.is_finished();
         self.require(Rule::EverythingSettles, is_finished && pending.is_empty(), || {
             format!("{name}: {} submissions have no result; is_finished = {is_finished}", pending.len())
         });
@@ -89,17 +89,16 @@ impl Checker<'_> {
             (*stored_log, stored.first_index, stored.sequence, stored.time)
                 == (log, first.index, result.sequence, result.time)
         });
-        let destruction_ms = self.run.faults.get_destruction_ms(log);
-        if let Some(destruction_ms) = destruction_ms
-            && self.compute_root(log, result.checkpoint.size).is_none()
-        {
-            let is_recent = destruction_ms <= time_us / 1000 + MAX_LOSS_MS;
-            self.require(Rule::LossIsBounded, is_stored || (is_recent && !self.is_anchored(first)), describe_result);
+        let may_be_lost = self.may_be_lost(first, time_us);
+        let final_root = self.compute_root(log, result.checkpoint.size);
+        if self.run.faults.get_destruction_ms(log).is_some() && final_root.is_none() {
+            self.require(Rule::LossIsBounded, is_stored || may_be_lost, describe_result);
             self.add_count("acknowledged entries, lost", if is_stored { 0 } else { request.entry_count.into() });
-        } else if !self.run.faults.has_forked(log) {
-            self.require(Rule::AcknowledgedIsStored, is_stored, describe_result);
-            let is_same_tree = self.compute_root(log, result.checkpoint.size) == Some(result.checkpoint.root);
-            self.require(Rule::ReceiptMatchesLog, is_same_tree && last.index < result.checkpoint.size, describe_result);
+        } else {
+            let is_same_tree = final_root == Some(result.checkpoint.root) && last.index < result.checkpoint.size;
+            let has_lost_fork = self.run.faults.has_forked(log) && may_be_lost && !is_same_tree;
+            self.require(Rule::AcknowledgedIsStored, is_stored || has_lost_fork, describe_result);
+            self.require(Rule::ReceiptMatchesLog, is_same_tree || has_lost_fork, describe_result);
         }
         self.require(
             Rule::NoReceiptAgainstRoot,
@@ -109,6 +108,15 @@ impl Checker<'_> {
         self.require(Rule::EverythingSettles, self.final_head.has_ruled(last), describe_result);
         let status = if is_stored && self.is_anchored(last) { "root-final" } else { "not root-final" };
         self.add_count(format!("acknowledged entries, {status}"), request.entry_count.into());
+    }
+
+    /// Returns whether a declared fault can remove an entry from the final log that was acknowledged at `time_us`.
+    pub(super) fn may_be_lost(&self, location: Location, time_us: u64) -> bool {
+        let time_ms = time_us / 1000;
+        let faults = &self.run.faults;
+        let is_recent = |destruction_ms| destruction_ms <= time_ms + MAX_LOSS_MS;
+        faults.get_fork(location.log).is_some_and(|fork| fork.start_ms <= time_ms)
+            || (faults.get_destruction_ms(location.log).is_some_and(is_recent) && !self.is_anchored(location))
     }
 
     fn check_receipt(&self, name: &str, receipt: &Receipt) {
@@ -145,7 +153,11 @@ impl Checker<'_> {
         for timed in &record.events {
             let now_ms = timed.time_us / 1000;
             match &timed.event {
-                Event::Start { center: id } => (center, start_ms, progress_ms) = (*id, now_ms, now_ms),
+                Event::Start { center: id } => {
+                    center = *id;
+                    start_ms = now_ms;
+                    progress_ms = now_ms;
+                }
                 Event::Send(request) => drop(requests.insert(request.content, request)),
                 Event::Acknowledged { .. } | Event::Stop => {
                     let stall_ms = now_ms.saturating_sub(progress_ms);

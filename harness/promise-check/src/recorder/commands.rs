@@ -2,11 +2,12 @@
 
 use super::Recorder;
 use super::load::{Sender, create_telemetry};
-use crate::record::Event;
+use crate::record::{Event, Reported};
 use futures::StreamExt;
 use orbital_client::{ClientError, CommandReport, CommandStage, OrderOptions};
 use orbital_protocol::{BootId, CommandAction, CommandId, CommandOrder, Entry, SignedCommand};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ const ROUTINE_APID: u8 = 16;
 const HAZARDOUS_APID: u8 = 99;
 const HOUR_MS: u64 = 3_600_000;
 const VALIDITY_MS: u64 = 20 * 24 * HOUR_MS;
+const TIMED_TOLERANCE_MS: u64 = HOUR_MS / 2;
 const IMAGE_BYTES: usize = 6_000;
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_CONCURRENCY: usize = 8;
@@ -37,6 +39,10 @@ enum CommandKind {
     /// Hazardous, and cancelled at once.
     Cancelled,
     SoftwareLoad,
+    /// Hazardous, and waits on board for its time.
+    Timed,
+    /// Routine and timed. It is cancelled when the next of its kind is issued, by when it is usually on board.
+    CancelledOnBoard,
 }
 
 pub(super) struct Operator {
@@ -45,6 +51,7 @@ pub(super) struct Operator {
     approver: Sender,
     /// The commands that have the signatures that they need.
     authorized_commands: Mutex<Vec<CommandId>>,
+    next_cancellation: Mutex<Option<CommandOrder>>,
     answered_holds: Mutex<BTreeSet<(CommandId, BootId)>>,
 }
 
@@ -55,6 +62,7 @@ impl Operator {
             operator: Sender::open_submitter(recorder, &recorder.options.operator)?,
             approver: Sender::open_submitter(recorder, &recorder.options.approver)?,
             authorized_commands: Mutex::default(),
+            next_cancellation: Mutex::default(),
             answered_holds: Mutex::default(),
         })
     }
@@ -62,7 +70,18 @@ impl Operator {
     pub async fn issue_commands(&self) {
         use CommandKind::*;
         let [tolerant_chain, default_chain] = [Some(VALIDITY_MS), None].map(|tolerance_ms| Chained { tolerance_ms });
-        let kinds = [Hazardous, Routine, Unapproved, tolerant_chain, Repeated, Cancelled, SoftwareLoad, default_chain];
+        let kinds = [
+            Hazardous,
+            Routine,
+            Unapproved,
+            tolerant_chain,
+            Repeated,
+            Cancelled,
+            SoftwareLoad,
+            default_chain,
+            Timed,
+            CancelledOnBoard,
+        ];
         for kind in kinds.into_iter().cycle() {
             self.issue_command(kind).await;
             sleep(Duration::from_millis(self.recorder.options.command_interval_ms)).await;
@@ -79,7 +98,17 @@ impl Operator {
         let mut order = client.create_order(satellite, create_packet(HAZARDOUS_APID), options);
         let one_signer = [&self.operator];
         let two_signers = [&self.operator, &self.approver];
+        if matches!(kind, CommandKind::Timed | CommandKind::CancelledOnBoard) {
+            order.execute_at = Some(now.add_ms(self.recorder.options.timed_delay_s * 1000));
+            order.extensions.tolerance_ms = Some(TIMED_TOLERANCE_MS);
+        }
         match kind {
+            CommandKind::Timed => self.send_authorized(order, &two_signers),
+            CommandKind::CancelledOnBoard => {
+                order.action = create_packet(ROUTINE_APID);
+                let cancellation = self.next_cancellation.lock().replace(order.create_cancellation(rand::random()));
+                cancellation.into_iter().chain([order]).for_each(|order| self.send_authorized(order, &one_signer));
+            }
             CommandKind::Routine => {
                 self.send_authorized(CommandOrder { action: create_packet(ROUTINE_APID), ..order }, &one_signer);
             }
@@ -150,16 +179,39 @@ impl Operator {
         }
     }
 
+    /// Records the reports of random commands, and answers those that are held. It never returns.
+    pub async fn sample_reports(&self) {
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let command = self.authorized_commands.lock().choose(&mut rand::rng()).copied();
+            if let Some(command) = command {
+                self.record_report(command).await;
+            }
+        }
+    }
+
     /// Returns whether nothing more is to be expected of `command`.
     async fn record_report(&self, command: CommandId) -> bool {
+        let start_us = self.recorder.get_time_us();
+        let write_report = |stage, denies_execution| {
+            self.recorder.write_event(Event::Reported(Reported { command, start_us, stage, denies_execution }));
+        };
         match self.operator.get_client().get_command_report(self.recorder.options.center, command).await {
             Ok(report) => {
                 self.answer_hold(&report);
-                let kind = report.get_terminal_outcome();
-                kind.inspect(|&kind| self.recorder.write_event(Event::Reported { command, kind }));
-                kind.is_some() || report.stage == CommandStage::Orphaned
+                let outcome = report.get_terminal_outcome();
+                let may_have_run = match outcome {
+                    Some(kind) => kind.is_success() || kind.is_effect_unknown(),
+                    None => report.may_have_run(self.recorder.clock.get_time()),
+                };
+                write_report(Some(report.stage), report.is_terminal && !may_have_run);
+                outcome.is_some() || report.stage == CommandStage::Orphaned
             }
-            Err(error) => matches!(error, ClientError::CommandNotFound { .. }),
+            Err(ClientError::CommandNotFound { .. }) => {
+                write_report(None, false);
+                true
+            }
+            Err(_) => false,
         }
     }
 

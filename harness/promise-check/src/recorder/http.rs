@@ -3,6 +3,7 @@
 use super::{POLL_INTERVAL, Recorder, load::Sample};
 use crate::record::{Answer, Event, Location, SearchPage};
 use anyhow::Context;
+use orbital_contact_plan::Pass;
 use orbital_protocol::{AccessToken, EntryProof, Hash, LogId, NodeId};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::net::SocketAddr;
@@ -11,12 +12,14 @@ use std::time::Duration;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const STREAM_DURATION: Duration = Duration::from_secs(7);
+const BOOKING_INTERVAL: Duration = Duration::from_secs(3);
+const BOOKING_HORIZON_MS: u64 = 6 * 3_600_000;
 const TOKEN_VALIDITY: Duration = Duration::from_secs(12 * 3600);
 
 pub(super) struct HttpReader {
     client: reqwest::Client,
     center: NodeId,
-    center_url: String,
+    base_url: String,
     token: String,
 }
 
@@ -38,6 +41,23 @@ struct ListedEntry {
     position: String,
 }
 
+#[derive(Deserialize)]
+struct BookingResponse {
+    items: Vec<ListedBooking>,
+}
+
+#[derive(Deserialize)]
+struct ListedBooking {
+    #[serde(flatten)]
+    pass: Pass,
+    state: String,
+}
+
+fn parse_position(center: NodeId, position: &str) -> anyhow::Result<Location> {
+    let (epoch, index) = position.split_once(':').with_context(|| format!("invalid position {position}"))?;
+    Ok(Location { log: LogId { center, epoch: epoch.parse()? }, index: index.parse()? })
+}
+
 impl HttpReader {
     pub fn new(recorder: &Recorder, address: SocketAddr) -> anyhow::Result<Self> {
         let keys = recorder.read_keys("auditor")?;
@@ -47,13 +67,13 @@ impl HttpReader {
         Ok(Self {
             client: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
             center,
-            center_url: format!("http://{address}/v1/centers/{center}"),
+            base_url: format!("http://{address}/v1"),
             token: AccessToken::create(recorder.session.get_context(), &keys, principal, expiry_unix_s).to_string(),
         })
     }
 
     fn create_request(&self, path: &str) -> reqwest::RequestBuilder {
-        self.client.get(format!("{}/{path}", self.center_url)).bearer_auth(&self.token)
+        self.client.get(format!("{}/{path}", self.base_url)).bearer_auth(&self.token)
     }
 
     async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
@@ -63,7 +83,8 @@ impl HttpReader {
 
     pub async fn read_entry(&self, sample: &Sample) -> Answer {
         let Location { log, index } = sample.location;
-        match self.fetch_json(&format!("entries/{}:{index}?leaf_hash={}", log.epoch, sample.leaf_hash)).await {
+        let path = format!("centers/{}/entries/{}:{index}?leaf_hash={}", log.center, log.epoch, sample.leaf_hash);
+        match self.fetch_json(&path).await {
             Ok(EntryResponse { proof: Some(proof), .. }) => Answer::Proof(proof),
             Ok(EntryResponse { code, message, .. }) => match code.as_deref() {
                 Some("not-found") => Answer::Absent,
@@ -75,15 +96,22 @@ impl HttpReader {
         }
     }
 
-    pub async fn search_digest(&self, digest: Hash) -> anyhow::Result<SearchPage> {
-        let SearchResponse { items, is_complete } = self.fetch_json(&format!("entries?packet_digest={digest}")).await?;
-        let matches = items.iter().map(|item| self.parse_position(&item.position)).collect::<Result<_, _>>()?;
+    pub async fn search_digest(&self, center: NodeId, digest: Hash) -> anyhow::Result<SearchPage> {
+        let SearchResponse { items, is_complete } =
+            self.fetch_json(&format!("centers/{center}/entries?packet_digest={digest}")).await?;
+        let matches = items.iter().map(|item| parse_position(center, &item.position)).collect::<Result<_, _>>()?;
         Ok(SearchPage { matches, is_complete })
     }
 
-    fn parse_position(&self, position: &str) -> anyhow::Result<Location> {
-        let (epoch, index) = position.split_once(':').with_context(|| format!("invalid position {position}"))?;
-        Ok(Location { log: LogId { center: self.center, epoch: epoch.parse()? }, index: index.parse()? })
+    pub async fn record_bookings(self: Arc<Self>, recorder: Arc<Recorder>) {
+        loop {
+            let path = format!("bookings?to_ms={}", recorder.clock.get_time().add_ms(BOOKING_HORIZON_MS).0);
+            if let Ok(BookingResponse { items }) = self.fetch_json(&path).await {
+                let booked = items.into_iter().filter(|item| item.state == "booked");
+                recorder.write_event(Event::Bookings(booked.map(|item| item.pass).collect()));
+            }
+            tokio::time::sleep(BOOKING_INTERVAL).await;
+        }
     }
 
     /// Follows the center's command entries. Each stream ends after `STREAM_DURATION`, so that resumption is tested.
@@ -97,7 +125,8 @@ impl HttpReader {
     }
 
     async fn record_stream(&self, recorder: &Recorder, last_event_id: &mut Option<String>) -> anyhow::Result<()> {
-        let mut request = self.create_request("events?kind=command").timeout(STREAM_DURATION);
+        let mut request =
+            self.create_request(&format!("centers/{}/events?kind=command", self.center)).timeout(STREAM_DURATION);
         if let Some(id) = last_event_id {
             request = request.header("Last-Event-ID", id.as_str());
         }
@@ -111,10 +140,13 @@ impl HttpReader {
                 match (find_field("event:"), find_field("data:")) {
                     (Some("entry"), Some(data)) => {
                         let ListedEntry { position } = serde_json::from_str(data)?;
-                        recorder.write_event(Event::Streamed(self.parse_position(&position)?));
+                        recorder.write_event(Event::Streamed(parse_position(self.center, &position)?));
                     }
                     (Some("orphaned"), Some(data)) => {
-                        recorder.write_event(Event::StreamRewound(self.parse_position(serde_json::from_str(data)?)?));
+                        recorder.write_event(Event::StreamRewound(parse_position(
+                            self.center,
+                            serde_json::from_str(data)?,
+                        )?));
                     }
                     _ => {}
                 }

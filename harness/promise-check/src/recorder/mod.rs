@@ -11,7 +11,7 @@ use anyhow::Context;
 use futures::future::{OptionFuture, join_all};
 use orbital_client::{Client, Session, SessionOptions};
 use orbital_config::{ClientProfile, ConfigFile, MissionClock};
-use orbital_protocol::{NodeId, SecretKeys};
+use orbital_protocol::{Hash, NodeId, SecretKeys};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -54,6 +54,12 @@ pub struct RecorderOptions {
     /// The wall time between two commands.
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u64).range(1..))]
     pub command_interval_ms: u64,
+    /// The mission time from the issue of a timed command to its execution. It should let most reach their target.
+    #[arg(long, default_value_t = 8 * 3600)]
+    pub timed_delay_s: u64,
+    /// Send telemetry only.
+    #[arg(long)]
+    pub no_commands: bool,
     /// After the load, the longest wait for results, root finality and outcomes.
     #[arg(long, default_value_t = 300)]
     pub settle_timeout_s: u64,
@@ -81,6 +87,7 @@ struct Recorder {
     output: Mutex<std::io::Result<BufWriter<File>>>,
     load: Mutex<load::LoadState>,
     subscription_position: Mutex<Option<Location>>,
+    forwarded_digests: Mutex<Vec<Hash>>,
 }
 
 /// Runs the load until `stop_signal` resolves, then waits until the root has ruled on everything and reads it again.
@@ -104,8 +111,9 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     let mut tasks = JoinSet::new();
     tasks.spawn(record_heads(recorder.clone()));
     tasks.spawn(reads::follow_log(recorder.clone(), reader.clone()));
-    if let Some(reader) = http_reader {
-        tasks.spawn(reader.follow_commands(recorder.clone()));
+    if let Some(reader) = &http_reader {
+        tasks.spawn(reader.clone().follow_commands(recorder.clone()));
+        tasks.spawn(reader.clone().record_bookings(recorder.clone()));
     }
     for interface in &interfaces {
         tasks.spawn(reads::read_samples(recorder.clone(), interface.clone()));
@@ -113,7 +121,8 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     tasks.spawn(load::retry_samples(recorder.clone(), recorder.create_client("relay")?));
     tokio::select! {
         () = load::send_telemetry(&recorder, &senders) => {}
-        () = operator.issue_commands() => {}
+        () = operator.issue_commands(), if !options.no_commands => {}
+        () = operator.sample_reports() => {}
         Some(()) = OptionFuture::from(gate_socket.as_ref().zip(options.gate_input).map(exchange_packets)) => {}
         () = stop_signal => {}
     }
@@ -129,9 +138,13 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
     })
     .await;
     join_all(interfaces.iter().map(|interface| reads::read_all_samples(&recorder, interface))).await;
+    if let Some(reader) = &http_reader {
+        mission_gate::search_packets(&recorder, reader).await;
+    }
     reads::record_histories(&recorder, &reader).await;
     tasks.shutdown().await;
     let _ = timeout(Duration::from_secs(options.settle_timeout_s), recorder.wait_for_final_head()).await;
+    recorder.write_event(Event::Registry(Box::new((*recorder.session.get_head().state.registry).clone())));
     recorder.write_head();
     for ((center, validator), (_, reason)) in recorder.session.get_statistics().invalid_answers {
         recorder.write_event(Event::InvalidAnswers { center, validator: validator.0, reason });
@@ -166,6 +179,7 @@ impl Recorder {
             output: Mutex::new(Ok(BufWriter::new(file))),
             load: Mutex::default(),
             subscription_position: Mutex::default(),
+            forwarded_digests: Mutex::default(),
             options,
         })
     }
@@ -185,8 +199,10 @@ impl Recorder {
     fn write_event(&self, event: Event) {
         let mut output = self.output.lock();
         let Ok(file) = &mut *output else { return };
-        let result = serde_json::to_writer(&mut *file, &TimedEvent { time_us: self.get_time_us(), event });
-        if let Err(error) = result.map_err(std::io::Error::from).and_then(|()| file.write_all(b"\n")) {
+        let mut line = serde_json::to_vec(&TimedEvent { time_us: self.get_time_us(), event }).expect("events are JSON");
+        line.push(b'\n');
+        // One call per line, so that the record of a killed recorder ends with a whole line.
+        if let Err(error) = file.write_all(&line) {
             *output = Err(error);
         }
     }

@@ -44,7 +44,7 @@ async fn read_sample(recorder: &Recorder, interface: &Interface, sample: &Sample
     let location = sample.location;
     let leaf_hash = sample.leaf_hash;
     if let (Interface::Http(reader), Some(digest)) = (interface, sample.packet_digest) {
-        let result = reader.search_digest(digest).await.map_err(|error| format!("{error:#}"));
+        let result = reader.search_digest(location.log.center, digest).await.map_err(|error| format!("{error:#}"));
         recorder.write_event(Event::Search(Box::new(Search { location, leaf_hash, is_last, result })));
     }
     let start_us = recorder.get_time_us();
