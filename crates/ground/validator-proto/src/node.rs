@@ -69,6 +69,10 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
 
     pub fn set_time(&mut self, clocks: Clocks) {
         assert!(clocks.lease_time >= self.clocks.lease_time, "lease_time stepped back to {:?}", clocks.lease_time);
+        // A clock that was ahead has expired commands, and has set the next anchor's deadline far ahead.
+        if clocks.mission_time < self.clocks.mission_time {
+            self.epochs.values_mut().for_each(|epoch| epoch.schedule_finality_job(clocks.monotonic_time));
+        }
         self.clocks = clocks;
         self.epochs.values_mut().flat_map(Epoch::get_consensus).for_each(|consensus| consensus.set_time(clocks));
     }

@@ -80,6 +80,9 @@ impl Finality {
     /// Signs the next anchor if it is due, or signs again if no quorum has formed.
     pub fn handle_timeout(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
         self.follow_clock(now);
+        if self.commands.has_premature_expiry(now) {
+            self.release_commands(view, now)?;
+        }
         if self.round.is_none() {
             self.plan_round(view)?;
         }

@@ -215,9 +215,7 @@ impl Finality {
         }
         if self.branch_status == BranchStatus::Behind {
             self.compare_with_root(view, now)?;
-        } else if control_leaves.first().is_some_and(|(index, _)| *index < prover.get_root_final_size())
-            || self.commands.has_premature_expiry(now)
-        {
+        } else if control_leaves.first().is_some_and(|(index, _)| *index < prover.get_root_final_size()) {
             self.release_commands(view, now)?;
         }
         self.match_witnessed_anchor(view, now)?;

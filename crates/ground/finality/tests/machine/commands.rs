@@ -53,7 +53,7 @@ fn resume_delivery_once_clock_that_was_ahead_is_corrected() {
     branch.commit_action(300_000, "clock ahead");
     branch.receive_snapshot(&branch.finalize_anchors(&genesis));
     branch.gateway_messages.clear();
-    branch.commit_action(60, "clock corrected");
+    branch.apply_input(|machine, log, _| machine.handle_timeout(log, MissionTime::from_seconds(60)));
     assert_eq!(list_classes(&branch, &branch.gateway_messages, &genesis), [CommandClass::Routine]);
 }
 

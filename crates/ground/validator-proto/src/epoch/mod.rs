@@ -511,7 +511,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         let _queue_full = self.queue_finality_input(Origin::Local, input);
     }
 
-    fn schedule_finality_job(&mut self, time: Duration) {
+    pub fn schedule_finality_job(&mut self, time: Duration) {
         let deadline = &mut self.finality_deadline.monotonic_time;
         *deadline = Some(deadline.map_or(time, |earlier| earlier.min(time)));
     }
