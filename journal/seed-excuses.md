@@ -105,7 +105,7 @@ fleet test instead.
 
 ## The first 10,020 seeds
 
-At ff9667d2, 35 failed and 9 had no verdict after 130 s. Later runs added 13 of 4,000 and 4 of 10,000. A run is chaotic: any change to a
+At ff9667d2, 35 failed and 9 had no verdict after 130 s. Later runs added 13 of 4,000, 4 of 10,000 and 2 of 1,000. A run is chaotic: any change to a
 node's messages changes the later draws, so a seed that passes again proves little, and each full run is a new sample. The gate's and
 the root's faults are in their own entries. These are the others:
 
@@ -117,16 +117,18 @@ the root's faults are in their own entries. These are the others:
 | 6202 | A confirmation took a day | An idle submitter signed for a closed epoch | It leaves the epoch with the head that closes it |
 | 775 | A validator never stored the anchored branch | It retried the repair of a span of its losing branch, ahead of the rollback | Every failed repair yields a turn, and a rollback ends it |
 | 5973 | A root-final burn was never uplinked | Validators missed its anchor, met a private one, and later fetched the older head only for reads | That head releases commands too |
+| 10819 | A late start | A center's clock had been ahead. Its idle validators noticed the correction only at the next commit | A step back runs their timers |
 | 1241, 3628 | No verdict | After a fork, each message made a replica walk the other branch 64 times | Conflicting blocks are marked |
 | 1255, 2878, 3644, 8843 | P5 | Harness: forged blocks reached satellites without a contact | They arrive with the next uplink. Claims occur in 8.4% of the seeds, against 8.3% |
 | 2631, 9086 | A missed successor | Harness: after a rejoin it named a predecessor that nobody had issued | It names the issued order |
 | 901 | The root halts after a readmission | Intact satellites were locked on two branches above the uncertified base | Harness: operators redraft with `--discard-uncertified`, as the runbook says. A voting rule could avoid that day: claims on an ancestor of the lock's block |
 
-Three checks were wrong, and accept more now:
+Four checks were wrong, and accept more now:
 
 | Seeds | Check | Why no design could pass it |
 |---|---|---|
 | 4095, 7126 | A hold that one rule excused by the center's slow clock was a late start to another | See the table of excuses. Both rules now use the logged time, which is narrower than "any slow clock" |
+| 10573 | The same, for a second start before any pass had followed an old disk | Only a peer can date a start, and no uptime spans an outage |
 | 6202 | The deadline of a released command ignored the time of its hold | Operators decide that time. The check failed only between a release and its root finality |
 | 4374, 6894 | "The root never ruled" read the command's status, in which `accepted` hides `orphaned` | The root had ruled |
 

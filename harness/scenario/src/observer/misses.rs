@@ -52,12 +52,21 @@ impl Observer {
     fn may_lack_record(&self, index: usize, record: &OrderRecord, time: MissionTime) -> bool {
         let satellite = self.scenario.commands[index].satellite;
         let Some(first_start) = self.find_old_disk_start(satellite, time) else { return false };
-        // Only a pass tells the gate when it started, so the disk counts as old at each start before that.
-        let first_pass = self.list_usable_passes(satellite).iter().find(|pass| pass.start >= first_start);
-        let last_start = self.find_boot_time(satellite, first_pass.map_or(time, |pass| pass.start.min(time)));
+        let last_start = self.find_last_unconfirmed_start(satellite, first_start, time);
         self.find_creation_time(index, record) <= last_start.add_ms(self.get_transit_ms())
             || self.list_conditions(first_start, time).iter().any(|state| state.get_clock_offset_ms(satellite) > 0)
             || self.list_contacts(satellite, first_start, time).any(|contact| self.may_report_wrong_time(contact))
+    }
+
+    /// Only a pass tells the gate when it started, so a disk that is old at `first_start` stays old at each start before that.
+    fn find_last_unconfirmed_start(
+        &self,
+        satellite: NodeId,
+        first_start: MissionTime,
+        time: MissionTime,
+    ) -> MissionTime {
+        let first_pass = self.list_usable_passes(satellite).iter().find(|pass| pass.start >= first_start);
+        self.find_boot_time(satellite, first_pass.map_or(time, |pass| pass.start.min(time)))
     }
 
     /// Returns the earlier of the times at which the operator's clock and the center's show the command with `index`. The
@@ -172,6 +181,7 @@ impl Observer {
             && (self.has_caught_up(index, record, boot_time, time)
                 || (!fell_due_before_boot && self.has_plausible_clock(satellite, boot_time)))
             && (self.find_old_disk_start(satellite, time))
+                .map(|start| self.find_last_unconfirmed_start(satellite, start, time))
                 .is_none_or(|start| start < self.find_creation_time(index, record) || is_confirmed_since(start))
             && self.can_know_time(satellite, time)
     }
