@@ -29,6 +29,7 @@ were not measured with it.
 | | [mirrors](mirrors.md) | Every validator of the next center pulls the log, with one transfer protocol |
 | | [source-rotation](source-rotation.md) | Sources take turns whose time only verified data refills |
 | | [wan-replication](wan-replication.md) | One validator at a time fetches over the WAN, with a window, and its peers copy from it |
+| | [mirror-lag](mirror-lag.md) | Each receipt is requested at once, and the next owners repeat only what is late |
 | | [mirrored-anchors](mirrored-anchors.md) | A share waits for the mirror; a start asks mirrors and gateways whether the disks are old |
 | | [backup-and-audit](backup-and-audit.md) | A backup ends with its own audit, and no signature stays unchecked |
 | Root | [cumulative-votes](cumulative-votes.md) | A vote counts for its ancestors |

@@ -51,7 +51,7 @@ cores. The sequencer also makes seven times as many blocks (414 against 57 in th
 The demo took 153 s on 2 cores that other jobs also used, and 46 s at speed 900 on all cores.
 
 Three idle runs of `short` at `45b89ec` held 119,995 entries/s. In each, all 300 commands were accepted by their targets, with no
-violation and no wait below the floor. [Performance](../docs/performance.md#real-processes) has their figures.
+violation and no wait below the floor.
 
 ## What the runs found
 
@@ -105,7 +105,7 @@ Wrong guess: disk syncs. On 8 cores the waits were 7.16 / 8.75 h on disk and 8.4
 ## The same run at three speeds
 
 To separate the clock from the rest, one scenario with witness votes ran in the simulator and at three speeds, without a workload
-([the figures](../docs/performance.md#real-processes)). Each of its 120 burns was compared with itself in the simulator:
+on one machine. The mean excess was 0.5, 3.3 and 11.5 min. Each of its 120 burns was compared with itself in the simulator:
 
 | Speed | Burns within 2 min | Their mean excess | The same in wall time | Other burns | Their summed excess | The worst |
 |---|---|---|---|---|---|---|
@@ -121,3 +121,47 @@ the speed is under half a minute on average. The runs say nothing about load or 
 The `combined` case with the planner service agrees (`walker`, one seed, speed 600). The passes that the service booked allow a p99 of
 1.95 h, against 1.93 h for the simulator's, and no booking broke a constraint. The measured p99 was 2.17 h: 0.312 of the baseline's
 two-phase floor, against 0.277. That is the excess of this speed, and it misses the target of 0.30. A run at 120 takes 48 minutes, and was not made.
+
+## Runs on many machines
+
+The testbed starts only the satellites and the emulator, and its clients reach centers that others have started. Its machine has no delay to any
+site, so it stands for each site's antenna and operators, and one observer still sees every client and execution. A testbed per machine would have needed
+its observations merged, and would have died in a real power loss.
+
+A first run at 24 centers gave a ratio of 1.24: starting 301 satellites on 8 cores took 30 s, and the first burns were submitted 37 mission minutes late. Such a start is now an error,
+and satellites that get no command may run elsewhere. Of the three planned runs without faults at six centers, two were made.
+
+## Every minute of the excess
+
+A temporary patch logged each burn's receipt, anchor, block and votes, in the simulator too. The simulator then ran again, with each submission postponed by that burn's real delay
+until its block. Mean mission seconds over the simulator's, one run each:
+
+| Run | Speed | Receipt | Anchor | Block | Sum | Excess of the postponed simulation | Rest | Whole excess |
+|---|---|---|---|---|---|---|---|---|
+| 6 centers, full load | 120 | 3 | 72 | 45 | 119 | 220 | 38 | 258 |
+| The same | 120 | 3 | 66 | 49 | 118 | 229 | 28 | 257 |
+| 24 centers, full load | 120 | 3 | 62 | 50 | 115 | 109 | 100 | 209 |
+| 6 centers, 200 entries/s, 120 ms | 120 | 1 | 46 | 51 | 98 | 196 | 55 | 252 |
+| The same | 240 | 4 | 95 | 99 | 198 | 328 | 118 | 446 |
+| One 8-core machine, two clusters at once, no load | 120 | 9 | 23 | 12 | 44 | 83 | 85 | 169 |
+| The same | 300 | 22 | 86 | 32 | 139 | 270 | 376 | 646 |
+| The same | 600 | 61 | 241 | 125 | 427 | 577 | 2,118 | 2,695 |
+
+- **The anchor waits 0.4 to 0.6 s of wall time for the mirror.** Without mirrors that column is 5 at 24 centers.
+- **The block takes 0.4 s,** for the sequencer's messages over the WAN.
+- **A later block costs nothing or a whole gap between passes.** On average that equals the delay, as at 24 centers. The six centers have about 16 distinct times of finality, and one
+  gap of 57 minutes.
+- **The rest is the pass of the last vote:** the satellite verifies the blocks, the gateway the vote, and the client reads the proof.
+
+Each column doubles with the speed, so nothing measurable remains at speed 1, and there was nothing to fix. Wrong guess: the sequencer's timeout of 250 ms of wall time, which is
+about one commit on this WAN. With 1 s, which the run at 240 also had, the block column was 49 instead of 51, with 3 views instead of 4.
+
+**Why the excess grows faster than the speed.** The work per mission hour is fixed, so the machine's load rises with the speed, and each step takes more wall time too: 0.37, 0.46 and 0.71 s until the
+block. Then comes a threshold. A satellite's first vote reached the ground 33, 115 and 193 s into its pass at the median, against 13 in the simulator, and after 164, 452 and 555 s at worst. A pass lasts about 480 s. At 600,
+two of 33 passes returned no vote, and four a vote for a block that was 18 minutes or more out of date. Each such pass postpones the quorum of every open burn to the next satellite.
+
+## The demo run that took 4:02
+
+In run 10 of [expediting](expediting.md), the proof came 7 minutes after the vote of the satellite that was to relay it in the same 8-minute pass. The burn then reached its target by a later
+pass, 88 minutes after the booked one. At speed 240 those 7 minutes are 1.75 s, on a machine that was shared with other jobs. On the shared machine above, the step from the last vote to the client's proof
+took up to 1.3 s at speed 300 and 2.0 s at 600, against at most 0.2 s with a machine per validator. So it is the same threshold. That is an inference: the run's logs were not kept, and its fast path is deleted.

@@ -1,6 +1,6 @@
 //! Prints the statuses of one center's validators twice a second, as a JSON line: `watch_mirrors CLUSTER CENTER`.
 //!
-//! It contacts no other center, so it adds no WAN traffic. `tools/benchmark_mirrors.py` runs it.
+//! It contacts no other center, so it adds no WAN traffic. `tools/benchmark_wan.py` runs it.
 
 use anyhow::bail;
 use orbital_client::{Session, SessionOptions};
