@@ -58,7 +58,10 @@ the 36.9 s divide as follows:
 | An idle link in between, where the rate is 76 Mbit/s | about 5.5 s |
 
 A source carries one request at a time, so a connection that recovers from a loss holds up its source. And the requests of a job leave only when the job has verified all
-its chunks, at about 35 ms each. Two requests per source would hide both.
+its chunks, at about 35 ms each. Two requests per source should hide both; that is not built.
+
+Wrong guess: that ending a job after one write would help (the commit "End a transfer job after one write", which the next one removes). Between two namespaces on a busy machine, three backlogs took
+21.5, 20.9 and 21.5 s with it, and 20.9, 20.2 and 19.5 s without.
 
 ## Receipts at 24 centers miss theirs
 

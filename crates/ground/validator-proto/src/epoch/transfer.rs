@@ -8,7 +8,7 @@ use orbital_ledger::AppendedBatch;
 use orbital_merkle::{CompactRange, SourceError};
 use orbital_protocol::*;
 use orbital_transfer::*;
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// A peer may learn the ruling, or fetch the winner, a little later. That is no reason for an alert.
 const ALERT_DELAY: Duration = Duration::from_secs(1);
@@ -73,7 +73,6 @@ pub(crate) struct TransferStage<Log: EpochLog> {
     /// When to report that the log lacks the anchor of its closed epoch.
     alert_at: Option<Duration>,
     has_write_failed: bool,
-    queued_inputs: VecDeque<TransferInput<Log>>,
     events: Vec<TransferEvent<Log::Reader>>,
 }
 
@@ -97,7 +96,6 @@ impl<Log: EpochLog> TransferStage<Log> {
             is_ruling_durable: false,
             alert_at: None,
             has_write_failed: false,
-            queued_inputs: VecDeque::new(),
             events: Vec::new(),
         }
     }
@@ -124,25 +122,7 @@ impl<Log: EpochLog> TransferStage<Log> {
         sources
     }
 
-    /// Stops after a write, since the job's requests are sent only when it ends. The next job is then due at once.
-    fn handle_queued_inputs(&mut self, now: Duration, epoch: &EpochView<Log::Reader>) {
-        while let Some(input) = self.queued_inputs.pop_front() {
-            match input {
-                TransferInput::Writer(writer) => self.writer = Some(writer),
-                TransferInput::Reply(source, reply) => self.machine.handle_reply(now, &self.reader, source, reply),
-                TransferInput::StartMirrorSurvey => self.machine.start_mirror_survey(now),
-                TransferInput::Damage { start, end } => self.machine.handle_damage(now, start, end),
-            }
-            let has_write = self.apply_effects(now, epoch);
-            if has_write && !self.queued_inputs.is_empty() {
-                return;
-            }
-        }
-        self.apply_effects(now, epoch);
-    }
-
-    /// Returns whether the effects had a write.
-    fn apply_effects(&mut self, now: Duration, epoch: &EpochView<Log::Reader>) -> bool {
+    fn apply_effects(&mut self, now: Duration, epoch: &EpochView<Log::Reader>) {
         let effects = self.machine.poll_effects(now, &self.reader);
         let log = epoch.log;
         for (source, request) in effects.requests {
@@ -150,7 +130,6 @@ impl<Log: EpochLog> TransferStage<Log> {
         }
         // The receipt is for the branch before the write.
         self.events.extend(effects.receipt.map(TransferEvent::Receipt));
-        let has_write = effects.write.is_some();
         if let Some(write) = effects.write {
             let result = self.apply_write(epoch, write);
             if let Err(error) = &result {
@@ -172,7 +151,6 @@ impl<Log: EpochLog> TransferStage<Log> {
         if let Some(error) = effects.local_error {
             tracing::warn!(%log, %error, "cannot read the log for a transfer");
         }
-        has_write
     }
 
     fn apply_write(&mut self, epoch: &EpochView<Log::Reader>, write: LogWrite) -> Result<(), SourceError> {
@@ -253,14 +231,19 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
         self.machine.handle_catch_up_target(now, size, target);
         self.machine.handle_due_anchor(now, due_anchor_size);
-        for input in inputs {
+        // A reply that was queued before the writer is handled under the newer head too.
+        let (writers, others): (Vec<_>, _) =
+            inputs.into_iter().partition(|input| matches!(input, TransferInput::Writer(_)));
+        for input in writers.into_iter().chain(others) {
             match input {
-                // A reply that was queued before the writer is handled under the newer head too.
-                TransferInput::Writer(_) => self.queued_inputs.push_front(input),
-                _ => self.queued_inputs.push_back(input),
+                TransferInput::Writer(writer) => self.writer = Some(writer),
+                TransferInput::Reply(source, reply) => self.machine.handle_reply(now, &self.reader, source, reply),
+                TransferInput::StartMirrorSurvey => self.machine.start_mirror_survey(now),
+                TransferInput::Damage { start, end } => self.machine.handle_damage(now, start, end),
             }
+            self.apply_effects(now, &epoch);
         }
-        self.handle_queued_inputs(now, &epoch);
+        self.apply_effects(now, &epoch);
         if self.machine.holds_anchor() {
             self.events.push(TransferEvent::MatchingHead(epoch.get_head().clone()));
         }
