@@ -130,7 +130,9 @@ pub async fn run_recorder(options: RecorderOptions, stop_signal: impl Future<Out
 
     // What is still missing after the timeout is the checker's concern.
     let _ = timeout(Duration::from_secs(options.settle_timeout_s), async {
-        recorder.wait_until_settled().await;
+        while recorder.load.lock().pending_count > 0 {
+            sleep(POLL_INTERVAL).await;
+        }
         operator.record_reports().await;
         // The root's ruling on this entry covers the outcomes that precede it.
         senders[0].send_entries(vec![load::create_telemetry()], recorder.get_time_us());
