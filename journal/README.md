@@ -19,6 +19,7 @@ were not measured with it.
 | | [leader-progress](leader-progress.md) | One time limit for the leader, from probes that two faulty validators cannot slow |
 | | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
 | | [ground-throughput](ground-throughput.md) | Why two validators fell behind at saturation, and the removal of the block pacer |
+| | [ground-bottlenecks](ground-bottlenecks.md) | The roofline of seven machines, whole turns, and why cheaper signatures would not reach the target |
 | | [ground-peers](ground-peers.md) | Latency and throughput against etcd and a BFT peer on seven machines |
 | | [validator-machine](validator-machine.md) | One validator for the process and the simulator, and the mutants that its seeds catch |
 | | [anchors](anchors.md) | Compact ranges, anchor sizes that follow from the log, and one tree per epoch |

@@ -9,8 +9,8 @@ A temporary build logged, per validator and second: the send window, the time fr
 and the count and duration of jobs, syncs and probes. "Seven machines" are virtual, on a tunneled network without a cap. Runs there last 5 or 6 s, and
 `saturation` has 20 burns/s. Runs that explored a variant verified every receipt, and skipped the comparison of the seven logs.
 
-[Performance](../docs/performance.md#full-load-on-seven-machines) compares the result with `10e8ad4`. `unbatched` was 3 to 9% slower in all three pairs. That build also
-had the release's other changes, and the cause was not isolated.
+The result was 1,836,000 entries/s in `saturation` against 1,698,000 at `10e8ad4`, and 67,000 against 70,000 in `unbatched`, which was 3 to 9% slower in all three pairs.
+The [second round](ground-bottlenecks.md) continues from there.
 
 ## Roofline
 

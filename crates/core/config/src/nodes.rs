@@ -77,7 +77,7 @@ pub struct ValidatorConfig {
     #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
     pub scrub_bytes_per_s: NonZeroU64,
     /// Replaces the 30 ms within which disseminated submissions should commit. Where a round trip between validators
-    /// takes 2 ms, 40 raises the throughput by 10 to 20% and a command's latency at full load by 10 ms. On a faster
+    /// takes 2 ms, 40 raises the throughput by 6 to 13% and a command's latency at full load by 13 ms. On a faster
     /// network it raises only the latency. See `journal/ground-throughput.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_latency_ms: Option<u64>,
