@@ -71,6 +71,10 @@ submissions, so parts never merged again. A block had 43 runs, and has 25 with w
 Whole turns have two limits. A burst above twice its size kept a minimal window from ever opening, which `open_window_although_network_is_slower_than_target_latency` caught.
 And extending bursts by large submissions lowered `capped` to 617, 627 and 630, against 672 to 681 at `10e8ad4`.
 
+That series ran on a quiet host, before the second limit was added. It gave 115 to 118 against 105 to 110 in `unbatched`, 2,401 to 2,518 against 2,511 to 2,714 in `saturation`,
+and a p99 of 8.2 to 8.3 against 7.4 to 8.5 ms in `nominal`, and of 26 to 30 against 26 to 74 ms in `six-centers`. On fresh virtual machines, the first run was the slowest or nearly so;
+the final series' warm-up gave 1,404 in `saturation`.
+
 ## Designs that were not built
 
 | Design | Why not |
