@@ -81,7 +81,7 @@ the gate's process, and the socket held half a second. With Linux's default `rme
 
 | Loss | Chosen | Rejected |
 |---|---|---|
-| The kernel drops datagrams | A thread per port that only reads, 64 MiB behind it, and a socket buffer of 32 MiB | Reading in the gate's task, which also prints, signs and waits for the outbox's lock |
+| The kernel drops datagrams | One thread that only reads, 64 MiB behind each port, and a socket buffer of 32 MiB | Reading in the gate's task, which also prints, signs and waits for the outbox's lock. A thread per port, which the latency figures above had: at a load average over 100 the crash test lost two commands that were sent before telemetry that the gate had passed on |
 | Nobody counts those drops | The socket's row in `/proc/net/udp`, every second and at the stop | `SO_RXQ_OVFL` reports a drop only with the next datagram, so the end of a pass stays silent. `SO_MEMINFO` needs `unsafe`. |
 | SIGTERM discards unread input | The socket connects to itself, so the kernel refuses new datagrams and keeps the buffered ones. TCP is read until it pauses. | Reading until the buffer is empty never ends under load |
 | A consumer is cut off after 4,096 packets, and packets without one vanish | 64 MiB per consumer, and a count | Storing packets for an absent consumer: it would show old telemetry as current |

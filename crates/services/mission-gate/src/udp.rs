@@ -5,11 +5,13 @@ use crate::config::is_host_allowed;
 use crate::failures::FailureCounter;
 use anyhow::Context;
 use bytes::Bytes;
-use rustix::net::{RecvFlags, Shutdown, sockopt};
+use rustix::net::{Shutdown, sockopt};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::sync::LazyLock;
+use tokio::io::Interest;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
 
 pub(crate) const MAX_DATAGRAM_SIZE: usize = 65_536;
@@ -19,10 +21,16 @@ const SOCKET_BUFFER_SIZE: usize = 32 << 20;
 const INODE_COLUMN: usize = 9;
 const DROP_COUNT_COLUMN: usize = 12;
 
+/// One thread reads all inputs, so that telemetry never overtakes a command whose own thread is not scheduled.
+static READER_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("udp-input").enable_io().build();
+    runtime.expect("cannot start the thread that reads UDP inputs")
+});
+
 type Datagram = (Bytes, SocketAddr);
 
 pub(crate) struct UdpInput {
-    socket: Arc<UdpSocket>,
+    socket: UdpSocket,
     datagrams: Mutex<PacketReceiver<Datagram>>,
     /// Its key in the result of [`read_drop_counts`].
     pub inode: u64,
@@ -30,7 +38,7 @@ pub(crate) struct UdpInput {
 
 impl UdpInput {
     pub fn bind_socket(address: SocketAddr, allowed_hosts: &[IpAddr]) -> anyhow::Result<Self> {
-        let socket = Arc::new(UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?);
+        let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?;
         // Only `CAP_NET_ADMIN` may exceed `net.core.rmem_max`.
         if sockopt::set_socket_recv_buffer_size_force(&socket, SOCKET_BUFFER_SIZE).is_err() {
             sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
@@ -45,10 +53,11 @@ impl UdpInput {
         }
         let (sender, receiver) = create_channel();
         let input =
-            Self { inode: rustix::fs::fstat(&socket)?.st_ino, socket: socket.clone(), datagrams: receiver.into() };
-        let allowed_hosts = allowed_hosts.to_vec();
-        let builder = std::thread::Builder::new().name("udp-input".into());
-        builder.spawn(move || read_datagrams(&socket, &allowed_hosts, &sender))?;
+            Self { inode: rustix::fs::fstat(&socket)?.st_ino, socket: socket.try_clone()?, datagrams: receiver.into() };
+        socket.set_nonblocking(true)?;
+        let _runtime_context = READER_RUNTIME.enter();
+        let socket = tokio::net::UdpSocket::from_std(socket)?;
+        tokio::spawn(read_datagrams(socket, allowed_hosts.to_vec(), sender));
         Ok(input)
     }
 
@@ -78,26 +87,29 @@ impl Drop for UdpInput {
     }
 }
 
-fn read_datagrams(socket: &UdpSocket, allowed_hosts: &[IpAddr], sender: &PacketSender<Datagram>) {
+async fn read_datagrams(socket: tokio::net::UdpSocket, allowed_hosts: Vec<IpAddr>, sender: PacketSender<Datagram>) {
     let mut buffer = vec![0; MAX_DATAGRAM_SIZE];
     let mut failures = FailureCounter::default();
-    loop {
-        match rustix::net::recvfrom(socket, &mut buffer[..], RecvFlags::empty()) {
-            Ok((size, _, Some(source))) => {
-                let source = SocketAddr::try_from(source).expect("an IP socket receives from IP addresses");
-                if !is_host_allowed(allowed_hosts, source) {
+    while let Ok(readiness) = socket.ready(Interest::READABLE).await {
+        // A flood at one input must not starve the others.
+        tokio::task::consume_budget().await;
+        match socket.try_recv_from(&mut buffer) {
+            Ok((size, source)) => {
+                if !is_host_allowed(&allowed_hosts, source) {
                     failures.report_failure(format_args!("refused {source}, which is not in allowed_hosts"));
                     continue;
                 }
                 // While the channel is full, the kernel drops datagrams and counts them.
                 let datagram = (Bytes::copy_from_slice(&buffer[..size]), source);
-                if !futures::executor::block_on(sender.send_message(size, datagram)) {
+                if !sender.send_message(size, datagram).await {
                     return;
                 }
             }
-            // The socket is shut down, and its buffer is empty.
-            Ok((.., None)) => return,
-            Err(rustix::io::Errno::INTR) => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                if readiness.is_read_closed() {
+                    return;
+                }
+            }
             Err(error) => failures.report_failure(format_args!("cannot receive a datagram: {error}")),
         }
     }
