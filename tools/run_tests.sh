@@ -10,5 +10,5 @@ command -v cargo-nextest >/dev/null || cargo install --locked --root target/tool
 cargo nextest run --locked --workspace --status-level slow
 cargo test --locked --workspace --doc --quiet
 tools/set_up_python.sh
-# Each worker starts its own clusters and browsers. Below 4 cores, the tests run in one process.
-target/python/bin/pytest -q --numprocesses $(($(nproc) / 4)) --dist loadfile python/tests
+# Each worker starts its own clusters and browsers. Below 3 cores, the tests run in one process.
+target/python/bin/pytest -q --numprocesses $(($(nproc) / 3)) --dist loadgroup --durations 10 python/tests

@@ -23,6 +23,14 @@ HOUSEKEEPING = bytes.fromhex("1010c0000001beef")
 CAMPAIGN_PATH = REPOSITORY / "docs/example-campaign.toml"
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """One worker runs the tests of one file and browser, so that they share a cluster."""
+    for item in items:
+        browser = "firefox" if "firefox" in item.name else "chromium"
+        item.add_marker(pytest.mark.xdist_group(f"{item.module.__name__}-{browser}"))
+
+
 def wait_until(get_result, timeout_s=120):
     deadline = time.monotonic() + timeout_s
     while not (result := get_result()):
