@@ -329,6 +329,46 @@ file verified, 76 commands ran, and 4,141 reads had a fast certificate. No comma
 The first check reported `subscription-matches-log` for the log's last entry. `cluster down` kills the nodes, and the checker does
 not read write-ahead logs. After a restart the center served that entry, and after SIGTERM the same records passed.
 
+## Runs 14 and 15: the fixed schedule
+
+Earlier runs used throwaway scripts. `tools/promise_check` now holds the schedule. A coordinator was not built: it would need a command
+channel to each machine, and would itself suffer the partitions. With a common start time, and keys and plans derived from it,
+the machines need no messages. The checker gained 16 rules, and two rules no longer skip a forked log.
+
+Each run had 23 virtual machines with 76 cores, two sites 80 ms apart, 31 satellites, speed 600, and 20,000 entries/s offered per center.
+The product was `77fc0fd0` less ten minutes of commits, and Python's native module was an hour older. Three validators shared 3 cores, which saturated them:
+the median receipt took 95 to 360 ms. Each ran once.
+
+| | Run 14 | Run 15 |
+|---|---|---|
+| Faults | The whole schedule with `withheld-anchor`; a real power loss of 16 machines, two partitions, a slow link and disk | The upgrade from 10e8ad4; then `governance`, `retention`, `backup`, `restart`, `clock`, the three disk faults, Byzantine satellites and the destroyed center |
+| Evaluated rules that held | 51 of 63 | 57 of 59 |
+| Stored entries | 36.7 million | 35.2 million |
+| Lost with the destroyed center | 4,474 | 3,243 |
+| Executions, none twice | 539, 2 on a private receipt | 549 |
+| Signed `cancelled`, none of which ran | 169 | 154 |
+| Timed commands on board; missed, each with a declared cause | 142; 10 | 128; 7 |
+| Forwarded digests, all logged | 420,154 | 344,984, all root-final |
+| Undecided tails | 0 | 0 |
+
+| Violation | Cause | State |
+|---|---|---|
+| Both runs: once `close-epoch` of the rebuilt center was in effect, some reads timed out for 123 and 94 s, also of root-final entries that the mirror held | **Product.** All seven new validators answered that they were catching up, and no mirror answered. The likely cause: the client's `probe_validators` counts any validator that answers as serving a closed log | Open |
+| A command with a receipt was reported as "not logged", 9 times | **Product.** Its log was under the withheld anchor, so the truth was "unavailable" | Open |
+| Seven more rules and the audits of center 1004, which accepted nothing for 230 s | The strategy `flood` anchors an invented tree. I took it for a flood of valid data, and planned no recovery | The step is optional until it has one |
+| None, but `forwarded-is-root-final` and `durable-is-root-final` passed for digests under that anchor | Checker: it compared only the index with the anchor's size | They now need an anchor of the stored tree |
+| 8 HTTP writes at two centers | Checker: `relog` had copied the orphans, as documented | One such copy is allowed |
+| 24 of `forwarded-is-logged`; the 10 that the report lists were in flight at the power loss, and are twice in one log | Checker: the gate left the center and returned without logging elsewhere | Allowed within 4 s of the start of an outage |
+| Python's subscription lacked its last entries | The recorder exited while it was catching up | It waits |
+| Commands without an outcome, and three unfinished recorders. Of the 10 listed, 9 concern center 1004 and one a command to the retired satellite | The recorders waited for those outcomes until their timeout | They command only the satellites of genesis |
+
+These changes were tested only by the corruption test. No run of the whole schedule has passed yet.
+
+On one machine with 8 cores and 16 satellites, the load average was 270 to 420 at only 300 entries/s per center. A satellite there was starved for
+2.8 s between releasing and starting a command, and rightly missed it. Its `missed` carried the time of the release, which was still within the
+tolerance. On another overloaded machine a plan of 54 kB took 10 to 16 passes, and software loads waited behind it. I suspected the pass budget, but in run 14
+the plan reached the first dozen satellites within 9 s, and the last after 44 s.
+
 ## Promises without a rule
 
 The promises with a rule are the table of `docs/promise-check.md`. These have only the tests that their own pages name.
@@ -337,15 +377,18 @@ The promises with a rule are the table of `docs/promise-check.md`. These have on
 |---|---|---|
 | Requirements | The wait for root finality, receipts in milliseconds, bytes per pass, no cascade of view changes | They are figures, which scenarios and workloads measure |
 | | The system works without a WAN, or without crosslinks | The rules apply, but no run had such a plan |
-| `http-api.md` | Writes, their retries and the command routes; tokens, roles and limits; batch proofs; search by anything but a digest | The recorder only reads, and only as an auditor |
-| | Everything about the Python client and the console | It needs a second recorder. Python shares the verifier and the routes |
-| `mission-control.md` | Telecommands are logged once and never approved; TCP; the queue survives a crash | The recorder has one UDP telemetry port. No run killed a gate |
-| `mirrors.md` | Control copies at third centers; the lag of a mirror that is never needed | Only final full copies are hashed |
-| `audit.md` | The audit names an altered entry; backup and restore; signed checkpoints | Only intact copies are audited |
-| `gate.md` | A cancellation that can arrive in time does; the order of commands that are due together; holds; recovery commands | They need the actual contacts and boots, which the simulator's observer has |
-| `outcomes.md` | A hacked center cannot hide a command that ran on a private receipt; a link is kept until it is root-final at two centers | The fault file cannot declare a hacked center. The rule counts two logs, and one root-final copy |
-| `governance.md` | An operation needs its threshold and applies once; roles; a revocation reaches other centers and satellites; readmission; the release of a fast lock | The checker does not replay the registry |
-| `plan-changes.md`, `planning.md` | All nodes get the same changes; the bounds on a bad plan; forecasts | Nodes do not log their plan |
+| `guarantees.md` | When exactly a tail stays undecided | The schedule has no undecidable case, so the rule requires every ruling |
+| `http-api.md` | The command and booking routes; tokens, roles and limits; search by anything but a digest; the console | Python writes, reads and subscribes, but issues no command |
+| `mission-control.md` | Telecommands are logged once and never approved; TCP; the events that count losses | The recorder has one UDP telemetry port |
+| `mirrors.md` | Control copies at third centers; the lag of a mirror that is never needed; a byte crosses the WAN once; `relog` is complete | Only final full copies are hashed |
+| `audit.md` | The audit names an altered entry; signed checkpoints; S3 | Only intact copies on local disks are audited |
+| `gate.md` | A cancellation that can arrive in time does; the order of commands that are due together; recovery commands | They need the actual contacts, which the simulator's observer has |
+| `command-history.md` | Explanations, forecasts and the stages before an outcome | Only outcomes, orphaning, absence and terminal reports are judged |
+| `outcomes.md` | A link is kept until it is root-final at two centers | The rule counts two logs, and one root-final copy |
+| `governance.md` | Roles; a revocation reaches satellites; the list of commands that an operation voids | No operator is revoked. Readmission and rotation are judged only through the other rules |
+| `planner.md`, `plan-changes.md` | Budgets, takeover times, replacement of lost passes; all nodes get the same changes | Nodes do not log their plan, and the rest are figures |
+| `monitoring.md` | An unknown value is never shown as a good one | No recorder reads metrics |
+| `upgrade.md` | The fallback of a satellite to 10e8ad4 | The schedule only upgrades |
 | `dictionary.md`, `campaigns.md` | Encoding, decoding and the approval of a whole campaign | The recorder sends raw packets |
 | `links.md` | Encryption, freshness and the pass budget | The recorder does not see frames |
 

@@ -193,6 +193,7 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     }),
     (ForwardedIsLogged, |run| get_log(run).packet_digests.extend_from_within(..)),
     (ForwardedIsRootFinal, orphan_digests),
+    (ForwardedIsRootFinal, |run| get_log(run).tree = Default::default()),
     (ForwardedIsFound, |run| *find_event!(run, Event::PacketSearch { result, .. } => result) = Ok(Vec::new())),
     (HttpWriteIsLogged, |run| get_log(run).packet_digests.clear()),
     (HttpWriteIsLogged, |run| get_log(run).packet_digests.extend_from_within(..)),

@@ -165,11 +165,11 @@ def run_byzantine_validators(machine: Machine, center: int, numbers: list[int], 
     run_subcommand(machine, names, duration_s, "byzantine-validator", "--trigger-file=trigger")
 
 
-def run_hacked_center(machine: Machine, center: int, strategy_duration_s: float) -> None:
+def run_hacked_center(machine: Machine, center: int, strategies: list[str], strategy_duration_s: float) -> None:
     for name in machine.select_local([f"gateway-{center}"]):
         machine.declare_fault("hacked_centers", center)
         write_key(machine.cluster / name / "fleet.key", machine.key_seed)
-        for strategy in ["hide", "flood", "delay"]:
+        for strategy in strategies:
             run_subcommand(machine, [name], strategy_duration_s, "byzantine", "gateway", f"--strategy={strategy}")
 
 

@@ -27,6 +27,8 @@ from orbital_ledger import (
 SATELLITE = 3
 WRITE_INTERVAL_S = 0.1
 LAST_READ_COUNT = 200
+# After the load, a subscription that is silent for this long counts as complete.
+STREAM_IDLE_TIMEOUT_S = 30
 ANSWERS = {"not-found": "absent", "orphaned": "orphaned", "unavailable": "unavailable"}
 
 
@@ -36,6 +38,7 @@ class Recorder:
         self._output = arguments.output.open("x", buffering=1)
         self._lock = threading.Lock()
         self._entries: list[VerifiedEntry] = []
+        self._has_streamed = threading.Event()
         self._client = self._create_client()
 
     def _create_client(self) -> Client:
@@ -84,6 +87,7 @@ class Recorder:
             try:
                 for entry in client.subscribe_entries(cursor, kind="command"):
                     self._write_event({"streamed": self._convert_position(entry.position)})
+                    self._has_streamed.set()
             except OrphanedError as error:
                 self._write_event({"stream-rewound": self._convert_position(error.position)})
                 cursor = error.cursor
@@ -106,6 +110,9 @@ class Recorder:
             submitter.wait_until_released(arguments.settle_timeout_s)
         for logged in random.sample(self._entries, min(LAST_READ_COUNT, len(self._entries))):
             self._read_entry(logged, is_last=True)
+        self._has_streamed.set()
+        while self._has_streamed.wait(STREAM_IDLE_TIMEOUT_S):
+            self._has_streamed.clear()
         self._write_event("finish")
 
 

@@ -5,6 +5,8 @@ use crate::record::{Event, Location, Record, WriteResult};
 use orbital_protocol::{Hash, NodeId};
 use std::collections::{HashMap, HashSet};
 
+const MAX_IN_FLIGHT_MS: u64 = 4_000;
+
 pub(super) fn index_digests(run: &Observations) -> HashMap<Hash, Vec<Location>> {
     let mut locations = HashMap::<_, Vec<_>>::new();
     for log in run.logs.values() {
@@ -22,7 +24,9 @@ impl Checker<'_> {
 
     fn require_root_final(&self, rule: Rule, name: &str, time_us: u64, digest: &Hash) {
         let locations = self.find_digest(digest);
-        self.require(rule, locations.iter().any(|location| self.is_anchored(*location)), || {
+        // An anchor of another tree proves nothing about the stored entries below its size.
+        let is_root_final = |location: &Location| self.proven_sizes.get(&location.log) > Some(&location.index);
+        self.require(rule, locations.iter().any(is_root_final), || {
             format!("{name}: {digest} of {time_us} us is only at {locations:?}")
         });
     }
@@ -45,7 +49,12 @@ impl Checker<'_> {
                     self.require(Rule::ForwardedWasSent, sent_digests.remove(digest), || format!("{name}: {digest}"));
                     let locations = self.find_digest(digest);
                     self.add_count(format!("forwarded packets, logged {} times", locations.len()), 1);
-                    let is_next = locations.len() == 1 && locations.first() > previous;
+                    // A digest that is in flight when the gate leaves a stopped center is sent again.
+                    let time_ms = timed.time_us / 1000;
+                    let was_in_flight = self.run.faults.center_outages.iter().any(|outage| {
+                        outage.center == Some(center) && outage.start_ms.abs_diff(time_ms) <= MAX_IN_FLIGHT_MS
+                    });
+                    let is_next = (locations.len() == 1 || was_in_flight) && locations.first() > previous;
                     self.require(Rule::ForwardedIsLogged, is_next || (may_repeat && !locations.is_empty()), || {
                         format!("{name}: {digest} of {} us is at {locations:?}, after {previous:?}", timed.time_us)
                     });
@@ -71,7 +80,16 @@ impl Checker<'_> {
                     self.require_root_final(Rule::DurableIsRootFinal, name, timed.time_us, digest)
                 }
                 Event::HttpWrite { digest, result } => {
-                    let locations = self.find_digest(digest);
+                    let mut locations = self.find_digest(digest);
+                    // `orbital relog` copies an orphaned entry to another log.
+                    let is_orphaned = |location: &&Location| {
+                        self.run.faults.may_have_orphans(location.log) && !self.is_anchored(**location)
+                    };
+                    if let Some(orphan) = locations.iter().find(is_orphaned)
+                        && matches!(locations, [first, second] if first.log != second.log)
+                    {
+                        locations = std::slice::from_ref(orphan);
+                    }
                     let (is_true, count_name) = match result {
                         WriteResult::Logged(location) => {
                             let is_lost = locations.is_empty() && self.may_be_lost(*location, timed.time_us);

@@ -95,6 +95,8 @@ struct Checker<'a> {
     stored: HashMap<Hash, (LogId, &'a StoredSubmission)>,
     /// Where each digest of [`StoredLog::packet_digests`] is.
     digest_locations: HashMap<Hash, Vec<Location>>,
+    /// The size of the largest anchor of each log that matches the stored tree.
+    proven_sizes: HashMap<LogId, u64>,
     report: Mutex<Report>,
 }
 
@@ -109,10 +111,14 @@ pub fn check_run(run: &Observations) -> anyhow::Result<Report> {
         heads,
         final_head,
         stored: HashMap::new(),
+        proven_sizes: HashMap::new(),
         digest_locations: digests::index_digests(run),
         report: Mutex::default(),
     };
     checker.index_logs();
+    let anchors = checker.heads.values().flat_map(|head| &head.anchors).map(|(anchor, _)| anchor);
+    let proven = anchors.filter(|anchor| checker.compute_root(anchor.log, anchor.size) == Some(anchor.root));
+    checker.proven_sizes = proven.map(|anchor| (anchor.log, anchor.size)).collect();
     let checker = &checker;
     std::thread::scope(|scope| {
         for record in &run.records {

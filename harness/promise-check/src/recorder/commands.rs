@@ -5,7 +5,7 @@ use super::load::{Sender, create_telemetry};
 use crate::record::{Event, Reported};
 use futures::StreamExt;
 use orbital_client::{ClientError, CommandReport, CommandStage, OrderOptions};
-use orbital_protocol::{BootId, CommandAction, CommandId, CommandOrder, Entry, SignedCommand};
+use orbital_protocol::{BootId, CommandAction, CommandId, CommandOrder, Entry, NodeId, SignedCommand};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use std::collections::BTreeSet;
@@ -49,6 +49,8 @@ pub(super) struct Operator {
     recorder: Arc<Recorder>,
     operator: Sender,
     approver: Sender,
+    /// The satellites of genesis. A command to one that is retired before its uplink has no outcome until its window ends.
+    targets: Vec<NodeId>,
     /// The commands that have the signatures that they need.
     authorized_commands: Mutex<Vec<CommandId>>,
     next_cancellation: Mutex<Option<CommandOrder>>,
@@ -61,6 +63,16 @@ impl Operator {
             recorder: recorder.clone(),
             operator: Sender::open_submitter(recorder, &recorder.options.operator)?,
             approver: Sender::open_submitter(recorder, &recorder.options.approver)?,
+            targets: recorder
+                .session
+                .get_head()
+                .state
+                .registry
+                .committee
+                .members
+                .iter()
+                .map(|member| member.id)
+                .collect(),
             authorized_commands: Mutex::default(),
             next_cancellation: Mutex::default(),
             answered_holds: Mutex::default(),
@@ -91,8 +103,7 @@ impl Operator {
     async fn issue_command(&self, kind: CommandKind) {
         let client = self.operator.get_client();
         let now = self.recorder.clock.get_time();
-        let members = self.recorder.session.get_head().state.registry.committee.members.clone();
-        let satellite = members[rand::random_range(0..members.len())].id;
+        let satellite = self.targets[rand::random_range(0..self.targets.len())];
         let options =
             OrderOptions { not_before: now, not_after: now.add_ms(VALIDITY_MS), execute_at: None, predecessor: None };
         let mut order = client.create_order(satellite, create_packet(HAZARDOUS_APID), options);
