@@ -134,10 +134,20 @@ Four checks were wrong, and accept more now:
 
 Seed 2490 stays outside the fault model: all four satellites and the only gateway lose their disks, while the center is down.
 
+## Seeds 0 to 9,999
+
+At e1473a2c, 9,999 pass, none fails, and 2490 leaves the fault model. 5,000 ran the defaults. Claims occurred in 838, a ruling in 265 and
+a readmission in 1,026. The faults above were found in these same seeds, so this is no estimate for others.
+
+Of about 1,900 seeds from 10,000 on, three failed, and 11149 left the fault model as 2490 does. Two are in the tables above. **11709 still
+fails**: the target and both neighbors share a clock error of 274 days, and the only gateway was wrong until after the target had followed
+it. A cancellation then expires, and ends its unseen command early. The observer seems to count that gateway's wrong reports as
+confirmations of the true time; its excuse was not widened.
+
 ## The cost of a seed
 
 The guess was signatures; they are hashes already, and all hashing took 5%. Counting events by kind showed that the ground tier took 78%,
-most of it in retries that could not succeed. None of the nine slow seeds was a livelock: all now end within 60 s. A seed takes 4.8 s on
+most of it in retries that could not succeed. None of the nine slow seeds was a livelock: all ended within 60 s in the next full run. A seed takes 4.8 s on
 average, and 10,000 cost 20 core-hours with idle time, against about 60 before.
 
 | Change | Events in the seed that showed it |
