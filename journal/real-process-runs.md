@@ -131,6 +131,13 @@ its observations merged, and would have died in a real power loss.
 A first run at 24 centers gave a ratio of 1.24: starting 301 satellites on 8 cores took 30 s, and the first burns were submitted 37 mission minutes late. Such a start is now an error,
 and satellites that get no command may run elsewhere. Of the three planned runs without faults at six centers, two were made.
 
+The five missing runs (one without faults, two of each fault) were then launched together on 250 machines, and gave no figure. The launch had two errors:
+
+- The mission was to start 46 s after its start time was chosen, but distributing that time took 49 s. Each scenario refused its late start. An earlier update of the same machines had taken 51 s.
+- `--host` was a host name. `cluster init` stores resolved addresses, and `benchmark_wan.py` compares the two as text, so it started no node and reported no error. The local check had used IP addresses, and only `cluster init`.
+
+Next time: pass IP addresses, allow 90 s, and check that the nodes listen before waiting for the run.
+
 ## Every minute of the excess
 
 A temporary patch logged each burn's receipt, anchor, block and votes, in the simulator too. The simulator then ran again, with each submission postponed by that burn's real delay
