@@ -353,8 +353,8 @@ the median receipt took 95 to 360 ms. Each ran once.
 
 | Violation | Cause | State |
 |---|---|---|
-| Both runs: once `close-epoch` of the rebuilt center was in effect, some reads timed out for 123 and 94 s, also of root-final entries that the mirror held | **Product.** All seven new validators answered that they were catching up, and no mirror answered. The likely cause: the client's `probe_validators` counts any validator that answers as serving a closed log | Open |
-| A command with a receipt was reported as "not logged", 9 times | **Product.** Its log was under the withheld anchor, so the truth was "unavailable" | Open |
+| Both runs: once `close-epoch` of the rebuilt center was in effect, some reads timed out for 123 and 94 s, also of root-final entries that the mirror held | **Product.** All seven new validators answered that they were catching up, and no mirror answered. The likely cause: the client's `probe_validators` counts any validator that answers as serving a closed log | The probe now reads the closed log. A mock test fails without that; the run was not repeated |
+| A command with a receipt was reported as "not logged", 9 times | **Product.** Its log was under the withheld anchor, so the truth was "unavailable". The client dropped each entry that was named but unavailable | The lookup now fails as unavailable. A mock test fails without that; the run was not repeated |
 | Seven more rules and the audits of center 1004, which accepted nothing for 230 s | The strategy `flood` anchors an invented tree. I took it for a flood of valid data, and planned no recovery | The step is optional until it has one |
 | None, but `forwarded-is-root-final` and `durable-is-root-final` passed for digests under that anchor | Checker: it compared only the index with the anchor's size | They now need an anchor of the stored tree |
 | 8 HTTP writes at two centers | Checker: `relog` had copied the orphans, as documented | One such copy is allowed |

@@ -3,14 +3,15 @@
 //! A mirror's answers carry the same proofs. But it can lack the newest entries, so it never proves an absence: where
 //! it has nothing, the read fails with [`ClientError::MirrorEnded`]. The exception is the complete mirror of a retired center.
 
-use crate::channel::Channel;
+use crate::channel::{Channel, expect_response};
 use crate::machine::wait_until;
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, Session};
 use event_listener::Event;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
-use orbital_protocol::ledger::{Refusal, ValidatorStatus, list_mirror_centers};
+use orbital_protocol::ledger::{Refusal, Request, ValidatorStatus, list_mirror_centers};
 use orbital_protocol::{LogId, NodeId};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -235,14 +236,30 @@ impl Client {
         }
     }
 
+    async fn count_serving_validators(&self, log: LogId) -> Result<usize, ClientError> {
+        let timeout = self.get_probe_interval();
+        let head = self.get_session().get_head();
+        if head.state.get_active_validators(log).is_some() {
+            let serves_log = |status: &ValidatorStatus| status.log == log && (status.is_ready || status.is_forked);
+            let statuses = self.get_validator_statuses(log.center, timeout).await?;
+            return Ok(statuses.iter().filter(|(_, status)| status.as_ref().is_ok_and(serves_log)).count());
+        }
+        // A status describes only the newest epoch. This read waits while a validator is still fetching the closed one.
+        let request = &Request::ListControlEntries { log, start_index: head.state.get_log_size(log), max_count: 1 };
+        let probes = self.get_session().get_slots(log.center)?.iter().map(|slot| async move {
+            let read = async { Ok(expect_response!(self.get_channel(slot).await?, request.clone(), Locations)) };
+            match self.limit_request(log.center, timeout, read).await {
+                Err(ClientError::Refused(refusal)) => refusal != Refusal::NotReady,
+                result => result.is_ok(),
+            }
+        });
+        Ok(join_all(probes).await.into_iter().filter(|serves_log| *serves_log).count())
+    }
+
     async fn probe_validators(self, log: LogId) {
         let started_at = self.get_time();
-        let statuses = self.get_validator_statuses(log.center, self.get_probe_interval()).await.unwrap_or_default();
+        let serving_count = self.count_serving_validators(log).await.unwrap_or_default();
         let Ok(voters) = self.get_voters(log) else { return };
-        let is_closed = self.get_session().get_head().state.get_active_validators(log).is_none();
-        let serves_log =
-            |status: &ValidatorStatus| is_closed || (status.log == log && (status.is_ready || status.is_forked));
-        let serving_count = statuses.iter().filter(|(_, status)| status.as_ref().is_ok_and(serves_log)).count();
         let mut outages = self.get_session().0.outages.by_log.lock();
         let previous = outages
             .remove(&log)

@@ -3,7 +3,7 @@
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, ProvenEntry};
-use futures::TryStreamExt;
+use futures::StreamExt;
 use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_protocol::ledger::{
@@ -237,7 +237,7 @@ impl Client {
                 Ok(proven) if is_expected(&location, &proven.entry.leaf) => {
                     drop(entries.lock().insert(location, proven))
                 }
-                Ok(_) | Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {}
+                Ok(_) | Err(ClientError::Refused(Refusal::NotFound)) => {}
                 Err(error) => return Err(error),
             }
             Ok(())
@@ -251,10 +251,17 @@ impl Client {
             }
             // In the same order, all validators would prove the same entries at the same time.
             locations.shuffle(&mut *self.get_session().0.random.lock());
-            let locations = futures::stream::iter(locations.into_iter().map(Ok));
-            locations
-                .try_for_each_concurrent(MAX_CONCURRENT_PROOF_COUNT, |location| prove_entry(channel.clone(), location))
-                .await
+            let proofs = futures::stream::iter(locations).map(|location| prove_entry(channel.clone(), location));
+            let mut proofs = proofs.buffer_unordered(MAX_CONCURRENT_PROOF_COUNT);
+            let mut absence = Ok(());
+            while let Some(result) = proofs.next().await {
+                match result {
+                    Err(ClientError::Refused(Refusal::Unavailable)) => absence = result,
+                    result => result?,
+                }
+            }
+            // A validator that names an entry and cannot prove its status must not count toward its absence.
+            if entries.lock().is_empty() { absence } else { Ok(()) }
         };
         self.query_with_mirrors(Query::new(log, Agreement::Quorum), fetch_entries, || !entries.lock().is_empty())
             .await?;

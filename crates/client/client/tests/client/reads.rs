@@ -274,3 +274,34 @@ async fn rewind_subscription_into_epoch_whose_closing_entry_is_orphaned() {
     assert_eq!(receive_entries(&mut subscription).await, Err(create_location(1)));
     assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([2])));
 }
+
+#[tokio::test]
+async fn ask_the_mirror_while_new_validators_fetch_a_closed_epoch() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries(0..5));
+    let actions = vec![GovernanceAction::CloseEpoch { log: LOG }, create_replacement()];
+    let head = finalize_governance(&fleet.finalize_branch(0), actions);
+    fleet.set_head(CENTER, &head);
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.epoch = 1);
+    let refuse_reads = change_results(|result| {
+        if !matches!(result, Ok(Response::Status(_) | Response::Head(_))) {
+            *result = Err(Refusal::NotReady);
+        }
+    });
+    fleet.set_behavior(1..=7, refuse_reads);
+    let mirror_request = Arc::new(tokio::sync::Notify::new());
+    let notifier = mirror_request.clone();
+    let report_request: Behavior = Arc::new(move |message, answer_honestly| {
+        if matches!(message, ClientMessage::MirrorRequest { request: Request::GetEntry { .. }, .. }) {
+            notifier.notify_one();
+        }
+        answer_honestly()
+    });
+    fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = Some(report_request.clone()));
+    let client = fleet.create_client_with(OPERATOR, Timeouts::default());
+    client.get_session().accept_head(head).unwrap();
+    tokio::select! {
+        () = mirror_request.notified() => {}
+        result = client.get_entry(create_location(2), None) => panic!("the mirror was not asked: {result:?}"),
+    }
+}
