@@ -218,7 +218,8 @@ impl CommandReport {
         };
         let release = former_authorization.unwrap_or(authorization);
         let was_released = release.is_authorized && has_finality(release.class);
-        let is_abandoned = stage == CommandStage::Orphaned && (deliveries.is_empty() || !was_released);
+        // A command on board outlives its entry, and the entry of its uplink can be late, or lost with the same center.
+        let is_abandoned = stage == CommandStage::Orphaned && !was_released;
         Some(Self {
             id,
             stage,

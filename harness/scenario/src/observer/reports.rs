@@ -132,8 +132,7 @@ impl Observer {
 fn denies_execution(report: &CommandReport) -> bool {
     match report.stage {
         CommandStage::Reported(kind) => kind.is_terminal() && !kind.is_success() && !kind.is_effect_unknown(),
-        CommandStage::Orphaned => report.is_terminal && report.class == CommandClass::Hazardous,
-        CommandStage::WindowEnded | CommandStage::Withdrawn => report.is_terminal,
+        CommandStage::Orphaned | CommandStage::WindowEnded | CommandStage::Withdrawn => report.is_terminal,
         _ => false,
     }
 }

@@ -81,15 +81,12 @@ impl Explainer<'_> {
         if let Some(kind) = report.get_terminal_outcome() {
             return Explanation::from_result(describe_outcome(kind, &report.command.order.action));
         }
-        let (stage, is_terminal) = report.get_stage_at(self.now);
+        let (stage, _) = report.get_stage_at(self.now);
         if stage == CommandStage::OutcomeUnknown {
             return Explanation::from_result("The satellite's outcome is overdue; the command may have run.");
         }
         if !report.was_deliverable() {
             return self.explain_undeliverable_command(stage);
-        }
-        if is_terminal {
-            return Explanation::from_result("It lost a fork and is never replayed, but may have run on its receipt.");
         }
         if let Some(obstacle) = self.describe_obstacle(stage) {
             return self.await_outcome(obstacle);
@@ -131,7 +128,7 @@ impl Explainer<'_> {
     fn describe_obstacle(&self, stage: CommandStage) -> Option<&'static str> {
         let command = &self.report.command;
         if matches!(stage, CommandStage::Contested | CommandStage::Orphaned) {
-            Some("Its center has forked, but it may be on board.")
+            Some("Its center has forked, but it may be on board. Cancel it before you issue it again.")
         } else if self.now > command.order.get_start_deadline() {
             Some("Its last start time has passed.")
         } else if self.report.is_for_earlier_incarnation(self.state) {
