@@ -134,6 +134,9 @@ Two runs on real processes missed 0.30 (inclined fleet, one seed). At speed 480 
 At speed 300 and a load average of 300 to 600 it was 3.17 h against 2.15 h, and 794 ground passes flew where the limit was 793. Neither cause was
 isolated. The median excess was 3 and 6 s of wall time.
 
+The same seed at speed 400, on 32 cores at a load average of 5 to 33, gave 1.66 / 2.10 h where its passes allowed 1.59 / 2.04 h: a ratio of 0.301,
+and no booking limit broken. Its median excess was 0.6 s of wall time, which points to a shortage of CPU time in the other two, and not to a regression.
+
 ## State
 
 Whatever a decision needs is in the plan and the gateways' reports. An instance also remembers seven days of passes, because plan changes

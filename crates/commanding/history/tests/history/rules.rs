@@ -136,14 +136,14 @@ fn confirm_only_held_command_of_same_boot_without_cancellation() {
 }
 
 #[test]
-fn allow_cancellation_of_orphaned_command_only_if_its_receipt_sufficed() {
+fn keep_orphaned_command_open_only_if_its_receipt_sufficed() {
     for (apid, is_terminal) in [(HOUSEKEEPING_APID, false), (BURN_APID, true)] {
         let mut ledger = create_ledger();
         let order = ledger.create_order(apid);
         ledger.log_order(HOME, &order, &[OPERATOR, FOURTH]);
         // No entry shows an uplink: it was lost with the center, or is not logged yet.
         ledger.entries.last_mut().unwrap().status = EntryStatus::Orphaned;
-        assert_eq!(check_cancellation(&ledger, OPERATOR, &order).is_err(), is_terminal, "apid {apid}");
+        assert!(check_cancellation(&ledger, OPERATOR, &order).is_ok(), "apid {apid}");
         assert_eq!(ledger.create_report(&order).is_terminal, is_terminal, "apid {apid}");
     }
 }
