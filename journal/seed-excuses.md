@@ -159,3 +159,19 @@ average, and 10,000 cost 20 core-hours with idle time, against about 60 before.
 The first version slowed every client that saw 100 `NotReady` answers. Four seeds then failed, because a hedged request came after its
 timeout. The rule now needs 30 s without activity, and no quorum. Mirror jobs are the largest remaining cost, at about a quarter.
 
+
+## A third reader
+
+The reader compared the changed checks with the old ones, and the table of excuses with the code. These were missing from the table:
+
+| Excuse | Verdict, by reading |
+|---|---|
+| A routine command may run although it is reported as `orphaned` and terminal | It hid a fault: a missing entry of the uplink counted as proof that none occurred. Removed, and the report is no longer terminal |
+| A fork excuses the delivery of its epoch's routine commands and cancellations, from the start of the fault | Needed once the satellite knows that the epoch has ended; too wide before that |
+| A fork of any center excuses the acceptance of a command that was never logged | Needed for private receipts. A run must still reach a log |
+| A log that forks at any time, even later, excuses a report that omits its outcomes | Too wide. The check lacks the end time of the lookup |
+| A satellite that is Byzantine at any time is exempt from the checks of logging, reports and late starts | Too wide for late starts before the fault |
+| After an old disk, any peer's wrong time excuses a hold | Only a time that is ahead needs it |
+| A command whose signers are revoked by the end of the run has no deadline | Too wide once it is on board; random runs check that case |
+
+Only the first was removed. The reader's guess that such a command could not be cancelled either was wrong.
