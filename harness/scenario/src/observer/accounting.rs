@@ -86,8 +86,12 @@ impl Observer {
         let crate::ScenarioCommand { kind, satellite, center, execute_time, predecessor, .. } =
             self.scenario.commands[index];
         let record = &self.orders[&self.commands[index].id?];
+        let is_on_board =
+            (record.decisions.last()).is_some_and(|(time, _)| !self.has_lost_disk(satellite, *time..=MissionTime::MAX));
         // A satellite signs nothing about a bundle that no longer verifies. Its stage follows from its window.
-        record.command.as_ref()?.authorize(self.verifier.get_context(), self.get_registry()?).ok()?;
+        if !is_on_board {
+            record.command.as_ref()?.authorize(self.verifier.get_context(), self.get_registry()?).ok()?;
+        }
         // Nor does it see a bundle whose window has ended on the way.
         if record.decisions.is_empty() && self.scenario.commands[index].expiry_time.is_some() {
             self.find_possible_start(index, record, MissionTime::MAX)?;
@@ -127,8 +131,6 @@ impl Observer {
         let deadline = (0..TERMINAL_ROUND_TRIP_COUNT + rejoin_count)
             .try_fold(start, |time, _| self.find_round_trip_end(satellite, Some(center), time))?;
         // A Byzantine center can void a receipt, and withhold the proof that would replace it.
-        let is_on_board =
-            (record.decisions.last()).is_some_and(|(time, _)| !self.has_lost_disk(satellite, *time..=MissionTime::MAX));
         let receipt = record.receipts.first()?;
         let is_withheld = kind == CommandKind::Routine
             && !is_on_board

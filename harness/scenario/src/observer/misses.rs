@@ -45,7 +45,9 @@ impl Observer {
         let record = self.get_order_record(index)?;
         let terminal_times = record.decisions.iter().filter(|(_, kind)| kind.is_terminal()).map(|(time, _)| *time);
         let end = terminal_times.fold(end, MissionTime::min);
-        self.find_possible_start(index, record, MissionTime(end.0.saturating_sub(MAX_START_DELAY_MS)))
+        let start = self.find_possible_start(index, record, MissionTime(end.0.saturating_sub(MAX_START_DELAY_MS)))?;
+        let satellite = self.scenario.commands[index].satellite;
+        (!self.is_compromised(satellite, start.add_ms(MAX_START_DELAY_MS))).then_some(start)
     }
 
     /// Tests whether the target has started from an old disk by `time`, and cannot tell that the command with `index` is newer.
@@ -55,7 +57,9 @@ impl Observer {
         let last_start = self.find_last_unconfirmed_start(satellite, first_start, time);
         self.find_creation_time(index, record) <= last_start.add_ms(self.get_transit_ms())
             || self.list_conditions(first_start, time).iter().any(|state| state.get_clock_offset_ms(satellite) > 0)
-            || self.list_contacts(satellite, first_start, time).any(|contact| self.may_report_wrong_time(contact))
+            || self
+                .list_contacts(satellite, first_start, time)
+                .any(|contact| self.may_report_offset(contact, i64::is_positive))
     }
 
     /// Only a pass tells the gate when it started, so a disk that is old at `first_start` stays old at each start before that.
@@ -296,9 +300,14 @@ impl Observer {
     }
 
     pub(super) fn may_report_wrong_time(&self, contact: &Contact) -> bool {
+        self.may_report_offset(contact, |offset_ms| offset_ms != 0)
+    }
+
+    fn may_report_offset(&self, contact: &Contact, is_selected: fn(i64) -> bool) -> bool {
         let peer = contact.sender;
         self.list_conditions(contact.start, contact.end).iter().any(|state| {
-            state.is_node_online(peer) && (state.is_node_byzantine(peer) || state.get_clock_offset_ms(peer) != 0)
+            state.is_node_online(peer)
+                && (state.is_node_byzantine(peer) || is_selected(state.get_clock_offset_ms(peer)))
         })
     }
 }

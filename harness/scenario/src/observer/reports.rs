@@ -6,6 +6,9 @@ use orbital_history::{CommandReport, CommandStage, HistoryProof, HistorySummary}
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
+/// Far above the sum of the timeouts of one lookup.
+const MAX_LOOKUP_DURATION_MS: u64 = 3_600_000;
+
 #[derive(Clone, Default)]
 pub(super) struct ReportRecords {
     /// Each signed outcome that has a receipt, with the time of that and its log.
@@ -78,8 +81,9 @@ impl Observer {
         }
         for (time, log, outcome) in self.reports.logged_outcomes.get(&report.id).into_iter().flatten() {
             // The client of a forked center reads only one branch.
-            let is_visible =
-                *time < start_time && read_logs.contains(log) && !self.has_log_forked(*log, MissionTime::MAX);
+            let is_visible = *time < start_time
+                && read_logs.contains(log)
+                && !self.has_log_forked(*log, start_time.add_ms(MAX_LOOKUP_DURATION_MS));
             if !is_visible
                 || outcome.satellite != report.command.order.satellite
                 || report.replaced_key_outcomes.contains(outcome)

@@ -51,13 +51,13 @@ impl RandomRun {
             let is_settled = has_ended || is_orphaned || simulation.is_tail_undecidable(entry.log);
             ensure!(is_settled || simulation.is_anchor_withheld(entry.log), "the root never ruled on it");
         }
-        // A Byzantine satellite signs anything.
-        if !self.scenario.is_node_honest(command.satellite) {
-            return Ok(());
-        }
         let retirement_time = self.find_retirement_time(command.satellite);
         if let Some(time) = observer.find_missed_start(result.index, retirement_time.unwrap_or(simulation.get_time())) {
             bail!("it could have started at {time}");
+        }
+        // A Byzantine satellite signs anything.
+        if !self.scenario.is_node_honest(command.satellite) {
+            return Ok(());
         }
         if let Some(executed_s) = result.executed_s {
             let period = MissionTime::from_fractional_seconds(executed_s)..=MissionTime::MAX;
