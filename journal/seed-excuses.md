@@ -174,4 +174,9 @@ The reader compared the changed checks with the old ones, and the table of excus
 | After an old disk, any peer's wrong time excuses a hold | Only a time that is ahead needs it |
 | A command whose signers are revoked by the end of the run has no deadline | Too wide once it is on board; random runs check that case |
 
-Only the first was removed. The reader's guess that such a command could not be cancelled either was wrong.
+The first was removed, and the last four were narrowed: a fork must start within an hour of the lookup, a compromise must precede the missed
+start, the peer's time must be ahead, and the revoked command must not be on board. With that, at bc1a62bf, seeds 0 to 9,999 gave the same result.
+Without the second excuse, seeds 578 and 590 of the first 600 fail, each on an orphaned routine command that never started. It stays, because the
+observer does not know when a gateway or satellite learned of the fork.
+
+The reader's guess that such a command could not be cancelled either was wrong.
