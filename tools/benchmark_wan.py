@@ -30,7 +30,7 @@ BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "target/release"
 WARMUP_S = 5
 
 
-def parse_address(text: str) -> str:
+def parse_ip_address(text: str) -> str:
     return str(ipaddress.ip_address(text))
 
 
@@ -41,7 +41,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, required=True, help="receives the cluster and the reports")
     parser.add_argument("--workload", type=Path, required=True)
     parser.add_argument("--start-unix-s", type=int, required=True)
-    parser.add_argument("--host", required=True, type=parse_address, help="this machine's IP address in INIT_OPTIONS")
+    parser.add_argument(
+        "--host", required=True, type=parse_ip_address, help="this machine's IP address in INIT_OPTIONS"
+    )
     parser.add_argument("--interface", default="eth0", help="the network interface whose egress is counted")
     role = parser.add_mutually_exclusive_group()
     role.add_argument("--center", type=int)
