@@ -45,6 +45,7 @@ impl Fixture {
         );
         let mut options = ClusterOptions { speed, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
         options.spec.validator_count = 4;
+        options.spec.finality = orbital_protocol::FinalityMode::Witness;
         let directory = TemporaryDirectory::create_directory().unwrap();
         let cluster = create_cluster(directory.get_path(), &options).unwrap();
         let supervisor = Supervisor::new(&cluster, env!("CARGO_BIN_EXE_orbital").as_ref());

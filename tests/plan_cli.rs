@@ -36,7 +36,8 @@ fn optimize_pass_list_and_keep_rows_marked_as_fixed() {
     let marked: String = rows.iter().zip(marks).map(|(row, mark)| format!("{row},{mark}\r\n")).collect();
     std::fs::write(directory.path().join("marked.csv"), marked).unwrap();
 
-    let arguments = "optimize --opportunities offered.csv --baseline marked.csv --output plan.csv --json";
+    let arguments =
+        "optimize --opportunities offered.csv --baseline marked.csv --output plan.csv --json --witness-votes";
     let report: Value = serde_json::from_str(&run_plan_command(directory.path(), arguments).unwrap()).unwrap();
     let [before, after] = ["baseline", "optimized"].map(|key| report[key]["as_planned"]["p99_s"].as_f64().unwrap());
     assert!(after < before, "{report}");
@@ -46,24 +47,27 @@ fn optimize_pass_list_and_keep_rows_marked_as_fixed() {
 }
 
 #[test]
-fn optimize_for_two_phases_on_request() {
+fn optimize_for_witness_votes_only_on_request() {
     let directory = create_problem();
-    let [two_phases, earlier_spelling, default] =
-        ["--two-phases", "--fast-quorum off", "--running-fleet"].map(|option| {
+    let [two_phases, earlier_spelling, default, witness_votes] =
+        ["--two-phases", "--fast-quorum off", "--running-fleet", "--witness-votes"].map(|option| {
             let files = "--opportunities offered.csv --baseline baseline.csv --output plan.csv";
             let output =
                 run_plan_command(directory.path(), &format!("optimize {files} --time-limit 1s --json {option}"));
             serde_json::from_str::<Value>(&output.unwrap()).unwrap()["baseline"].take()
         });
     assert_eq!(two_phases, earlier_spelling);
-    assert_ne!(two_phases, default);
+    assert_eq!(two_phases, default);
+    assert_ne!(two_phases, witness_votes);
 }
 
 #[test]
 fn expedite_by_name_and_utc_or_name_cause_of_failure() {
     let directory = create_problem();
     let expedite_command = |options: &str| {
-        let arguments = format!("expedite --opportunities offered.csv --plan baseline.csv --max-passes 6 {options}");
+        let arguments = format!(
+            "expedite --opportunities offered.csv --plan baseline.csv --max-passes 6 --witness-votes {options}"
+        );
         run_plan_command(directory.path(), &arguments)
     };
     let text = expedite_command("--submit 2030-01-01T05:00:00Z --satellite SAT-3 --bookings extra.csv").unwrap();

@@ -74,7 +74,8 @@ struct Run {
 impl Fixture {
     fn new(seed: u64) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let options = ClusterOptions { speed: 20.0, ..ClusterOptions::new(4, 1, ContactPlan::default(), true) };
+        let mut options = ClusterOptions { speed: 20.0, ..ClusterOptions::new(4, 1, ContactPlan::default(), true) };
+        options.spec.finality = orbital_protocol::FinalityMode::Witness;
         let cluster = create_cluster(directory.path(), &options).unwrap();
         let keys = TestFleet::from_genesis(options.create_fleet(), cluster.read_genesis().unwrap());
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measure in simulation what witness votes, an optimized schedule, rebooking and extra passes each gain.
+"""Measure in simulation what an optimized schedule, rebooking and extra passes each gain.
 
 A problem is a directory with opportunities.ionrc and baseline.ionrc for 96 hours, or `generated[:OPTION...]` for
 `orbital plan generate`, as in `generated:--inclination-deg=98:--planes=4`. Each run has 300 burns in the first 80 hours.
@@ -39,7 +39,6 @@ Waits = list[tuple[float, float]]  # Per command, the hours until the root proof
 class Stage:
     name: str
     plan: Path
-    finality: str = "witness"
     has_planner: bool = False
 
 
@@ -137,7 +136,9 @@ def draw_faults(opportunities: Path, rng: random.Random) -> tuple[set[Pass], lis
     return failing, down_satellites, tables
 
 
-def simulate_stage(binary: Path, stage: Stage, opportunities: Path, has_faults: bool, seed: int) -> tuple[Waits, float]:
+def simulate_stage(
+    binary: Path, finality: str, stage: Stage, opportunities: Path, has_faults: bool, seed: int
+) -> tuple[Waits, float]:
     """Return the simulated waits, and the p99 hours of the two-phase floor."""
     rng = random.Random(seed)
     commands = draw_commands(stage.plan, rng)
@@ -152,20 +153,28 @@ def simulate_stage(binary: Path, stage: Stage, opportunities: Path, has_faults: 
         scenario = write_scenario(directory, stage.plan, actual, commands, DURATION_S, seed)
         scenario.write_text(scenario.read_text() + tables)
         floor_h = evaluate_scenario(scenario)["floor"]["p99_s"] / HOUR_S
-        return simulate_scenario(binary, scenario, commands, [f"--set=finality={stage.finality}"]), floor_h
+        return simulate_scenario(binary, scenario, commands, [f"--set=finality={finality}"]), floor_h
 
 
-def simulate_expediting(binary: Path, plan: Path, opportunities: Path, command: Command) -> tuple[Waits, int, float]:
+def list_model_options(finality: str) -> list[str]:
+    return ["--witness-votes"] if finality == "witness" else []
+
+
+def simulate_expediting(
+    binary: Path, finality: str, plan: Path, opportunities: Path, command: Command
+) -> tuple[Waits, int, float]:
     """Return the simulated waits, the number of extra passes, and the hours by which the prediction was early."""
     submit_s, center, satellite = command
     with tempfile.TemporaryDirectory() as directory:
         extended = Path(directory, "plan.ionrc")
         files = [f"--plan={plan}", f"--opportunities={opportunities}", f"--output={extended}"]
         subject = [f"--submit-s={submit_s}", f"--center={center}", f"--satellite={satellite}"]
-        report = json.loads(run_orbital(binary, "plan", "expedite", "--json", *files, *subject))
+        report = json.loads(
+            run_orbital(binary, "plan", "expedite", "--json", *files, *subject, *list_model_options(finality))
+        )
         predicted_s = report["with_bookings"]["on_board_at_ms"] // 1000
         scenario = write_scenario(Path(directory), extended, extended, [command], predicted_s + 8 * HOUR_S, 1)
-        waits = simulate_scenario(binary, scenario, [command], [])
+        waits = simulate_scenario(binary, scenario, [command], [f"--set=finality={finality}"])
         return waits, len(report["bookings"]), waits[0][1] - (predicted_s - submit_s) / HOUR_S
 
 
@@ -176,7 +185,6 @@ def format_waits(waits: Waits) -> str:
 
 def measure_schedules(arguments: argparse.Namespace, pool: ThreadPoolExecutor, problem: Path, optimized: Path) -> None:
     stages = [
-        Stage("baseline, two phases", problem / "baseline.ionrc", finality="two-phase"),
         Stage("baseline", problem / "baseline.ionrc"),
         Stage("optimized", optimized),
         Stage("rebooked", optimized, has_planner=True),
@@ -185,7 +193,7 @@ def measure_schedules(arguments: argparse.Namespace, pool: ThreadPoolExecutor, p
         floors_h: list[float] = []
         for stage in stages:
             simulate_seed = partial(
-                simulate_stage, arguments.binary, stage, problem / "opportunities.ionrc", has_faults
+                simulate_stage, arguments.binary, arguments.finality, stage, problem / "opportunities.ionrc", has_faults
             )
             runs = list(pool.map(simulate_seed, range(1, arguments.seed_count + 1)))
             floors_h = floors_h or [floor_h for _, floor_h in runs]
@@ -200,7 +208,9 @@ def measure_expediting(
     arguments: argparse.Namespace, pool: ThreadPoolExecutor, plan: Path, opportunities: Path
 ) -> None:
     commands = draw_commands(plan, random.Random(1))[:: max(1, COMMAND_COUNT // arguments.expedited_count)]
-    runs = list(pool.map(partial(simulate_expediting, arguments.binary, plan, opportunities), commands))
+    runs = list(
+        pool.map(partial(simulate_expediting, arguments.binary, arguments.finality, plan, opportunities), commands)
+    )
     late_count = sum(error_h > 5 / 60 for _, _, error_h in runs)
     note = f"{statistics.mean(run[1] for run in runs):.1f} passes; {late_count} of {len(runs)} over 5 min late"
     print(f"| {plan.stem}, expedited | {format_waits([waits[0] for waits, _, _ in runs])} | {note} |", flush=True)
@@ -210,6 +220,7 @@ def measure_problem(arguments: argparse.Namespace, name: str, directory: Path) -
     problem, optimized = locate_problem(arguments.binary, name, directory), directory / "optimized.ionrc"
     baseline, opportunities = problem / "baseline.ionrc", problem / "opportunities.ionrc"
     options = [f"--opportunities={opportunities}", f"--baseline={baseline}", f"--output={optimized}"]
+    options += list_model_options(arguments.finality)
     start_time = time.monotonic()
     report = json.loads(run_orbital(arguments.binary, "plan", "optimize", "--json", *options, *arguments.option))
     p99s_h = [
@@ -238,6 +249,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed-count", type=int, default=9, help="runs per plan, each with other commands and misses")
     parser.add_argument("--expedited-count", type=int, default=100, help="commands to expedite, each in its own run")
     parser.add_argument("--option", action="append", default=[], help="of the optimizer, as in --option=--seed=2")
+    parser.add_argument("--finality", choices=("two-phase", "witness"), default="two-phase")
     parser.add_argument("--job-count", type=int, default=os.cpu_count())
     parsed_arguments = parser.parse_args()
     for problem_name in parsed_arguments.problems:

@@ -1,5 +1,6 @@
 //! `orbital demo`: the main job on a full local cluster.
 
+use orbital_protocol::FinalityMode;
 use orbital_testbed::{DemoOptions, run_demo};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -13,6 +14,9 @@ pub struct Arguments {
     /// Mission seconds per wall second.
     #[arg(long, default_value_t = 240.0)]
     speed: f64,
+    /// How entries become root-final: `two-phase` or `witness`, as for `cluster init`.
+    #[arg(long, value_name = "MODE", default_value_t)]
+    finality: FinalityMode,
     /// Telemetry entries per second and center. Default: 625 per core, up to 20,000.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -24,8 +28,17 @@ pub struct Arguments {
     port: u16,
 }
 
-pub fn run_command(Arguments { output_directory, speed, rate, console, port }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(
+    Arguments { output_directory, speed, finality, rate, console, port }: Arguments,
+) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
     let console_address = console.then_some((Ipv4Addr::LOCALHOST, port).into());
-    run_demo(&DemoOptions { executable: std::env::current_exe()?, speed, rate, output_directory, console_address })
+    run_demo(&DemoOptions {
+        executable: std::env::current_exe()?,
+        speed,
+        finality,
+        rate,
+        output_directory,
+        console_address,
+    })
 }

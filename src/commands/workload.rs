@@ -40,11 +40,15 @@ enum Action {
         /// Let no validator mirror another center, to measure what the mirrors cost.
         #[arg(long, conflicts_with = "cluster")]
         no_mirror: bool,
+        /// How entries become root-final: `two-phase` or `witness`, as for `cluster init`.
+        #[arg(long, value_name = "MODE", default_value_t, conflicts_with = "cluster")]
+        finality: orbital_protocol::FinalityMode,
     },
 }
 
 pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
-    let Action::Run { file, report: report_path, cluster, center, keep_directory, no_root, no_mirror } = action;
+    let Action::Run { file, report: report_path, cluster, center, keep_directory, no_root, no_mirror, finality } =
+        action;
     if std::env::var_os("ORBITAL_LOG").is_some() {
         orbital_config::initialize_logging();
     }
@@ -66,6 +70,7 @@ pub fn run_command(Arguments { action }: Arguments) -> anyhow::Result<()> {
                     directory: keep_directory,
                     has_root: !no_root,
                     has_mirrors: !no_root && !no_mirror,
+                    finality,
                 },
                 &show_progress,
             )?

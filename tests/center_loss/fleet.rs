@@ -36,7 +36,7 @@ impl TestFleet {
             pairs.map(|(sender, receiver)| format!("a contact +0 +900000 {sender} {receiver} 2000\n")).collect();
         std::fs::write(directory.get_path().join("plan.ionrc"), plan).unwrap();
         let arguments = format!(
-            "cluster init --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed 200 {init_options}"
+            "cluster init --finality witness --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed 200 {init_options}"
         );
         let output = create_command(&directory, &arguments).output().unwrap();
         assert!(output.status.success(), "{output:?}");

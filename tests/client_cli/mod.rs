@@ -52,7 +52,7 @@ impl TestCluster {
         };
         cluster.write_file("plan.ionrc", (1..=4).map(format_contacts).collect::<String>());
         get_stdout(cluster.run_orbital(
-            "cluster init --satellite-count 4 --center-count 1 --submitter-count 4 --plan plan.ionrc --speed 60",
+            "cluster init --finality witness --satellite-count 4 --center-count 1 --submitter-count 4 --plan plan.ionrc --speed 60",
         ));
         cluster
     }
@@ -68,7 +68,7 @@ impl TestCluster {
         };
         cluster.write_file("plan.ionrc", (0..2_000).map(format_pass).collect::<String>());
         get_stdout(cluster.run_orbital(&format!(
-            "cluster init --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed 1200"
+            "cluster init --finality witness --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed 1200"
         )));
         cluster
     }

@@ -30,7 +30,7 @@ impl TestCluster {
         cluster.write_file("offered.ionrc", offered.format_ionrc());
         cluster.write_file("plan.ionrc", plan.format_ionrc());
         get_stdout(cluster.run_orbital(
-            "cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc --speed 600",
+            "cluster init --finality witness --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc --speed 600",
         ));
         get_stdout(cluster.run_orbital("cluster up"));
         cluster
@@ -176,7 +176,7 @@ fn renew_plan_from_elements_after_invalid_file() {
         &format!("plan predict {orbits} --start {start} --duration 36h --opportunities offered.csv"),
         "plan baseline --opportunities offered.csv --output plan.csv",
         &format!(
-            "cluster init --satellite-count 4 --center-count 1 --plan plan.csv {orbits} --planner-count 1 --speed 60 \
+            "cluster init --finality witness --satellite-count 4 --center-count 1 --plan plan.csv {orbits} --planner-count 1 --speed 60 \
              --mission-start {start}"
         ),
     ] {

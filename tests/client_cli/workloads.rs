@@ -38,8 +38,9 @@ fn format_faults(faults: &[(&str, &str, f64, f64)]) -> String {
 
 fn run_workload(directory: &Path, text: &str, options: &str) -> WorkloadReport {
     fs::write(directory.join("workload.toml"), text).unwrap();
+    let finality = if options.contains("--cluster") { "" } else { " --finality witness" };
     get_stdout(
-        create_command(directory, &format!("workload run workload.toml --report report.json{options}"))
+        create_command(directory, &format!("workload run workload.toml --report report.json{finality}{options}"))
             .output()
             .unwrap(),
     );

@@ -12,7 +12,8 @@ const KEY_SEED: [u8; 32] = [7; 32];
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_orbital");
 
 fn create_default_cluster(directory: &Path, scenario: &Scenario) -> Cluster {
-    let defaults = ClusterOptions::new(4, 2, scenario.plan.clone(), true);
+    let mut defaults = ClusterOptions::new(4, 2, scenario.plan.clone(), true);
+    defaults.spec.finality = scenario.finality;
     create_cluster(directory, &ClusterOptions { key_seed: KEY_SEED, speed: SPEED, ..defaults }).unwrap()
 }
 

@@ -10,7 +10,7 @@ mod planner;
 mod scenarios;
 
 use orbital_contact_plan::{Contact, ContactPlan};
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::{FinalityMode, MissionTime, NodeId};
 use orbital_scenario::{CommandKind, FleetSize, GroundNetwork, Scenario, ScenarioCommand};
 use orbital_testbed::{RunOptions, Testbed};
 use orbital_workload::Workload;
@@ -58,6 +58,7 @@ fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
         fleet: FleetSize { satellite_count: 4, center_count: 2 },
         duration: MissionTime::from_seconds(PLAN_DURATION_S),
         seed: 1,
+        finality: FinalityMode::Witness,
         actual: plan.clone(),
         plan,
         commands: commands.collect(),

@@ -29,6 +29,15 @@ fn execute_command_over_passes_that_only_planner_has_booked() {
 
 #[test]
 fn recover_from_failed_station_and_prove_burn_in_demo() {
+    check_demo("", false);
+}
+
+#[test]
+fn prove_burn_with_witness_votes_in_demo() {
+    check_demo(" --finality witness", true);
+}
+
+fn check_demo(options: &str, has_witness_votes: bool) {
     let _lock = lock_machine();
     let directory = tempfile::tempdir().unwrap();
     let run_orbital = |arguments: &str| {
@@ -38,9 +47,11 @@ fn recover_from_failed_station_and_prove_burn_in_demo() {
         assert!(output.status.success(), "{stdout}{}", String::from_utf8_lossy(&output.stderr));
         stdout
     };
-    let output = run_orbital("demo --output-directory . --rate 20");
+    let output = run_orbital(&format!("demo --output-directory . --rate 20{options}"));
     for expected in ["station failed: ", "detected: ", "rebooked: ", "forecast: ", "executed: "] {
         assert!(output.contains(expected), "{output}");
     }
     assert!(run_orbital("verify proof.json --genesis genesis.json").contains("root-final"));
+    let genesis = orbital_config::read_genesis(&directory.path().join("genesis.json")).unwrap();
+    assert_eq!(genesis.registry.committee.has_witness_votes(), has_witness_votes);
 }

@@ -152,7 +152,7 @@ mod tests {
 
     #[test]
     fn sign_two_valid_proposals_for_one_height() {
-        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
         for (fault_duration, expected_deceived_count) in [(Duration::ZERO, 2), (EVEN_SPLIT_DELAY, 3)] {
             let adversary = crate::create_test_adversary(&fleet, fault_duration);
             let peers = &fleet.genesis.registry.get_validators(TestFleet::LOG).unwrap().members[1..];

@@ -24,7 +24,7 @@ pub(crate) struct Samples {
 
 impl Samples {
     fn create() -> Self {
-        let mut spec = FleetSpec::new(4, 1);
+        let mut spec = FleetSpec::new(4, 1).with_witness_votes();
         spec.parameters.has_sequencer = false;
         let fleet = TestFleet::create_stand_in(&spec);
         let order = TestFleet::create_order(NodeId(1), BURN_APID, 0);

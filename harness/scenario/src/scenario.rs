@@ -3,7 +3,7 @@
 use crate::{Fault, ScenarioCommand, format_commands, parse_commands};
 use orbital_config::{ConfigError, LinkConditions, read_node_names, read_text, read_toml, write_text};
 use orbital_contact_plan::{ContactPlan, PlanContext, PlanError, PlanFile, parse_timestamp};
-use orbital_protocol::{MAX_CENTER_COUNT, MissionTime, NodeId, compute_quorum_size};
+use orbital_protocol::{FinalityMode, MAX_CENTER_COUNT, MissionTime, NodeId, compute_quorum_size};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -120,6 +120,7 @@ struct ScenarioFile {
     /// A table of the names that the plans use.
     names: Option<PathBuf>,
     commands: Option<PathBuf>,
+    finality: Option<String>,
     #[serde(default)]
     link: LinkConditions,
     #[serde(default)]
@@ -152,6 +153,7 @@ pub struct Scenario {
     /// The mission time at which the run ends.
     pub duration: MissionTime,
     pub seed: u64,
+    pub finality: FinalityMode,
     /// What the nodes are told.
     pub plan: ContactPlan,
     /// What the links do.
@@ -201,11 +203,14 @@ impl Scenario {
             }
             None => Vec::new(),
         };
+        let finality = file.finality.as_deref().map(str::parse).transpose();
+        let finality = finality.map_err(|error| ConfigError::from_reason(path, error))?.unwrap_or_default();
         let ScenarioFile { seed, link, ground, faults, duration_s, .. } = file;
         Ok(Self {
             fleet,
             duration: MissionTime::from_fractional_seconds(duration_s),
             seed,
+            finality,
             plan,
             actual,
             commands,
@@ -247,6 +252,7 @@ impl Scenario {
             epoch: None,
             names: None,
             commands: Some(write_file("commands.csv", format_commands(&self.commands))?),
+            finality: Some(self.finality.to_string()),
             link: self.link,
             ground: self.ground,
             planner: self.planner.as_ref().map(write_planner).transpose()?,

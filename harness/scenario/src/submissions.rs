@@ -40,6 +40,7 @@ impl Scenario {
         let satellite_count = self.fleet.satellite_count;
         let center_count = self.fleet.center_count;
         let mut spec = orbital_root::create_fleet_spec(satellite_count, center_count, &self.plan, self.ground.wan);
+        spec.finality = self.finality;
         let validity_ms = &mut spec.parameters.max_command_validity_ms;
         *validity_ms = self.get_validity_end().0.max(*validity_ms);
         if self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::CenterByzantine { .. })) {

@@ -49,6 +49,7 @@ impl History {
             fleet: size,
             duration: convert_hours(HOUR_COUNT as f64),
             seed: 1,
+            finality: FinalityMode::Witness,
             actual: plan.clone(),
             plan,
             commands: vec![ScenarioCommand { execute_time: execute_hours.map(convert_hours), ..burn }],

@@ -41,6 +41,7 @@ impl History {
             fleet: size,
             duration: RUN_END,
             seed: 1,
+            finality,
             actual: plan.clone(),
             plan,
             commands: vec![ScenarioCommand::new(MissionTime::ZERO, LOG.center, TARGET, CommandKind::Burn)],
@@ -49,7 +50,7 @@ impl History {
             planner: None,
             faults: fault_kind.into_iter().map(|kind| Fault { kind, start_s: 0.0, end_s: None }).collect(),
         };
-        let fleet = TestFleet::create_stand_in(&FleetSpec { finality, ..scenario.create_fleet_spec() });
+        let fleet = TestFleet::create_stand_in(&scenario.create_fleet_spec());
         Self {
             observer: Observer::new(&scenario, fleet.create_verifier()),
             genesis: fleet.genesis.create_snapshot(),

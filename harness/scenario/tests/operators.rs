@@ -33,7 +33,7 @@ fn create_chain(events: &[(u8, Option<OutcomeKind>)]) -> Vec<ChainLink> {
 }
 
 fn create_operators<'a>(links: impl IntoIterator<Item = &'a ChainLink>) -> Operators {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let mut operators = Operators::default();
     operators.record_order(0, create_order());
     for link in links {

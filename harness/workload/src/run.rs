@@ -29,6 +29,7 @@ pub struct LocalOptions {
     pub has_root: bool,
     /// Whether the validators mirror the other centers. They learn the addresses from the gateways.
     pub has_mirrors: bool,
+    pub finality: orbital_protocol::FinalityMode,
 }
 
 /// Starts a cluster on this machine, runs the workload with its faults, and checks the stored logs.
@@ -41,6 +42,7 @@ pub fn run_local_workload(
     let directory = options.directory.as_deref().unwrap_or(temporary_directory.get_path());
     let mut cluster_options = ClusterOptions::new(SATELLITE_COUNT, workload.center_count, create_plan(workload)?, true);
     cluster_options.spec.parameters.anchor_interval_ms = ANCHOR_INTERVAL_MS;
+    cluster_options.spec.finality = options.finality;
     workload.add_principals(&mut cluster_options.spec);
     let cluster = create_cluster(directory, &cluster_options)?;
     if !options.has_mirrors {

@@ -59,10 +59,11 @@ pub struct InitArguments {
     /// Let centers reach each other only through satellites.
     #[arg(long)]
     no_wan: bool,
-    /// How entries become root-final: `witness`, in one sweep of two thirds of the satellites, or `two-phase`, in two
-    /// sweeps. Governance can enable witness votes later, but cannot disable them [default: witness].
-    #[arg(long, value_name = "MODE")]
-    finality: Option<FinalityMode>,
+    /// How entries become root-final: `two-phase`, in two sweeps of two thirds of the satellites, or `witness`, in one.
+    /// With witness votes, a fork can leave entries contested for good. Governance can enable them later, but cannot
+    /// disable them.
+    #[arg(long, value_name = "MODE", default_value_t)]
+    finality: FinalityMode,
     /// The one-way delay of space links, in mission milliseconds.
     #[arg(long, default_value_t = 20)]
     link_delay_ms: u64,
@@ -143,7 +144,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         let create_rule = |apid| RoutineRule { apid, offset: 0, pattern: Vec::new() };
         options.spec.hazard_table.routine = arguments.routine_apid.into_iter().map(create_rule).collect();
     }
-    options.spec.finality = arguments.finality.unwrap_or(options.spec.finality);
+    options.spec.finality = arguments.finality;
     if !arguments.dictionary.is_empty() {
         (options.spec.dictionary, options.dictionary) =
             Some(crate::commands::input::read_dictionary(&arguments.dictionary)?).unzip();

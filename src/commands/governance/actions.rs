@@ -78,7 +78,9 @@ pub enum ActionArguments {
         #[arg(long)]
         discard_uncertified: bool,
     },
-    /// Make entries root-final in one sweep. Every satellite must have reported a version that supports it.
+    /// Make entries root-final in one sweep instead of two, for good. A fork can then leave entries contested for good.
+    ///
+    /// Every satellite must have reported a version that supports it.
     EnableWitnessVotes,
 }
 
@@ -139,7 +141,13 @@ impl ActionArguments {
             Self::ReadmitSatellites { ref skipped_centers, discard_uncertified } => {
                 return super::readmission::draft_readmission(session, skipped_centers, discard_uncertified).await;
             }
-            Self::EnableWitnessVotes => GovernanceAction::EnableWitnessVotes {},
+            Self::EnableWitnessVotes => {
+                eprintln!(
+                    "warning: with witness votes, the root no longer resolves every fork: a forked center and one faulty \
+                     proposer can leave entries contested for good. They cannot be disabled again."
+                );
+                GovernanceAction::EnableWitnessVotes {}
+            }
         }])
     }
 }

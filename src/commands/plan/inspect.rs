@@ -52,9 +52,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(estimate) = summary.finality {
         let FinalityEstimate { satellite_count, center_count, quorum_size, .. } = estimate;
         println!("{satellite_count} satellites (quorum {quorum_size}) and {center_count} centers");
-        println!("earliest root finality with witness votes:  {}", format_waits(estimate.with_witness_votes));
-        println!("in two voting phases, with a WAN:           {}", format_waits(estimate.with_wan));
-        println!("in two voting phases, without a WAN:        {}", format_waits(estimate.without_wan));
+        println!("earliest root finality, with a WAN:  {}", format_waits(estimate.with_wan));
+        println!("without a WAN:                       {}", format_waits(estimate.without_wan));
+        println!("with the option of witness votes:    {}", format_waits(estimate.with_witness_votes));
     }
     Ok(())
 }

@@ -27,13 +27,16 @@ pub struct ModelArguments {
     /// The share of booked passes that do not occur [default: 0.05, or for a logged command the observed share].
     #[arg(long, value_parser = parse_probability)]
     pub miss_probability: Option<f64>,
-    /// The fleet casts no witness votes, so a command needs two sweeps.
-    #[arg(long)]
+    /// The fleet casts witness votes, so a command needs one sweep instead of two.
+    #[arg(long, conflicts_with = "two_phases")]
+    pub witness_votes: bool,
+    /// Selects the default. Scripts of earlier releases pass it.
+    #[arg(long, hide = true)]
     two_phases: bool,
     /// Has no effect. Scripts of earlier releases pass it.
     #[arg(long = "running-fleet", hide = true)]
     _running_fleet: bool,
-    /// `off` is the earlier spelling of --two-phases. Other values have no effect.
+    /// Has no effect. Scripts of earlier releases pass it.
     #[arg(long, hide = true)]
     fast_quorum: Option<String>,
 }
@@ -51,12 +54,6 @@ impl RuleArguments {
 impl SlewArgument {
     pub fn get_slew_ms(&self) -> u64 {
         self.slew_s.saturating_mul(1000)
-    }
-}
-
-impl ModelArguments {
-    pub fn has_witness_votes(&self) -> bool {
-        !self.two_phases && self.fast_quorum.as_deref() != Some("off")
     }
 }
 

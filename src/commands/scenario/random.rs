@@ -3,6 +3,7 @@
 //! Each of several seeds runs in a process of its own, so that a panic, an endless loop or a lack of memory fails only that seed.
 
 use anyhow::{bail, ensure};
+use orbital_protocol::FinalityMode;
 use orbital_simulator::{RandomRun, SeedResult, SeedVerdict, check_seed, check_seeds};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -18,6 +19,9 @@ pub struct Arguments {
     seed: u32,
     #[arg(long, default_value_t = 1)]
     seed_count: u32,
+    /// The finality mode of the seeds that have the default parameters: `two-phase` or `witness`.
+    #[arg(long, value_name = "MODE", default_value_t)]
+    finality: FinalityMode,
     /// The number of seeds that run at once [default: one per core].
     #[arg(long)]
     job_count: Option<NonZeroUsize>,
@@ -33,14 +37,14 @@ pub fn run_command(arguments: &Arguments) -> anyhow::Result<()> {
     if arguments.worker {
         run_worker(arguments)
     } else if arguments.seed_count == 1 {
-        replay_seed(arguments.seed.into())
+        replay_seed(arguments.seed.into(), arguments.finality)
     } else {
         run_seeds(arguments)
     }
 }
 
-fn replay_seed(seed: u64) -> anyhow::Result<()> {
-    let run = RandomRun::generate(seed);
+fn replay_seed(seed: u64, finality: FinalityMode) -> anyhow::Result<()> {
+    let run = RandomRun::generate(seed, finality);
     println!("{run}");
     let run_result = run.simulate_run()?;
     println!("{}", run_result.report);
@@ -56,7 +60,7 @@ fn run_seeds(arguments: &Arguments) -> anyhow::Result<()> {
     let job_count = arguments.job_count.map_or_else(std::thread::available_parallelism, Ok)?;
     let first_seed = u64::from(arguments.seed);
     let results = check_seeds(first_seed..first_seed + u64::from(arguments.seed_count), job_count, |seed| {
-        let result = spawn_worker(seed, arguments.timeout_s);
+        let result = spawn_worker(seed, arguments);
         let result = result.unwrap_or_else(|error| SeedResult::from_failure(format!("{error:#}")));
         match &result.verdict {
             SeedVerdict::Passed => {}
@@ -79,9 +83,10 @@ fn run_seeds(arguments: &Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn spawn_worker(seed: u64, timeout_s: u64) -> anyhow::Result<SeedResult> {
+fn spawn_worker(seed: u64, Arguments { timeout_s, finality, .. }: &Arguments) -> anyhow::Result<SeedResult> {
     let output = Command::new(std::env::current_exe()?)
         .args(["scenario", "random", "--worker", "--seed", &seed.to_string(), "--timeout-s", &timeout_s.to_string()])
+        .args(["--finality", &finality.to_string()])
         .env_remove("ORBITAL_LOG")
         .output()?;
     let error_text = String::from_utf8_lossy(&output.stderr);
@@ -96,6 +101,6 @@ fn run_worker(arguments: &Arguments) -> anyhow::Result<()> {
         eprintln!("it exceeded --timeout-s {timeout_s}");
         std::process::exit(1)
     });
-    println!("{}", serde_json::to_string(&check_seed(arguments.seed.into()))?);
+    println!("{}", serde_json::to_string(&check_seed(arguments.seed.into(), arguments.finality))?);
     Ok(())
 }

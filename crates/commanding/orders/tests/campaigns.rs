@@ -29,7 +29,8 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let state = TestFleet::create_stand_in(&FleetSpec::new(4, 1)).genesis.create_snapshot().state;
+        let state =
+            TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes()).genesis.create_snapshot().state;
         let mut fixture = Self { state, dictionaries: Dictionaries::default() };
         fixture.set_dictionary(DICTIONARY);
         fixture

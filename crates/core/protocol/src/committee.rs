@@ -55,7 +55,8 @@ pub enum FinalityMode {
     TwoPhase,
     /// A fast certificate from release 10e8ad4; otherwise it acts as `TwoPhase`. The quorum is not [`FastQuorum::Off`].
     Fast(FastQuorum),
-    /// A witness certificate.
+    /// A witness certificate, which halves the wait. It is off by default, because a forked center and one faulty proposer
+    /// can then leave entries contested for good. Enable it only if the wait matters more (`journal/bug-undecided-tail.md`).
     Witness,
 }
 
@@ -72,6 +73,15 @@ impl std::str::FromStr for FinalityMode {
             "two-phase" => Ok(Self::TwoPhase),
             _ => Err(FinalityModeError(text.to_owned())),
         }
+    }
+}
+
+impl std::fmt::Display for FinalityMode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::TwoPhase | Self::Fast(_) => "two-phase",
+            Self::Witness => "witness",
+        })
     }
 }
 

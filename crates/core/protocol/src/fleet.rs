@@ -65,9 +65,13 @@ impl FleetSpec {
             contact_plan: BlobId { digest: Hash::compute(&[]), size: 0 },
             proposers: (1..=satellite_count).map(NodeId).collect(),
             parameters: Parameters::default(),
-            finality: FinalityMode::Witness,
+            finality: FinalityMode::default(),
             mission_start_unix_ms: 0,
         }
+    }
+
+    pub fn with_witness_votes(self) -> Self {
+        Self { finality: FinalityMode::Witness, ..self }
     }
 
     /// Returns the genesis with the public keys that `get_keys` supplies. It is not validated; see

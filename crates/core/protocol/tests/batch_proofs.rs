@@ -71,7 +71,7 @@ fn create_batch(last_entry: &EntryProof, index_mask: u64) -> BatchProof {
 
 #[test]
 fn derive_proof_file_of_each_entry_in_every_selection() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let verifier = fleet.create_verifier();
     for tree_size in 1..=11 {
         let proofs = prove_entries(&fleet, tree_size, tree_size + 1);
@@ -92,7 +92,7 @@ fn derive_proof_file_of_each_entry_in_every_selection() {
 
 #[test]
 fn reject_batch_with_any_byte_changed() {
-    let fleet = TestFleet::create_standard(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_standard(&FleetSpec::new(4, 1).with_witness_votes());
     let verifier = fleet.create_verifier();
     let proofs = prove_entries(&fleet, 13, 23);
     for batch in [create_batch(&proofs[12], 0b10_0110), create_batch(&proofs[21], 0b1_0011 << 13)] {
@@ -109,7 +109,7 @@ fn reject_batch_with_any_byte_changed() {
 
 #[test]
 fn reject_ground_final_batch_that_starts_below_anchor() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let result = create_batch(&prove_entries(&fleet, 13, 23)[21], 1 << 12).verify(&fleet.create_verifier());
     assert!(matches!(result, Err(ProofError::WrongStatus { .. })), "{result:?}");
 }

@@ -72,7 +72,7 @@ fn enable_fast_path_once() {
     let expected = GovernanceError::EmergencyReleaseUnsupported(FastQuorum::High);
     assert_eq!(apply_action(&fleet, GovernanceAction::ReleaseFastLock { block }), Err(expected));
     let parameters = Parameters { has_wan: false, ..Parameters::default() };
-    let fleet = TestFleet::create_stand_in(&FleetSpec { parameters, ..FleetSpec::new(4, 1) });
+    let fleet = TestFleet::create_stand_in(&FleetSpec { parameters, ..FleetSpec::new(4, 1).with_witness_votes() });
     assert_eq!(enable_path(&fleet, FastQuorum::High), Err(GovernanceError::FastPathUnsupported));
 }
 

@@ -7,7 +7,7 @@ use orbital_protocol::*;
 const OPERATOR: PrincipalId = FleetSpec::FIRST_OPERATOR;
 
 fn create_fleet() -> TestFleet {
-    TestFleet::create_stand_in(&FleetSpec::new(5, 2))
+    TestFleet::create_stand_in(&FleetSpec::new(5, 2).with_witness_votes())
 }
 
 fn create_key(seed: u8) -> Ed25519PublicKey {

@@ -120,7 +120,7 @@ fn report_the_period_between_two_incarnations() {
 
 #[test]
 fn limit_the_time_of_a_head_to_that_of_its_leaf() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let chain = append_boot(&[], 1, false, &[10]);
     let signer = fleet.create_signer(KeyOwner::Satellite(SATELLITE));
     let signed = create_head(&chain[0], 1000).sign(&fleet.context, &*signer);
@@ -133,7 +133,7 @@ fn limit_the_time_of_a_head_to_that_of_its_leaf() {
 
 #[test]
 fn verify_links_of_rekeyed_and_retired_satellites() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(7, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(7, 1).with_witness_votes());
     let verifier = fleet.create_verifier();
     let verify_link = |satellite: u16, signer: u16| {
         let link = ChainLink { satellite: NodeId(satellite), ..append_boot(&[], 1, false, &[10]).remove(0) };
@@ -155,7 +155,7 @@ fn verify_links_of_rekeyed_and_retired_satellites() {
 
 #[test]
 fn reject_a_link_with_the_outcome_of_another_satellite() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let command = Hash::default();
     let center = NodeId::FIRST_CENTER;
     let time = MissionTime::ZERO;

@@ -6,7 +6,7 @@ use orbital_protocol::*;
 const OPERATOR: PrincipalId = FleetSpec::FIRST_OPERATOR;
 
 fn create_fleet() -> TestFleet {
-    TestFleet::create_stand_in(&FleetSpec::new(4, 1))
+    TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes())
 }
 
 fn create_key(fleet: &TestFleet, number: u32) -> Ed25519PublicKey {

@@ -7,7 +7,7 @@ use orbital_protocol::*;
 const LOG: LogId = TestFleet::LOG;
 
 fn create_fleet() -> (TestFleet, RootState) {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2).with_witness_votes());
     let state = fleet.genesis.create_snapshot().state;
     (fleet, state)
 }

@@ -4,7 +4,7 @@ use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 
 fn create_fleet() -> TestFleet {
-    TestFleet::create_standard(&FleetSpec::new(31, 1))
+    TestFleet::create_standard(&FleetSpec::new(31, 1).with_witness_votes())
 }
 
 /// Returns three consecutive headers of one view.

@@ -5,7 +5,7 @@ use orbital_protocol::{AccessToken, FleetSpec, KeyOwner, PrincipalId, Registry, 
 
 #[test]
 fn accept_only_unexpired_token_of_current_key() {
-    let fleet = TestFleet::create_standard(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_standard(&FleetSpec::new(4, 1).with_witness_votes());
     let signer = fleet.create_signer(KeyOwner::Principal(PrincipalId(1)));
     let verify_token = |principal, expiry_unix_s, registry| {
         let token = AccessToken::create(&fleet.context, &*signer, PrincipalId(principal), expiry_unix_s);

@@ -15,7 +15,7 @@ struct Fixture {
 
 impl Fixture {
     fn new(base: ContactPlan, planner_count: usize) -> Self {
-        let mut spec = FleetSpec::new(4, 1);
+        let mut spec = FleetSpec::new(4, 1).with_witness_votes();
         for number in 0..planner_count {
             spec.add_principal(format!("planner-{number}"), vec![Role::Planner]);
         }

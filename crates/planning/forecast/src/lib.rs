@@ -330,7 +330,7 @@ mod tests {
                 bytes_per_s: 2000,
             })
         }));
-        let genesis = TestFleet::create_stand_in(&FleetSpec::new(4, 1)).genesis;
+        let genesis = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes()).genesis;
         let mut input = ForecastInput {
             now: MissionTime::ZERO,
             plan: &plan,

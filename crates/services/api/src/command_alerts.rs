@@ -162,7 +162,7 @@ mod tests {
 
     /// Returns the alert of an accepted burn whose cancellation has the outcome `kind`.
     fn classify_cancelled_burn(kind: OutcomeKind) -> Option<AlertKind> {
-        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
         let satellite = NodeId(1);
         let burn = TestFleet::create_order(satellite, BURN_APID, 0);
         let cancellation = burn.create_cancellation([0; 16]);

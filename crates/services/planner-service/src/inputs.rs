@@ -193,7 +193,7 @@ mod tests {
         let tles = WalkerFleet::DEFAULT.format_tles(UTC.to_timestamp(MissionTime::ZERO).unwrap()).unwrap();
         std::fs::write(&stations, WalkerFleet::DEFAULT.format_stations()).unwrap();
         let config = PlannerConfig { elements: Some(elements.clone()), stations: Some(stations), ..Default::default() };
-        let registry = &TestFleet::create_stand_in(&FleetSpec::new(31, 6)).genesis.registry;
+        let registry = &TestFleet::create_stand_in(&FleetSpec::new(31, 6).with_witness_votes()).genesis.registry;
         let mut files = InputFiles::new(config, UTC, HORIZON_MS);
         let error = files.refresh_inputs(MissionTime::ZERO, registry, &ContactPlan::default()).unwrap_err();
         assert!(error.to_string().contains("fleet.tle") && files.get_inputs().is_none(), "{error}");

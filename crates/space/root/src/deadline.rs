@@ -208,7 +208,7 @@ mod tests {
 
     /// Returns the minutes from `start_hour` until the deadline. The base plan has a pass every 2 hours until hour 200.
     fn measure_timeout(expectation: Expectation, changed_plan: Option<&ContactPlan>, start_hour: u64) -> u64 {
-        let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 1)).genesis.registry;
+        let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes()).genesis.registry;
         let mut deadlines = Deadlines::new(NodeId(1), &create_plan(120, 200), &registry, None);
         if let Some(plan) = changed_plan {
             deadlines.set_changed_plan(plan, &registry);

@@ -84,6 +84,7 @@ pub fn generate_scenario(options: &GeneratorOptions) -> Result<Scenario, String>
         fleet,
         duration: MissionTime::from_fractional_seconds(duration_s),
         seed,
+        finality: Default::default(),
         plan: convert_passes(&planned),
         actual: convert_passes(&actual),
         commands,

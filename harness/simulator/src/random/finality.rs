@@ -9,9 +9,11 @@ use rand_chacha::ChaCha8Rng;
 
 impl RandomRun {
     /// A run with other than the shipped defaults uses two phases, or witness votes from genesis or from an operation on.
-    pub(super) fn draw_finality(&mut self, random: &mut ChaCha8Rng) {
+    pub(super) fn draw_finality(&mut self, random: &mut ChaCha8Rng, default_finality: FinalityMode) {
         let supports_witness_votes = self.parameters.lock_rule == LockRule::Unlock;
-        if self.has_defaults || (supports_witness_votes && random.random_ratio(1, 3)) {
+        if self.has_defaults {
+            self.finality = default_finality;
+        } else if supports_witness_votes && random.random_ratio(1, 3) {
             self.finality = FinalityMode::Witness;
         } else if supports_witness_votes && random.random_ratio(2, 3) {
             self.add_disruption(random, Disruption::Governance(NodeId::FIRST_CENTER, Operation::EnableWitnessVotes));

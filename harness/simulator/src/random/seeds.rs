@@ -1,6 +1,7 @@
 //! Checks many seeds in parallel.
 
 use super::{RandomRun, RunResult};
+use orbital_protocol::FinalityMode;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
@@ -31,8 +32,8 @@ impl SeedResult {
 }
 
 /// Generates, runs and checks `seed` in this process.
-pub fn check_seed(seed: u64) -> SeedResult {
-    match RandomRun::generate(seed).simulate_run() {
+pub fn check_seed(seed: u64, finality: FinalityMode) -> SeedResult {
+    match RandomRun::generate(seed, finality).simulate_run() {
         Ok(RunResult { result, .. }) => result,
         Err(error) => SeedResult::from_failure(format!("{error:#}")),
     }

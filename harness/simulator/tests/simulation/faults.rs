@@ -158,7 +158,7 @@ fn apply_known_settings_and_name_invalid_ones() {
     for setting in ["block_window=7", "lock_rule=unlock", "fixed_timeout_ms=5000", "finality=two-phase"] {
         options.apply_setting(setting).unwrap();
     }
-    let mut spec = FleetSpec::new(4, 1);
+    let mut spec = FleetSpec::new(4, 1).with_witness_votes();
     (options.configure_fleet)(&mut spec);
     assert_eq!((spec.parameters.block_window, spec.parameters.lock_rule), (7, LockRule::Unlock));
     assert_eq!(spec.finality, FinalityMode::TwoPhase);
@@ -174,7 +174,12 @@ fn apply_known_settings_and_name_invalid_ones() {
 }
 
 fn assert_seeds_pass(seeds: std::ops::Range<u64>) {
-    let mut results = check_seeds(seeds, std::thread::available_parallelism().unwrap(), check_seed);
+    assert_seeds_pass_in_mode(seeds, FinalityMode::Witness);
+}
+
+fn assert_seeds_pass_in_mode(seeds: std::ops::Range<u64>, finality: FinalityMode) {
+    let mut results =
+        check_seeds(seeds, std::thread::available_parallelism().unwrap(), |seed| check_seed(seed, finality));
     results.retain(|_, result| result.verdict != SeedVerdict::Passed);
     assert!(results.is_empty(), "{results:#?}");
 }
@@ -182,6 +187,11 @@ fn assert_seeds_pass(seeds: std::ops::Range<u64>) {
 #[test]
 fn keep_promises_on_random_seeds() {
     assert_seeds_pass(0..24);
+}
+
+#[test]
+fn keep_promises_in_default_mode_on_random_seeds() {
+    assert_seeds_pass_in_mode(24..40, FinalityMode::default());
 }
 
 #[test]

@@ -12,8 +12,8 @@ use orbital_config::{ClientProfile, ConfigFile, LinkConditions, format_duration,
 use orbital_contact_plan::ContactPlan;
 use orbital_orbits::WalkerFleet;
 use orbital_protocol::{
-    CommandId, Entry, EntryProof, EntryStatus, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind, RootVerifier,
-    SignedCommand, StandardScheme,
+    CommandId, Entry, EntryProof, EntryStatus, FinalityMode, FleetSpec, KeyOwner, MissionTime, NodeId, OutcomeKind,
+    RootVerifier, SignedCommand, StandardScheme,
 };
 use orbital_scenario::{
     CommandKind, EntryKey, FleetSize, GroundNetwork, PlannerSetup, Scenario, ScenarioCommand, Subject,
@@ -31,18 +31,15 @@ const FLEET: FleetSize = FleetSize {
     satellite_count: WalkerFleet::DEFAULT.satellite_count,
     center_count: WalkerFleet::DEFAULT.station_count,
 };
-/// The burn is due after 4.5 hours. The rest is for a machine so slow that it misses passes.
+/// The burn is due within the first hours. The rest is for a machine so slow that it misses passes.
 const PLAN_DURATION: Duration = Duration::from_secs(3 * 86_400);
 /// With the console the cluster stays up until the plan ends: 3 hours at the default speed.
 const CONSOLE_PLAN_DURATION: Duration = Duration::from_secs(30 * 86_400);
 /// Entries per second and center with the console: about 0.4 GB of disk per hour.
 const CONSOLE_RATE: u32 = 50;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
-const BURN: ScenarioCommand = ScenarioCommand {
-    execute_time: Some(BURN_TIME),
-    ..ScenarioCommand::new(MissionTime::from_seconds(3600), NodeId::FIRST_CENTER, NodeId(4), CommandKind::Burn)
-};
-const BURN_TIME: MissionTime = MissionTime::from_seconds(16_200);
+const BURN: ScenarioCommand =
+    ScenarioCommand::new(MissionTime::from_seconds(3600), NodeId::FIRST_CENTER, NodeId(4), CommandKind::Burn);
 /// On such a machine the burn runs late, instead of never.
 const BURN_TOLERANCE_MS: u64 = 2 * 86_400_000;
 /// Entries per second and center: today's load on a machine with 32 cores, and less in proportion on a smaller one.
@@ -55,6 +52,7 @@ pub struct DemoOptions {
     pub executable: PathBuf,
     /// Mission seconds per wall second.
     pub speed: f64,
+    pub finality: FinalityMode,
     /// Entries per second and center. `None`: what the machine's core count allows.
     pub rate: Option<u32>,
     /// Receives `genesis.json` and `proof.json`.
@@ -90,6 +88,11 @@ impl Terminal {
     }
 }
 
+/// Returns the time at which the burn is due, which allows for the sweeps that `finality` needs.
+fn get_burn_time(finality: FinalityMode) -> MissionTime {
+    MissionTime::from_seconds(if finality == FinalityMode::Witness { 16_200 } else { 27_000 })
+}
+
 /// Prints a stage from a background task.
 fn print_event(context: &crate::context::Context, status_line: &ProgressBar, text: &str) {
     status_line.suspend(|| println!("{}  {text}", context.format_time(context.clock.get_time())));
@@ -103,9 +106,9 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     let has_console = options.console_address.is_some();
     let workload = create_workload(options.rate.or(has_console.then_some(CONSOLE_RATE)))?;
     let duration = if has_console { CONSOLE_PLAN_DURATION } else { PLAN_DURATION };
-    let DemoPasses { opportunities, plan } = plan_passes(duration, options.output_directory.as_deref(), &terminal)?;
+    let DemoPasses { opportunities, plan } = plan_passes(duration, options, &terminal)?;
     let failure = StationFailure::select_station(&plan);
-    let scenario = create_scenario(plan, &opportunities, failure, duration);
+    let scenario = create_scenario(plan, &opportunities, failure, duration, options.finality);
     terminal.print_line(&format!(
         "Starting 31 satellites, 6 centers of 7 validators and a gateway each, the planner service and the link emulator.\n\
          Each center takes {} telemetry digests per second. The mission clock (UTC) runs {} times faster.",
@@ -160,7 +163,7 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
         &format!(
             "executed: satellite {} verified the proof and ran the burn, {} after its time",
             BURN.satellite,
-            format_duration(outcome.time.get_ms_since(BURN_TIME))
+            format_duration(outcome.time.get_ms_since(get_burn_time(options.finality)))
         ),
     );
     terminal.print_stage(&testbed, testbed.get_time(), "logged: the satellite's signed report is in the ground ledger");
@@ -230,14 +233,16 @@ fn create_scenario(
     opportunities: &ContactPlan,
     failure: StationFailure,
     duration: Duration,
+    finality: FinalityMode,
 ) -> Scenario {
     Scenario {
         fleet: FLEET,
         duration: MissionTime::ZERO + duration,
         seed: 1,
+        finality,
         actual: failure.remove_contacts(&plan),
         plan,
-        commands: vec![BURN],
+        commands: vec![ScenarioCommand { execute_time: Some(get_burn_time(finality)), ..BURN }],
         link: LinkConditions { delay_ms: 20, loss: 0.02, bit_error_rate: 1e-6 },
         ground: GroundNetwork { wan: true, wan_delay_ms: 60 },
         planner: Some(PlannerSetup {
@@ -288,7 +293,7 @@ fn submit_burn(testbed: &mut Testbed, terminal: &Terminal) -> anyhow::Result<(Co
         &format!(
             "submitted: operator-1 orders a burn of satellite {} for {}",
             BURN.satellite,
-            testbed.format_time(BURN_TIME)
+            testbed.format_time(get_burn_time(context.scenario.finality))
         ),
     );
     let (key, latency, time) = log_command(testbed, FleetSpec::SECOND_OPERATOR, Subject::Command(0))?;

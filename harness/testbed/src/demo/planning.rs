@@ -1,6 +1,6 @@
 //! The demo's passes, predicted from TLEs and optimized, and the burn's forecast on them.
 
-use super::{BURN, BURN_TIME, Terminal, print_event};
+use super::{BURN, DemoOptions, Terminal, get_burn_time, print_event};
 use crate::context::Context;
 use indicatif::ProgressBar;
 use orbital_client::CommandStage;
@@ -8,8 +8,7 @@ use orbital_config::{format_duration, write_text};
 use orbital_contact_plan::{ContactPlan, NodeNames, PlanContext};
 use orbital_orbits::{OpportunityOptions, Predictor, WalkerFleet, number_satellites, parse_elements, parse_stations};
 use orbital_planner::{BookingRules, OptimizeOptions, create_baseline, optimize_plan};
-use orbital_protocol::{CommandId, MissionTime};
-use std::path::Path;
+use orbital_protocol::{CommandId, FinalityMode, MissionTime};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +25,7 @@ pub(super) struct DemoPasses {
 /// Writes the inputs and results of each step to `output_directory`, if there is one.
 pub(super) fn plan_passes(
     duration: Duration,
-    output_directory: Option<&Path>,
+    DemoOptions { output_directory, finality, .. }: &DemoOptions,
     terminal: &Terminal,
 ) -> anyhow::Result<DemoPasses> {
     let start = EPOCH.parse()?;
@@ -47,7 +46,11 @@ pub(super) fn plan_passes(
         duration.as_secs() / 3600,
         baseline.list_passes().len()
     ));
-    let options = OptimizeOptions { time_limit: Some(SEARCH_TIME_LIMIT), ..OptimizeOptions::default() };
+    let options = OptimizeOptions {
+        time_limit: Some(SEARCH_TIME_LIMIT),
+        has_witness_votes: *finality == FinalityMode::Witness,
+        ..OptimizeOptions::default()
+    };
     let status_line = &terminal.status_line;
     let show_progress = |share: f64| status_line.set_message(format!("optimizing: {:.0}%", share * 100.0));
     let report = optimize_plan(&opportunities, &baseline, &options, &show_progress)?;
@@ -86,7 +89,7 @@ pub(super) async fn report_forecasts(context: Arc<Context>, id: CommandId, statu
     let mut was_in_time = None;
     loop {
         if let Ok(Some(arrival)) = forecast_arrival().await {
-            let is_in_time = arrival <= BURN_TIME;
+            let is_in_time = arrival <= get_burn_time(context.scenario.finality);
             let verdict = match (was_in_time.replace(is_in_time), is_in_time) {
                 (None, true) => Some("which is in time"),
                 (None | Some(true), false) => Some("which is too late"),

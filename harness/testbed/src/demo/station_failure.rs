@@ -1,6 +1,6 @@
 //! The demo's failed station, and the planner service's recovery from it.
 
-use super::{BURN_TIME, FLEET, print_event};
+use super::{FLEET, print_event};
 use crate::context::Context;
 use indicatif::ProgressBar;
 use orbital_contact_plan::{Contact, ContactPlan, FleetPlan};
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 const HOUR_MS: u64 = 3_600_000;
 const FAILURE_PERIOD: Range<MissionTime> = MissionTime(HOUR_MS / 4)..MissionTime(36 * HOUR_MS);
+const EARLY_PASS_END: MissionTime = MissionTime(9 * HOUR_MS / 4);
 /// The recovery is measured on the passes that start this long after its report.
 const COMPARED_DELAYS_MS: Range<u64> = HOUR_MS / 2..8 * HOUR_MS;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,9 +25,8 @@ pub(super) struct StationFailure {
 impl StationFailure {
     /// Selects the station with the most early passes, whose failure shows soonest.
     pub fn select_station(plan: &ContactPlan) -> Self {
-        let count_early_passes = |center: &NodeId| {
-            count_passes(plan, FAILURE_PERIOD.start..MissionTime(BURN_TIME.0 / 2), |sender| sender == *center)
-        };
+        let count_early_passes =
+            |center: &NodeId| count_passes(plan, FAILURE_PERIOD.start..EARLY_PASS_END, |sender| sender == *center);
         Self { center: FLEET.get_centers().max_by_key(count_early_passes).expect("the fleet has centers") }
     }
 

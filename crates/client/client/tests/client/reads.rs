@@ -177,7 +177,10 @@ async fn never_accept_another_genesis() {
     fleet.create_client(OPERATOR).get_session().save_state(directory.path()).unwrap();
 
     // The same keys under another genesis.
-    let other_fleet = TestFleet::create_standard(&FleetSpec { mission_start_unix_ms: 1, ..FleetSpec::new(4, 2) });
+    let other_fleet = TestFleet::create_standard(&FleetSpec {
+        mission_start_unix_ms: 1,
+        ..FleetSpec::new(4, 2).with_witness_votes()
+    });
     let timeouts = Timeouts { request: Duration::from_secs(3), ..Timeouts::default() };
     let session = Session::new(
         &other_fleet.genesis,

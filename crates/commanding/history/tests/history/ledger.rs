@@ -25,7 +25,7 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new() -> Self {
-        let fleet = TestFleet::create_stand_in(&FleetSpec::new(7, 2));
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(7, 2).with_witness_votes());
         let chain = ChainHead {
             satellite: SATELLITE,
             incarnation: 0,

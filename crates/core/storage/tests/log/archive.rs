@@ -47,7 +47,7 @@ impl ObjectStore for MemoryStore {
 
 /// Returns a root head that anchors the first `size` entries of `model`. A larger `size` gives a newer head.
 fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let mut anchored = orbital_fixtures::FillerLog::default();
     model.list_leaves().into_iter().take(size as usize).for_each(|leaf| _ = anchored.append_leaf(leaf));
     let mut snapshot = fleet.finalize_log(&fleet.genesis.create_snapshot(), &anchored, LOG);
@@ -62,8 +62,12 @@ fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
 fn open_archiver(log: &EntryLog, store: &Arc<MemoryStore>) -> Archiver {
     let archive = LogArchive::new(store.clone(), 0);
     log.get_reader().attach_archive(archive.clone());
-    Archiver::open(log.get_reader(), archive, &TestFleet::create_stand_in(&FleetSpec::new(4, 1)).create_verifier())
-        .unwrap()
+    Archiver::open(
+        log.get_reader(),
+        archive,
+        &TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes()).create_verifier(),
+    )
+    .unwrap()
 }
 
 fn run_steps(mut step: impl FnMut() -> Result<ArchiveProgress, StorageError>) -> Result<ArchiveProgress, StorageError> {
@@ -227,7 +231,7 @@ fn refuse_archive_of_another_genesis_without_writing() {
     let snapshot = create_snapshot(&model, 100);
     let mut archiver = open_archiver(&log, &store);
     run_steps(|| archiver.upload_records(&snapshot)).unwrap();
-    let verifier = TestFleet::create_stand_in(&FleetSpec::new(4, 2)).create_verifier();
+    let verifier = TestFleet::create_stand_in(&FleetSpec::new(4, 2).with_witness_votes()).create_verifier();
     // A released archive has no owner object.
     for removed_name in ["", "epoch-0/owner"] {
         store.objects.lock().remove(removed_name);
@@ -240,7 +244,7 @@ fn refuse_archive_of_another_genesis_without_writing() {
 
 #[test]
 fn replace_ground_final_tail_only_after_root_rules_against_it() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let store = Arc::<MemoryStore>::default();
     let [loser, winner] = [(1, 100), (2, 3000)].map(|(seed, size)| Model::create_with_size(seed, size));
     let upload_branch = |model: &Model, snapshot: &RootSnapshot| {
@@ -263,7 +267,7 @@ fn replace_ground_final_tail_only_after_root_rules_against_it() {
 
 #[test]
 fn keep_tail_when_lagging_log_repairs_archive() {
-    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let store = Arc::<MemoryStore>::default();
     let model = Model::create_with_size(1, 3000);
     let log = create_log(&FaultyDisk::new(0), &model);

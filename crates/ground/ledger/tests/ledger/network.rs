@@ -69,7 +69,7 @@ pub struct Network {
 impl Network {
     /// Returns a center that has elected validator 1 and is idle.
     pub fn start(seed: u64) -> Self {
-        let mut spec = FleetSpec::new(4, 1);
+        let mut spec = FleetSpec::new(4, 1).with_witness_votes();
         spec.principals.truncate(3);
         for client in ALL_CLIENTS.map(PrincipalId) {
             assert_eq!(spec.add_principal(client.to_string(), vec![Role::Submitter]), client);

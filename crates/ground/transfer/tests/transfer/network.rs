@@ -55,7 +55,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(role: Role) -> Self {
-        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2));
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2).with_witness_votes());
         let (own_center, source_count) = if matches!(role, Role::Mirror) { (NodeId(1002), 7) } else { (LOG.center, 6) };
         let head = fleet.genesis.create_snapshot();
         let is_member = matches!(role, Role::Member);

@@ -36,7 +36,7 @@ fn create_reports(hours: u64, mut is_missed: impl FnMut(&GroundPass) -> bool) ->
 }
 
 fn assess_reports(hours: u64, reports: &LinkReports) -> FleetHealth {
-    let genesis = TestFleet::create_stand_in(&FleetSpec::new(7, 3)).genesis;
+    let genesis = TestFleet::create_stand_in(&FleetSpec::new(7, 3).with_witness_votes()).genesis;
     FleetHealth::from_reports(convert_hours(hours), &genesis.registry, &create_plan(), reports)
 }
 

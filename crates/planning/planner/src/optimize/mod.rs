@@ -58,7 +58,7 @@ impl Default for OptimizeOptions {
         Self {
             rules: BookingRules::default(),
             fixed: ContactPlan::default(),
-            has_witness_votes: true,
+            has_witness_votes: false,
             miss_probability: DEFAULT_MISS_PROBABILITY,
             kept_duration: None,
             last_submit: None,

@@ -213,7 +213,9 @@ fn expedite_with_health(nodes: &[u16], state: NodeState) -> Result<ExpediteRepor
     };
     let plan = create_plan_with_peers(list_passes(20, CENTER));
     let opportunities = create_plan_with_peers(list_passes(30, NodeId(1002)));
-    let genesis = orbital_fixtures::TestFleet::create_stand_in(&orbital_protocol::FleetSpec::new(4, 2)).genesis;
+    let genesis =
+        orbital_fixtures::TestFleet::create_stand_in(&orbital_protocol::FleetSpec::new(4, 2).with_witness_votes())
+            .genesis;
     let now = MissionTime::ZERO;
     let mut health = FleetHealth::from_reports(now, &genesis.registry, &plan, &Default::default());
     let outage_probability = if state.is_down() { 1.0 } else { 0.25 };

@@ -35,7 +35,7 @@ impl IdealFleet {
         let nodes = opportunities.collect_nodes();
         let satellite_count = nodes.iter().filter(|node| node.is_satellite()).count();
         let center_count = nodes.last().unwrap().0 - 1000;
-        let spec = FleetSpec::new(satellite_count as u16, center_count);
+        let spec = FleetSpec::new(satellite_count as u16, center_count).with_witness_votes();
         Self {
             now: MissionTime::ZERO,
             planner: Planner::new(options),

@@ -14,7 +14,7 @@ fn run_optimizer(
 }
 
 fn create_short_options() -> OptimizeOptions {
-    OptimizeOptions { time_limit: Some(Duration::from_millis(100)), ..Default::default() }
+    OptimizeOptions { time_limit: Some(Duration::from_millis(100)), has_witness_votes: true, ..Default::default() }
 }
 
 fn select_passes(plan: &ContactPlan, is_selected: impl Fn(usize) -> bool) -> ContactPlan {
@@ -60,7 +60,8 @@ fn find_each_violation_in_checker() {
 fn shorten_wait_within_budget_and_above_lower_bound() {
     for seed in [0, 3] {
         let (opportunities, baseline) = create_problem(seed);
-        let options = OptimizeOptions { time_limit: Some(Duration::MAX), ..Default::default() };
+        let options =
+            OptimizeOptions { time_limit: Some(Duration::MAX), has_witness_votes: true, ..Default::default() };
         let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
         assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
         let before = &report.baseline;
@@ -93,7 +94,11 @@ fn shorten_wait_without_witness_votes() {
 fn return_feasible_plan_at_any_time_limit() {
     for (seed, time_limit_ms) in [(1, 0), (2, 1), (4, 10), (5, 100)] {
         let (opportunities, baseline) = create_problem(seed);
-        let options = OptimizeOptions { time_limit: Some(Duration::from_millis(time_limit_ms)), ..Default::default() };
+        let options = OptimizeOptions {
+            time_limit: Some(Duration::from_millis(time_limit_ms)),
+            has_witness_votes: true,
+            ..Default::default()
+        };
         let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
         assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None, "seed {seed}");
     }
@@ -118,7 +123,12 @@ fn move_few_passes_of_first_day_after_new_elements() {
     let (opportunities, baseline) = create_problem(2);
     let opportunities = delay_contacts(&opportunities);
     let [kept_share, free_share] = [None, Some(Duration::ZERO)].map(|kept_duration| {
-        let options = OptimizeOptions { kept_duration, time_limit: Some(Duration::MAX), ..Default::default() };
+        let options = OptimizeOptions {
+            kept_duration,
+            time_limit: Some(Duration::MAX),
+            has_witness_votes: true,
+            ..Default::default()
+        };
         let report = run_optimizer(&opportunities, &baseline, &options).unwrap();
         assert_eq!(find_violation(&report.plan, &opportunities, &baseline), None);
         compute_moved_share(&baseline, &report.plan)

@@ -22,7 +22,7 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new() -> Self {
-        Self::from_spec(&FleetSpec::new(4, 2))
+        Self::from_spec(&FleetSpec::new(4, 2).with_witness_votes())
     }
 
     pub fn from_spec(spec: &FleetSpec) -> Self {

@@ -152,7 +152,7 @@ fn replace_a_censoring_proposer_as_soon_with_merged_anchors_as_without() {
 
 /// Returns the hour of the first view change within two days, if the ground proposers hold items for `hold_hours`.
 fn measure_replacement_hour(has_sequencer: bool, hold_hours: u64) -> Option<u64> {
-    let mut spec = FleetSpec::new(31, 6);
+    let mut spec = FleetSpec::new(31, 6).with_witness_votes();
     spec.parameters.has_sequencer = has_sequencer;
     spec.proposers[0] = PEER;
     let mut network = Network::new(Forge::new(&spec), &generate_plan(&spec, 96, 1), 1);
@@ -179,7 +179,7 @@ fn replace_a_ground_proposer_that_holds_items_for_six_hours() {
 
 #[test]
 fn keep_an_honest_proposer_while_a_center_gives_its_anchors_only_to_satellites() {
-    let spec = FleetSpec::new(31, 6);
+    let spec = FleetSpec::new(31, 6).with_witness_votes();
     let plan = generate_plan(&spec, 120, 1);
     let mut network = Network::new(Forge::new(&spec), &plan, 1);
     network.byzantine_voters = (22..=31).collect();

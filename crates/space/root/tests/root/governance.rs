@@ -205,7 +205,7 @@ fn start_voting_only_after_a_summary_from_a_registered_node() {
 
 #[test]
 fn count_no_retired_gateway_toward_the_quorum_of_the_active_ones() {
-    let forge = Forge::new(&FleetSpec::new(4, 6));
+    let forge = Forge::new(&FleetSpec::new(4, 6).with_witness_votes());
     let context = &forge.fleet.context;
     let mut state = forge.genesis.create_snapshot().state;
     for (sequence, center) in (0..).zip([1005, 1006].map(NodeId)) {

@@ -179,7 +179,7 @@ enum Flood {
 
 /// Returns the p99 of the bytes in a pass toward a satellite, and the longest wait of the other centers in minutes.
 fn measure_flood(flood: Flood) -> (usize, u64) {
-    let mut network = Network::start(&FleetSpec::new(31, 6), 40, 1);
+    let mut network = Network::start(&FleetSpec::new(31, 6).with_witness_votes(), 40, 1);
     let pass_bytes = Rc::new(RefCell::new(BTreeMap::<_, Vec<(MissionTime, usize)>>::new()));
     let recorded = pass_bytes.clone();
     network.filter = Box::new(move |now, sender, receiver, message| {

@@ -38,7 +38,7 @@ fn readmit_satellites(network: &mut Network, satellite_count: usize) {
 
 #[test]
 fn resume_after_eleven_of_thirty_one_satellites_are_wiped() {
-    let mut network = Network::start(&FleetSpec::new(31, 6), 240, 1);
+    let mut network = Network::start(&FleetSpec::new(31, 6).with_witness_votes(), 240, 1);
     network.run_for_hours(24);
     (1..=11).for_each(|number| network.start_node(NodeId(number), StoredState::Lost));
     readmit_satellites(&mut network, 11);

@@ -55,7 +55,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(center_count: u16, twin_count: usize) -> Self {
-        let spec = FleetSpec::new(4, center_count);
+        let spec = FleetSpec::new(4, center_count).with_witness_votes();
         let process_count = usize::from(center_count) + twin_count;
         let mut network = Self {
             fleet: TestFleet::create_stand_in(&spec),
