@@ -15,5 +15,6 @@ mod mirror_faults;
 mod mirrors;
 mod old_disks;
 mod processes;
+mod recovery;
 mod revocations;
 mod submissions;

@@ -58,7 +58,7 @@ pub(crate) enum LinkError {
 pub(crate) struct BlockStore<P> {
     committed: Certificate,
     pending_blocks: BTreeMap<BlockId, PendingBlock<P>>,
-    /// Verified certificates above the committed block: those within the buffered heights, and the highest one.
+    /// Verified certificates above the committed block: the buffered ones, the replayed ones and the highest one.
     commit_certificates: BTreeMap<u64, Certificate>,
     /// Consecutive blocks that end with the committed block.
     retained_blocks: VecDeque<RetainedBlock<P>>,
@@ -190,6 +190,14 @@ impl<P: Payload> BlockStore<P> {
     /// Yields the commit certificates within the buffered heights, lowest first.
     pub fn get_buffered_commits(&self) -> impl Iterator<Item = &Certificate> {
         self.commit_certificates.values().take_while(|certificate| self.is_buffered(certificate.vote.block.height))
+    }
+
+    /// Yields the buffered commit certificates, and the replayed ones above them, lowest first.
+    pub fn get_stored_commits(&self) -> impl Iterator<Item = &Certificate> {
+        self.commit_certificates.values().filter(|certificate| {
+            let block = certificate.vote.block;
+            self.is_buffered(block.height) || self.get_block(&block).is_some_and(|pending| pending.sync_id.is_some())
+        })
     }
 
     /// Makes the block of `certificate` the committed block. Its held ancestors become retained blocks.

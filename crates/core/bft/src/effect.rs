@@ -17,6 +17,8 @@ pub enum Record<P: Clone> {
     Block(Arc<Block<P>>),
     Lock(Certificate),
     Commit(Certificate),
+    /// Opaque to the replica, which ignores it at a start and leaves it out of its snapshots.
+    Application(Vec<u8>),
 }
 
 /// An action for the driver. Process effects in order.

@@ -56,6 +56,7 @@ mod config;
 mod effect;
 mod message;
 mod pacemaker;
+mod replay;
 mod replica;
 mod tally;
 
@@ -65,4 +66,5 @@ pub use committee_keys::CommitteeKeys;
 pub use config::{BUFFERED_HEIGHT_COUNT, Config, ConfigError, MemberIndex};
 pub use effect::{Effect, Record, SyncId};
 pub use message::{Message, Report, ReportKind};
+pub use replay::list_committed_blocks;
 pub use replica::{Mode, ProposalSlot, ProposeError, Replica, Status};

@@ -32,6 +32,11 @@ impl Directory {
         Self::open_on_disk(self.disk.clone(), self.path.join(name))
     }
 
+    /// Returns a child directory for reading. If it is missing, no file is found in it.
+    pub fn get_read_only_subdirectory(&self, name: &str) -> Self {
+        Self { path: self.path.join(name), ..self.to_read_only() }
+    }
+
     pub fn get_path(&self) -> &Path {
         &self.path
     }

@@ -22,7 +22,7 @@ pub enum Effect<ReplyAddress> {
     Verify(VerificationJob),
     /// The log has grown by committed entries.
     Appended(AppendedBatch),
-    /// A verified receipt for a prefix of the log, larger than any earlier one.
+    /// A verified, durable receipt for a prefix of the log, larger than any earlier one.
     Certified(Arc<Receipt>),
     /// A verified receipt that contradicts the log: the center has forked.
     Conflict(Receipt),

@@ -7,7 +7,7 @@
 //! 2. The leader verifies it and proposes it in a [`Batch`], by digest if all were sent it ([`CompactProposal`]). Every
 //!    other validator holds and verifies it before it votes.
 //! 3. When the block commits, each validator appends it to its [`LedgerLog`] and signs the new checkpoint.
-//! 4. The admitting validator collects a quorum of those signatures and emits a [`Reply`] with the receipt.
+//! 4. The admitting validator collects a quorum of those signatures, syncs the receipt, and emits a [`Reply`] with it.
 //!
 //! # Driver contract
 //!
@@ -29,6 +29,7 @@ mod processing;
 mod progress;
 mod receipts;
 mod rejection;
+mod replay;
 mod tip;
 mod verification;
 mod window;
@@ -42,6 +43,7 @@ pub use log::{AppendedBatch, LedgerLog, Preparation};
 pub use message::{Message, Share};
 pub use orbital_bft::{Mode, SyncId};
 pub use rejection::{BlockRejection, RejectedBlocks};
+pub use replay::{list_stored_receipts, replay_committed_blocks};
 pub use verification::{VerificationJob, VerificationResult};
 
 /// A record of the write-ahead log.

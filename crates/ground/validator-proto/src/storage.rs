@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_finality::{CommandHistory, RootKnowledge};
-use orbital_ledger::LedgerLog;
+use orbital_ledger::{LedgerLog, WalRecord};
 use orbital_merkle::SourceError;
 use orbital_protocol::*;
 use orbital_transfer::IndexedLog;
@@ -23,6 +23,9 @@ pub trait EpochLog: LedgerLog {
 
     /// Lists the branches that were set aside, oldest first.
     fn list_orphaned_readers(&self) -> Vec<Self::Reader>;
+
+    /// Reads the write-ahead log after consensus has ended. A log that never ran consensus here has no records.
+    fn read_wal(&mut self) -> Result<Vec<WalRecord>, SourceError>;
 
     /// Prepares an append outside consensus. Fails if the disk has no room for it.
     fn reserve_space(&mut self) -> Result<(), SourceError>;

@@ -119,6 +119,10 @@ impl EpochLog for LogWriter {
         branches[..branches.len() - 1].to_vec()
     }
 
+    fn read_wal(&mut self) -> Result<Vec<WalRecord>, SourceError> {
+        Ok(self.files.lock().wal.clone())
+    }
+
     fn reserve_space(&mut self) -> Result<(), SourceError> {
         Ok(())
     }

@@ -55,7 +55,7 @@ impl<P: Payload> Replica<P> {
     pub fn create_snapshot(&self) -> Vec<Record<P>> {
         let appended_blocks = self.store.get_pending_blocks().filter(|pending| pending.sync_id.is_some());
         let commits = std::iter::once(self.store.get_committed())
-            .chain(self.store.get_buffered_commits())
+            .chain(self.store.get_stored_commits())
             .chain(self.syncs.jump.iter().map(|(certificate, _)| certificate));
         appended_blocks
             .map(|pending| Record::Block(pending.block.clone()))
@@ -64,12 +64,19 @@ impl<P: Payload> Replica<P> {
             .collect()
     }
 
+    /// Appends a [`Record::Application`], and returns the sync that makes it durable.
+    pub fn persist_application_record(&mut self, bytes: Vec<u8>) -> SyncId {
+        let sync_id = self.syncs.get_next_id();
+        self.persist_record(&[], Record::Application(bytes));
+        sync_id
+    }
+
     pub(super) fn replay_records(&mut self, records: impl IntoIterator<Item = Record<P>>, applied_position: u64) {
         let mut commits = Vec::new();
         for record in records {
             match record {
                 Record::View(view) if view.view > self.get_view() => self.safety.view = view,
-                Record::View(_) => {}
+                Record::View(_) | Record::Application(_) => {}
                 Record::Block(block) => {
                     let id = block.compute_id();
                     self.recovery.observe_height(id.height);

@@ -321,3 +321,19 @@ fn keep_bounded_state_under_flood() {
     std::hash::Hash::hash(&scripted.replica, &mut state_size);
     assert!(state_size.0 < 64 << 10, "the state has {} bytes", state_size.0);
 }
+
+#[test]
+fn keep_every_replayed_commit_in_snapshot() {
+    let chain = create_chain(1, 3 * BUFFERED_HEIGHT_COUNT);
+    let list_records = |block: &Block<Entries>| {
+        [
+            Record::Block(block.clone().into()),
+            Record::Commit(create_certificate(describe_vote(Phase::Commit, 1, block))),
+        ]
+    };
+    let keys = std::sync::Arc::new(TestKeys(1));
+    let records = chain.iter().flat_map(list_records);
+    let interrupted = Replica::new(Duration::ZERO, create_config(), keys, 1, records, 0).unwrap();
+    let restarted = ScriptedReplica::start(create_config(), 2, interrupted.create_snapshot());
+    assert_eq!(restarted.replica.get_status().committed, chain.last().unwrap().compute_id());
+}

@@ -75,6 +75,11 @@ impl Wal {
         recovery::recover_wal(directory, options)
     }
 
+    /// Returns the intact unreleased records in `directory`, and writes nothing.
+    pub fn read_records(directory: &Directory) -> Result<Vec<WalRecord>, StorageError> {
+        recovery::read_records(directory)
+    }
+
     /// Buffers a record and returns its number. It is durable after the next successful [`Self::commit_records`].
     pub fn append_record(&mut self, record: &[u8]) -> Result<u64, StorageError> {
         self.poison.check_usable(self.directory.get_path())?;

@@ -8,6 +8,8 @@ use crate::{Directory, StateStore, StorageError, StoredState};
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
+const SALT_NAME: &str = "wal-salt";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WalRecord {
     pub number: u64,
@@ -39,8 +41,16 @@ struct Tail {
     write_offset: u64,
 }
 
-pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<(Wal, WalRecovery), StorageError> {
-    let (salt, is_new_salt) = load_salt(directory)?;
+/// The content of all files.
+struct Scan {
+    slots: Vec<Slot>,
+    /// The intact unreleased records, by number.
+    records: BTreeMap<u64, Vec<u8>>,
+    tail: Tail,
+    newest_damaged_frame: Option<u64>,
+}
+
+fn scan_files(directory: &Directory, salt: u64, options: WalOptions) -> Result<Scan, StorageError> {
     let mut slots = Vec::new();
     let mut records = BTreeMap::new();
     let mut tail = Tail::default();
@@ -70,6 +80,19 @@ pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<
         records = records.split_off(&tail.released_before);
         slots.push(Slot { file, length: options.get_file_length().max(bytes.len() as u64), end_record_number });
     }
+    Ok(Scan { slots, records, tail, newest_damaged_frame })
+}
+
+pub(super) fn read_records(directory: &Directory) -> Result<Vec<WalRecord>, StorageError> {
+    let directory = &directory.to_read_only();
+    let Some(salt) = decode_salt(StateStore::read_state(directory, SALT_NAME)?) else { return Ok(Vec::new()) };
+    let records = scan_files(directory, salt, WalOptions::default())?.records;
+    Ok(records.into_iter().map(|(number, bytes)| WalRecord { number, bytes }).collect())
+}
+
+pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<(Wal, WalRecovery), StorageError> {
+    let (salt, is_new_salt) = load_salt(directory)?;
+    let Scan { slots, records, tail, newest_damaged_frame } = scan_files(directory, salt, options)?;
     directory.sync_names()?;
     if let Some(Slot { file, .. }) = slots.get(tail.slot_index) {
         // The sync of the newest frame may have been skipped or may have failed. In the second case its pages are
@@ -111,13 +134,16 @@ pub(super) fn recover_wal(directory: &Directory, options: WalOptions) -> Result<
 
 /// Returns the checksum salt and whether it had to be generated.
 fn load_salt(directory: &Directory) -> Result<(u64, bool), StorageError> {
-    let (mut store, state) = StateStore::open(directory, "wal-salt")?;
-    if let StoredState::Intact { payload, .. } = state
-        && let Ok(salt) = payload.try_into()
-    {
-        return Ok((u64::from_le_bytes(salt), false));
+    let (mut store, state) = StateStore::open(directory, SALT_NAME)?;
+    if let Some(salt) = decode_salt(state) {
+        return Ok((salt, false));
     }
     let salt = RandomState::new().hash_one(());
     store.write_state(&salt.to_le_bytes())?;
     Ok((salt, true))
+}
+
+fn decode_salt(state: StoredState) -> Option<u64> {
+    let StoredState::Intact { payload, .. } = state else { return None };
+    payload.try_into().ok().map(u64::from_le_bytes)
 }

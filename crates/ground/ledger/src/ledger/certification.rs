@@ -1,9 +1,9 @@
 //! Signs checkpoints and turns the validators' shares into receipts.
 
 use super::{Ledger, LedgerError};
-use crate::{Effect, LedgerLog, Message, Share, ValidatorMask};
+use crate::{Effect, LedgerLog, Message, Share, SyncId, ValidatorMask};
 use orbital_merkle::compute_root;
-use orbital_protocol::{Hash, Receipt, ValidatorId};
+use orbital_protocol::{Hash, Receipt, ValidatorId, codec};
 use std::{sync::Arc, time::Duration};
 
 /// While no client waits, one receipt per interval is verified instead of one per block.
@@ -121,10 +121,23 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         );
         self.shares.remove_shares_up_to(receipt.checkpoint.size);
         self.request_shares_at = None;
-        self.effects.push_back(Effect::Certified(Arc::clone(self.receipt.insert(Arc::new(receipt)))));
+        let sync_id = self.replica.persist_application_record(codec::encode(&receipt));
+        self.unsynced_receipts.push_back((sync_id, Arc::new(receipt)));
+        self.drain_replica();
+    }
+
+    pub(super) fn publish_synced_receipts(&mut self, synced_id: SyncId) {
+        while let Some((_, receipt)) = self.unsynced_receipts.pop_front_if(|(sync_id, _)| *sync_id <= synced_id) {
+            self.receipt = Some(receipt.clone());
+            self.effects.push_back(Effect::Certified(receipt));
+        }
+    }
+
+    pub(super) fn get_newest_receipt(&self) -> Option<&Receipt> {
+        self.unsynced_receipts.back().map(|(_, receipt)| &**receipt).or(self.receipt.as_deref())
     }
 
     fn get_certified_size(&self) -> u64 {
-        self.receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size)
+        self.get_newest_receipt().map_or(0, |receipt| receipt.checkpoint.size)
     }
 }

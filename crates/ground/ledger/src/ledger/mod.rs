@@ -15,6 +15,7 @@ use crate::{
     processing::ProcessingTimer,
     progress::ProgressMonitor,
     receipts::ShareCollector,
+    replay::list_stored_receipts,
     tip::Tip,
     verification::{FairQueue, Purpose},
 };
@@ -123,7 +124,13 @@ pub struct Ledger<Log, ReplyAddress> {
     shares: ShareCollector,
     /// This validator signs checkpoints up to this size: they are in the write-ahead log or in the synced entry log.
     durable_size: u64,
+    /// The newest receipt that the write-ahead log holds durably. No other is shown, because once the epoch is closed
+    /// nobody signs its checkpoint again.
     receipt: Option<Arc<Receipt>>,
+    /// The larger receipts, oldest first, each with the sync that it waits for.
+    unsynced_receipts: VecDeque<(SyncId, Arc<Receipt>)>,
+    /// The largest receipt of an earlier run, which each snapshot keeps until this run has a larger one.
+    replayed_receipt: Option<Receipt>,
     deferred_shares: Vec<(ValidatorId, Share)>,
     send_shares_at: Option<Duration>,
     has_new_shares: bool,
@@ -155,6 +162,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let member_keys = validators.members.iter().map(|member| member.ed25519).collect();
         let authenticator = Arc::new(CommitteeKeys { context: context.clone(), signer: signer.clone(), member_keys });
         let durable_size = log.get_view().get_size();
+        let wal_records = Vec::from_iter(wal_records);
+        let replayed_receipt = list_stored_receipts(&wal_records).max_by_key(|receipt| receipt.checkpoint.size);
         let mut ledger = Self {
             log_id,
             own_id,
@@ -191,6 +200,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             deferred_closing: None,
             durable_size,
             receipt: None,
+            unsynced_receipts: VecDeque::new(),
+            replayed_receipt,
             deferred_shares: Vec::new(),
             send_shares_at: None,
             has_new_shares: false,
@@ -276,6 +287,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub fn handle_wal_synced(&mut self, sync_id: SyncId) {
         self.has_new_input = true;
         self.processing.finish_sync(self.now, sync_id);
+        self.publish_synced_receipts(sync_id);
         self.replica.handle_synced(self.now, sync_id);
         self.drain_replica();
     }
@@ -345,7 +357,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// Returns the records that replace the write-ahead log once they and the entry log's current size are durable.
     /// Call it after draining the effects.
     pub fn create_wal_snapshot(&self) -> Vec<WalRecord> {
-        self.replica.create_snapshot()
+        let receipts = self.get_newest_receipt().into_iter().chain(&self.replayed_receipt);
+        let receipt = receipts.max_by_key(|receipt| receipt.checkpoint.size);
+        let mut records = self.replica.create_snapshot();
+        records.extend(receipt.map(|receipt| WalRecord::Application(codec::encode(receipt))));
+        records
     }
 
     fn get_size(&self) -> u64 {

@@ -5,6 +5,7 @@ use crate::{
     AppendedBatch, Batch, BlockRejection, Effect, LedgerLog, Placement, Rejection, SharedSubmission, ValidatorMask,
     batch::LOADED_BATCH_WEIGHT,
     compact::list_runs,
+    replay::find_missing_submissions,
     tip::Tip,
     verification::{JOB_WEIGHT, Purpose, split_by_weight},
 };
@@ -47,7 +48,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                         Record::Lock(lock) => self.record_lock(lock.vote.block.height),
                         // A block that arrives after its certificate is stored without a validation.
                         Record::Block(block) => self.prepare_append(block.parent, &block.payload),
-                        Record::View(_) | Record::Commit(_) => {}
+                        Record::View(_) | Record::Commit(_) | Record::Application(_) => {}
                     }
                     self.effects.push_back(Effect::AppendWal(record));
                 }
@@ -193,27 +194,10 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     fn apply_block(&mut self, id: BlockId, block: &Block<Batch>) -> Result<(), LedgerError> {
         let batch = &block.payload;
-        let size = self.get_size();
-        if id.position <= size {
+        if id.position <= self.get_size() {
             return Ok(());
         }
-        // A transfer may have ended inside the block.
-        let mut first_index = self.log.get_batch_start(block.parent.position, batch.time);
-        let mut submissions = &batch.submissions[..];
-        while first_index < size
-            && let Some(held) = submissions.split_off_first()
-        {
-            first_index += held.get_entry_count();
-        }
-        let entry_count: u64 = submissions.iter().map(SharedSubmission::get_entry_count).sum();
-        let continues_log = first_index == self.log.get_batch_start(size, batch.time)
-            && first_index + entry_count == id.position
-            && batch.time >= self.log.get_last_time()
-            && list_runs(submissions)
-                .all(|run| run[0].get_sequence() == self.log.get_next_sequence(run[0].get_client()));
-        if !continues_log {
-            return Err(LedgerError::DivergentBlock { height: id.height, size });
-        }
+        let (mut first_index, submissions) = find_missing_submissions(&self.log, block)?;
         let appended = self.log.append_batch(batch.time, submissions)?;
         assert!(appended.size <= id.position, "size {} exceeds the committed block {id:?}", appended.size);
         self.admission.window.record_block(batch.get_weight(), batch.waiting_validators);

@@ -1,10 +1,12 @@
 //! The stage that runs one [`Replicator`], stores what the sources send, and rolls back a branch that has lost a fork.
 
 use crate::{
-    Branch, Clocks, CopyKind, EpochLog, EpochView, LogEffect, NodeConfig, job::Stage, storage::list_branches,
+    Branch, Clocks, CopyKind, EpochLog, EpochView, LogEffect, NodeConfig,
+    job::Stage,
+    storage::{holds_checkpoint, list_branches},
     view::CopyLag,
 };
-use orbital_ledger::AppendedBatch;
+use orbital_ledger::{AppendedBatch, list_stored_receipts, replay_committed_blocks};
 use orbital_merkle::{CompactRange, SourceError};
 use orbital_protocol::*;
 use orbital_transfer::*;
@@ -70,6 +72,7 @@ pub(crate) struct TransferStage<Log: EpochLog> {
     /// The origin of the machine's time.
     started_at: Duration,
     is_ruling_durable: bool,
+    is_wal_replayed: bool,
     /// When to report that the log lacks the anchor of its closed epoch.
     alert_at: Option<Duration>,
     has_write_failed: bool,
@@ -94,6 +97,8 @@ impl<Log: EpochLog> TransferStage<Log> {
             reader: epoch.active_branch.reader.clone(),
             started_at,
             is_ruling_durable: false,
+            // The write-ahead log is of the first branch.
+            is_wal_replayed: !epoch.orphaned_branches.is_empty(),
             alert_at: None,
             has_write_failed: false,
             events: Vec::new(),
@@ -122,7 +127,30 @@ impl<Log: EpochLog> TransferStage<Log> {
         sources
     }
 
+    /// Adds what consensus has committed and certified, and the entry log lacks because consensus ended first.
+    fn replay_wal(&mut self, epoch: &EpochView<Log::Reader>) {
+        let is_written_by_consensus = epoch.own_id.is_some() && epoch.get_root_log().status.is_active();
+        let Some(writer) = &mut self.writer else { return };
+        if self.is_wal_replayed || is_written_by_consensus {
+            return;
+        }
+        self.is_wal_replayed = true;
+        let records = match writer.read_wal() {
+            Ok(records) => records,
+            Err(error) => return tracing::error!(log = %epoch.log, "cannot read the write-ahead log: {error}"),
+        };
+        let report_append = |appended| self.events.push(TransferEvent::Appended(appended));
+        if let Err(error) = replay_committed_blocks(writer, &records, report_append) {
+            tracing::warn!(log = %epoch.log, "stopped the replay of the write-ahead log: {error}");
+        }
+        let mut receipts = Vec::from_iter(list_stored_receipts(&records));
+        receipts.sort_by_key(|receipt| receipt.checkpoint.size);
+        let receipt = receipts.into_iter().rfind(|receipt| holds_checkpoint(&self.reader, &receipt.checkpoint));
+        self.events.extend(receipt.map(Arc::new).map(TransferEvent::Receipt));
+    }
+
     fn apply_effects(&mut self, now: Duration, epoch: &EpochView<Log::Reader>) {
+        self.replay_wal(epoch);
         let effects = self.machine.poll_effects(now, &self.reader);
         let log = epoch.log;
         for (source, request) in effects.requests {

@@ -1,7 +1,10 @@
 //! The thread that writes the write-ahead log. Requests that arrive during one sync share the next.
 
 use super::DriverHandle;
-use crate::{epoch::Epoch, node::Node};
+use crate::{
+    epoch::{Epoch, WAL_DIRECTORY_NAME},
+    node::Node,
+};
 use crossbeam_channel::{Receiver, Sender};
 use orbital_ledger::{SyncId, WalRecord};
 use orbital_protocol::codec;
@@ -55,7 +58,7 @@ impl WalWriter {
             max_commit_bytes: usize::MAX,
             ..WalOptions::default()
         };
-        let (wal, recovery) = Wal::open(&epoch.directory.open_subdirectory("wal")?, options)?;
+        let (wal, recovery) = Wal::open(&epoch.directory.open_subdirectory(WAL_DIRECTORY_NAME)?, options)?;
         if recovery.is_corrupt {
             tracing::warn!(log = %epoch.log, "the write-ahead log is damaged; peers will supply what it lacks");
         }

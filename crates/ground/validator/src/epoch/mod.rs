@@ -33,6 +33,7 @@ const MATCHING_HEAD_NAME: &str = "matching-head";
 /// A mirror is rarely read, so it keeps less of its log in memory.
 const MIRROR_CACHE_DIVISOR: usize = 8;
 const LOG_DIRECTORY_NAME: &str = "log";
+pub(crate) const WAL_DIRECTORY_NAME: &str = "wal";
 
 /// Returns where a validator with `data_directory` keeps the entries of `log`.
 pub fn get_log_directory(data_directory: &Path, log: LogId) -> PathBuf {

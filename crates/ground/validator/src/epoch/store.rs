@@ -1,11 +1,11 @@
 //! Adapts the on-disk entry log to the state machine's interfaces.
 
-use super::Epoch;
+use super::{Epoch, WAL_DIRECTORY_NAME};
 use crate::node::Node;
-use orbital_ledger::{AppendedBatch, LedgerLog, Preparation, SharedSubmission};
+use orbital_ledger::{AppendedBatch, LedgerLog, Preparation, SharedSubmission, WalRecord};
 use orbital_merkle::SourceError;
-use orbital_protocol::{LogView, MissionTime, PrincipalId, SubmissionStream};
-use orbital_storage::{EntryLog, LogReader, LogRecord, PreparedBatch, StorageError};
+use orbital_protocol::{LogView, MissionTime, PrincipalId, SubmissionStream, codec};
+use orbital_storage::{EntryLog, LogReader, LogRecord, PreparedBatch, StorageError, Wal};
 use orbital_validator_proto::EpochLog;
 use std::{
     collections::VecDeque,
@@ -126,6 +126,12 @@ impl EpochLog for StoredLog {
 
     fn list_orphaned_readers(&self) -> Vec<LogReader> {
         self.writer.get_orphaned_branches().iter().map(|branch| branch.reader.clone()).collect()
+    }
+
+    fn read_wal(&mut self) -> Result<Vec<WalRecord>, SourceError> {
+        let records = Wal::read_records(&self.epoch.directory.get_read_only_subdirectory(WAL_DIRECTORY_NAME))?;
+        let records = records.iter().map(|record| codec::decode(&record.bytes));
+        records.collect::<Result<_, _>>().map_err(|error| SourceError(error.to_string()))
     }
 
     fn reserve_space(&mut self) -> Result<(), SourceError> {
