@@ -158,6 +158,16 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
     let report = fleet.run_until(&format!("command status {command} --json"), r#""unread_centers": []"#);
     assert!(report.contains(r#""stage": "executed""#), "{report}");
     fleet.run_until(&format!("log --center {added} --epoch 0"), "hello");
+    let retired_size = fleet.runtime.block_on(read_log_state(added)).get_size();
+    for mirror in [first, NodeId(first.0 + 1)] {
+        fleet.wait_until(&format!("center {mirror} holds the retired log"), async || {
+            let statuses = client.get_validator_statuses(mirror, Duration::from_secs(5)).await.unwrap();
+            statuses.into_iter().all(|(_, status)| {
+                let mut copies = status.into_iter().flat_map(|status| status.mirrors);
+                copies.any(|copy| copy.log.center == added && copy.is_full_copy() && copy.size >= retired_size)
+            })
+        });
+    }
 
     let submissions = load.stop_load();
     assert!(submissions.iter().map(|logged| logged.number).eq(0..submissions.len() as u64), "a submission failed");

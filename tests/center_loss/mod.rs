@@ -124,13 +124,17 @@ fn lose_no_root_final_entry_and_rebuild_the_center_from_its_mirror() {
     assert_eq!(server.fetch_center_metric("mirror_up", 1001), Some(1.0));
     assert!(server.fetch_center_metric("mirror_lag_seconds", 1001).unwrap() > MAX_LOST_DURATION.as_secs_f64());
     assert_eq!(server.fetch_center_metric("unmirrored_anchored_entries", 1001), Some(0.0));
-    // Center 1001 held the only mirror of center 1003.
-    assert_eq!(server.fetch_center_metric("mirror_up", 1003), Some(0.0));
+    // Center 1003 has lost one of its two mirrors.
+    assert_eq!(server.fetch_center_metric("mirror_up", 1003), Some(1.0));
+    let second_mirror = fleet.list_validators(NodeId(1002));
+    fleet.kill_processes(&second_mirror);
+    wait_until("center 1003 has no mirror", || server.fetch_center_metric("mirror_up", 1003) == Some(0.0));
     fleet.run_orbital("submit action unmirrored --center 1003");
     wait_until("an anchor without a mirror is reported", || {
         server.fetch_center_metric("unmirrored_anchored_entries", 1003) > Some(0.0)
             && server.fetch_center_metric("mirror_anchor_wait_seconds", 1003) > Some(10.0)
     });
+    fleet.start_processes(&second_mirror);
 
     fleet.replace_keys();
     fleet.start_center(CENTER);
@@ -154,26 +158,26 @@ fn lose_no_root_final_entry_and_rebuild_the_center_from_its_mirror() {
     check_command(&fleet, &command);
     check_search(&server, &kept[0]);
     fleet.run_orbital(&format!("store backup {CONFIG} --to backup"));
-    for source in ["backup", "cluster/validator-1002-1/data/mirror-1001"] {
+    for source in ["backup", "cluster/validator-1002-1/data/mirror-1001", "cluster/validator-1003-1/data/mirror-1001"] {
         assert_eq!(audit_source(&fleet, source).unwrap()["root_final_count"], root_final_size);
     }
     execute_command(&fleet);
 }
 
 #[test]
-fn prove_a_command_at_a_third_center_after_its_center_and_its_mirror_are_destroyed() {
+fn prove_a_command_at_a_fourth_center_after_its_center_and_its_mirrors_are_destroyed() {
     let _machine = lock_machine();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _context = runtime.enter();
-    let mut fleet = TestFleet::start_fleet(3, "");
+    let mut fleet = TestFleet::start_fleet(4, "");
     let command = execute_command(&fleet);
     let client = fleet.create_client("auditor");
     let index = fleet.run_json(&format!("command status {command}"))["location"]["index"].as_u64().unwrap();
     fleet.run_orbital(&format!("get {index} --wait"));
     runtime.block_on(client.refresh_head(CENTER)).unwrap();
     let height = client.get_session().get_head().head.header.height;
-    wait_until("center 1003 holds the root proof of the command", || {
-        let statuses = runtime.block_on(client.get_validator_statuses(NodeId(1003), Duration::from_secs(10))).unwrap();
+    wait_until("center 1004 holds the root proof of the command", || {
+        let statuses = runtime.block_on(client.get_validator_statuses(NodeId(1004), Duration::from_secs(10))).unwrap();
         statuses.into_iter().all(|(_, status)| {
             let status = status.unwrap();
             status.root_height >= height
@@ -182,6 +186,7 @@ fn prove_a_command_at_a_third_center_after_its_center_and_its_mirror_are_destroy
     });
     fleet.destroy_center(CENTER);
     fleet.destroy_center(NodeId(1002));
+    fleet.destroy_center(NodeId(1003));
     assert_eq!(prove_entry(&fleet, index), "root-final");
     check_command(&fleet, &command);
 }

@@ -226,9 +226,9 @@ impl Simulation {
         self.ground.get_transfer_counts()
     }
 
-    /// Lists the size up to which each running validator of `center` has a full or a control copy of `log`.
-    pub fn list_copy_sizes(&self, center: NodeId, log: LogId) -> Vec<u64> {
-        self.ground.list_copy_sizes(center, log)
+    /// Lists the size up to which each running validator of `center` has a copy of `log` of that `kind`.
+    pub fn list_copy_sizes(&self, center: NodeId, log: LogId, kind: orbital_validator_proto::CopyKind) -> Vec<u64> {
+        self.ground.list_copy_sizes(center, log, kind)
     }
 
     pub fn get_operators(&self) -> &Operators {

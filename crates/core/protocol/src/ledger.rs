@@ -224,7 +224,18 @@ impl MirrorStatus {
     }
 }
 
-/// Lists the active centers other than `center`, cyclically from the next number. The first one mirrors its logs in full.
+/// Lists the centers that must hold every log of `center` in full, whether or not `center` is retired.
+///
+/// There are two, so that an anchor has a second copy while either is down, and a retired center's logs have two.
+pub fn list_assigned_mirrors(registry: &Registry, center: NodeId) -> Vec<NodeId> {
+    const ASSIGNED_MIRROR_COUNT: usize = 2;
+    let mut centers = list_mirror_centers(registry, center);
+    centers.truncate(if registry.parameters.has_wan { ASSIGNED_MIRROR_COUNT } else { 0 });
+    centers
+}
+
+/// Lists the active centers other than `center`, cyclically from the next number, so [`list_assigned_mirrors`] come first.
+/// Each later one holds the control entries, or a full copy from an earlier assignment.
 pub fn list_mirror_centers(registry: &Registry, center: NodeId) -> Vec<NodeId> {
     let centers = || registry.list_active_centers();
     centers().filter(|other| *other > center).chain(centers().filter(|other| *other < center)).collect()

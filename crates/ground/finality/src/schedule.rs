@@ -32,11 +32,7 @@ pub(crate) fn select_size(
     Ok(select_aligned_size(minimum, find_first_index_at(view, minimum..unanchored.end, cut)?))
 }
 
-pub(crate) fn find_first_index_at(
-    view: &dyn LogView,
-    mut indexes: Range<u64>,
-    time: MissionTime,
-) -> Result<u64, SourceError> {
+fn find_first_index_at(view: &dyn LogView, mut indexes: Range<u64>, time: MissionTime) -> Result<u64, SourceError> {
     while !indexes.is_empty() {
         let middle = indexes.start.midpoint(indexes.end);
         if view.read_time(middle)? < time {

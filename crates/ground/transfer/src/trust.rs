@@ -50,8 +50,10 @@ impl CopyTally {
             let senders = validators.members.iter().filter(|keys| self.copy_hashes.get(&keys.ed25519) == Some(&hash));
             senders.count() > validators.members.len() - validators.get_quorum_size()
         };
-        let newest_sets =
-            registry.centers.values().filter(|center| !center.is_retired()).filter_map(|center| center.epochs.last());
+        // A retired center can be the last holder of a log that takes no more entries.
+        let is_superseded = registry.get_current_log(log.center) != Some(log) || registry.is_center_retired(log.center);
+        let centers = registry.centers.values().filter(|center| is_superseded || !center.is_retired());
+        let newest_sets = centers.filter_map(|center| center.epochs.last());
         Ok(match (newest_sets.chain(registry.get_validators(log)).any(has_honest_sender), is_signed) {
             (true, _) => CopyVerdict::Confirmed,
             (false, true) => CopyVerdict::Signed,

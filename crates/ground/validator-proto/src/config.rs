@@ -3,15 +3,13 @@
 use crate::CopyKind;
 use orbital_finality::{AnchorLimit, SpillStorage};
 use orbital_ledger::Limits;
-use orbital_protocol::{ledger::list_mirror_centers, *};
+use orbital_protocol::{ledger::list_assigned_mirrors, *};
 use std::{sync::Arc, time::Duration};
 
-/// How long a mirror can delay the anchor of a hazardous command, in mission time.
-const MAX_COMMAND_DELAY: Duration = Duration::from_secs(50);
-/// A healthy mirror needs up to this wall time, however fast the mission clock runs.
-const MIN_COMMAND_WALL_DELAY: Duration = Duration::from_secs(1);
-/// The encoded entries per second of wall time that a mirror has to copy: 28,000 digests, or 10 Mbit/s on the WAN.
-const MIRROR_REFERENCE_BYTES_PER_S: f64 = 1e6;
+/// How long growing mirrors can delay an anchor, in mission time. Without a bound, a mirror that grows by one entry at a
+/// time could keep a log from the root while the other one is down.
+const MAX_ANCHOR_DELAY: Duration = Duration::from_secs(3_600);
+const MIN_ANCHOR_WALL_DELAY: Duration = Duration::from_secs(72);
 /// A mirror that has not grown for this mission time counts as dead. A chunk arrives sooner or times out.
 const MIRROR_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_MIRROR_STALL_WALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,7 +37,7 @@ pub struct NodeConfig {
     pub progress_delay: Duration,
     /// How long a due anchor waits for a commit before it is signed without one.
     pub anchor_grace_ms: u64,
-    /// The centers to mirror in full besides the assigned one. With `None` the validator copies nothing, and its anchors
+    /// The centers to mirror in full besides the assigned ones. With `None` the validator copies nothing, and its anchors
     /// wait for no mirror.
     pub mirrored_centers: Option<Vec<NodeId>>,
     /// Mission time per wall time.
@@ -64,12 +62,8 @@ impl NodeConfig {
     }
 
     pub(crate) fn create_anchor_limit(&self, mirrored_size: u64) -> AnchorLimit {
-        let max_command_delay = MAX_COMMAND_DELAY.max(MIN_COMMAND_WALL_DELAY.mul_f64(self.clock_speed));
-        AnchorLimit::Mirrored {
-            size: mirrored_size,
-            max_command_delay_ms: max_command_delay.as_millis() as u64,
-            reference_bytes_per_s: (MIRROR_REFERENCE_BYTES_PER_S / self.clock_speed).ceil() as u64,
-        }
+        let max_delay = MAX_ANCHOR_DELAY.max(MIN_ANCHOR_WALL_DELAY.mul_f64(self.clock_speed));
+        AnchorLimit::Mirrored { size: mirrored_size, max_delay_ms: max_delay.as_millis() as u64 }
     }
 
     /// Returns a wall time, or `None` if anchors wait for no mirror.
@@ -92,8 +86,8 @@ impl NodeConfig {
             return None;
         }
         let configured_centers = self.mirrored_centers.as_ref()?;
-        let is_assigned = list_mirror_centers(registry, center).first() == Some(&self.center);
-        // A new center takes over one assignment. The earlier mirror continues, so that the log never has no copy.
+        let is_assigned = list_assigned_mirrors(registry, center).contains(&self.center);
+        // A new center takes over assignments. An earlier mirror continues, so that the log never has fewer copies.
         let is_full = is_assigned || has_full_copy || configured_centers.contains(&center);
         Some(if is_full { CopyKind::Full } else { CopyKind::ControlEntries })
     }

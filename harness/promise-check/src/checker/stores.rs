@@ -59,10 +59,10 @@ impl Checker<'_> {
         }
     }
 
-    /// The same holds for every validator of the center with the next number.
+    /// The same holds for every validator of the two centers with the next numbers.
     pub(super) fn check_mirrors(&self) {
         let centers = &self.run.genesis.registry.centers;
-        let pairs = centers.keys().zip(centers.keys().cycle().skip(1));
+        let pairs = [1, 2].into_iter().flat_map(|offset| centers.keys().zip(centers.keys().cycle().skip(offset)));
         for (center, mirroring_center) in
             pairs.filter(|(center, next)| center != next && self.run.genesis.registry.parameters.has_wan)
         {

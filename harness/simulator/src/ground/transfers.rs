@@ -196,12 +196,12 @@ impl Ground {
         &self.transfers.counts
     }
 
-    /// Lists the size up to which each running validator of `center` has a copy of `log`.
-    pub fn list_copy_sizes(&self, center: NodeId, log: LogId) -> Vec<u64> {
+    /// Lists the size up to which each running validator of `center` has a copy of `log` of that `kind`.
+    pub fn list_copy_sizes(&self, center: NodeId, log: LogId, kind: CopyKind) -> Vec<u64> {
         let views = self.list_validators(self.get_current_log(center)).filter_map(Validator::get_view);
-        let get_size = |view: &Arc<NodeView<SharedLog>>| match view.copies.get(&log) {
-            Some(copy) => copy.active_branch.reader.get_size(),
-            None => view.control_stores.get(&log).map_or(0, |store| store.get_complete_size()),
+        let get_size = |view: &Arc<NodeView<SharedLog>>| match kind {
+            CopyKind::Full => view.copies.get(&log).map_or(0, |copy| copy.active_branch.reader.get_size()),
+            CopyKind::ControlEntries => view.control_stores.get(&log).map_or(0, |store| store.get_complete_size()),
         };
         views.map(get_size).collect()
     }

@@ -14,14 +14,18 @@ fn create_options() -> SimulationOptions {
 fn copy_and_repair_logs_and_count_the_bytes_between_centers() {
     let options =
         SimulationOptions { log_damage_probability: 0.01, heartbeat_interval_ms: Some(60_000), ..create_options() };
-    let mut simulation = Simulation::new(&create_scenario(&[(1.0, CENTERS[0], 1)], Vec::new()), &options);
+    let mut scenario = create_scenario(&[(1.0, CENTERS[0], 1)], Vec::new());
+    scenario.fleet.center_count = 4;
+    let mut simulation = Simulation::new(&scenario, &options);
     simulation.run_to_hour(1.5);
     simulation.isolate_validator(CENTERS[0], ValidatorId(3), 3_600_000).unwrap();
     simulation.run_to_hour(7.9);
     let final_size = simulation.get_client_head(CENTERS[0]).state.chain.logs[&LOG].get_size();
     simulation.run_to_hour(8.1);
-    for center in &CENTERS[1..] {
-        let sizes = simulation.list_copy_sizes(*center, LOG);
+    for (center, kind) in
+        [(CENTERS[1], CopyKind::Full), (CENTERS[2], CopyKind::Full), (NodeId(1004), CopyKind::ControlEntries)]
+    {
+        let sizes = simulation.list_copy_sizes(center, LOG, kind);
         assert!(sizes.len() == 7 && sizes.iter().all(|size| (1..=*size).contains(&final_size)), "{center}: {sizes:?}");
     }
     let counts = simulation.get_transfer_counts();
@@ -48,6 +52,19 @@ fn finalize_a_burn_in_the_same_pass_with_a_healthy_or_a_dead_mirror() {
 }
 
 #[test]
+fn copy_every_root_final_entry_while_either_mirror_is_down() {
+    for (dead_center, mirror) in [(CENTERS[1], CENTERS[2]), (CENTERS[2], CENTERS[1])] {
+        let kind = FaultKind::ValidatorDown { nodes: vec![dead_center], validators: list_validators(1..=7) };
+        let scenario = create_scenario(&[], vec![create_fault(kind, 0.1, None)]);
+        let mut simulation = Simulation::new(&scenario, &create_options());
+        simulation.run_to_hour(4.0);
+        let final_size = simulation.get_client_head(CENTERS[0]).state.chain.logs[&LOG].get_size();
+        let sizes = simulation.list_copy_sizes(mirror, LOG, CopyKind::Full);
+        assert!(sizes.len() == 7 && sizes.iter().all(|size| (1..=*size).contains(&final_size)), "{mirror}: {sizes:?}");
+    }
+}
+
+#[test]
 fn sign_no_second_history_after_all_validators_lose_unanchored_entries() {
     for disk_state in [DiskState::Stale, DiskState::Empty] {
         let mut simulation = Simulation::new(&create_scenario(&[], Vec::new()), &create_options());
@@ -57,9 +74,9 @@ fn sign_no_second_history_after_all_validators_lose_unanchored_entries() {
         simulation.log_note(CENTERS[0], Branch::First, "after the snapshot");
         simulation.restart_validators(CENTERS[0], &list_validators(1..=7), disk_state).unwrap();
         simulation.run_until(simulation.get_time().add_ms(10)).unwrap();
-        let expected = simulation.list_copy_sizes(CENTERS[0], LOG);
+        let expected = simulation.list_copy_sizes(CENTERS[0], LOG, CopyKind::Full);
         simulation.submit_entry(CENTERS[0], Branch::First, Entry::OperatorAction { bytes: vec![1] }).unwrap();
         simulation.run_to_hour(0.1);
-        assert_eq!(simulation.list_copy_sizes(CENTERS[0], LOG), expected);
+        assert_eq!(simulation.list_copy_sizes(CENTERS[0], LOG, CopyKind::Full), expected);
     }
 }

@@ -1,26 +1,19 @@
 //! Anchor rounds: when to sign, the exchange of shares, and the delivery of certified anchors to gateways.
 
-use super::{CommandDelay, Finality, FinalityError, PeerMessage};
+use super::{Finality, FinalityError, PeerMessage};
 use crate::schedule;
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
 use std::sync::Arc;
 
-/// An anchor without a hazardous command waits this many times longer for a mirror: an hour instead of 50 s. Without a
-/// bound, a mirror that grows by one entry at a time could keep a log from the root.
-const ROUTINE_DELAY_FACTOR: u64 = 72;
-
 /// Which anchors the validator may sign.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum AnchorLimit {
     Unlimited,
-    /// Those up to `size`. A larger one waits.
+    /// Those up to `size`. A larger one waits for at most `max_delay_ms`.
     Mirrored {
         size: u64,
-        /// How long the mirror can delay a hazardous command.
-        max_command_delay_ms: u64,
-        /// The encoded entries per mission second that a mirror has to copy. It is not charged for a faster burst.
-        reference_bytes_per_s: u64,
+        max_delay_ms: u64,
     },
     /// None, because its disk may be old.
     Suspended,
@@ -44,6 +37,8 @@ pub(super) struct Round {
     retry_time: Option<MissionTime>,
     retry_delay_ms: u64,
     mirror_wait: Option<MirrorWait>,
+    /// Since when a hazardous command has lacked an anchor. Anchors of earlier entries do not restart its wait.
+    command_time: Option<MissionTime>,
     /// The size of a share that waits only for a sync of the entry log.
     unsynced_size: Option<u64>,
 }
@@ -110,7 +105,6 @@ impl Finality {
         }
         let local_size = if has_reached_cut { None } else { Some(*round.local_size.get_or_insert(self.size)) };
         let Round { cut, mirror_wait, .. } = *round;
-        self.credit_mirror(view, now)?;
         let start_time = mirror_wait.map_or(now, |wait| wait.start_time);
         let max_size = match self.get_size_limit(start_time) {
             Some((size, end_time)) if now < end_time => size,
@@ -165,33 +159,17 @@ impl Finality {
 
     /// Returns the largest size to sign, and when that limit ends for a share that has waited since `start_time`.
     fn get_size_limit(&self, start_time: MissionTime) -> Option<(u64, MissionTime)> {
-        let AnchorLimit::Mirrored { size, max_command_delay_ms, .. } = self.anchor_limit else { return None };
-        let max_delay_ms = max_command_delay_ms * ROUTINE_DELAY_FACTOR;
-        let end_time = match &self.command_delay {
-            Some(delay) if delay.index >= self.anchors.get_anchored_size() => {
-                delay.cut.add_ms((delay.credit_ms + max_command_delay_ms).min(max_delay_ms))
-            }
-            _ => start_time.add_ms(max_delay_ms),
-        };
-        Some((size, end_time))
-    }
-
-    fn credit_mirror(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), MerkleError> {
-        let unanchored = self.anchors.get_anchored_size()..self.size;
-        if let AnchorLimit::Mirrored { size, reference_bytes_per_s, .. } = self.anchor_limit
-            && let Some(delay) = &mut self.command_delay
-            && unanchored.contains(&delay.index)
-        {
-            delay.record_progress(view, now, unanchored, size, reference_bytes_per_s)?;
-        }
-        Ok(())
+        let AnchorLimit::Mirrored { size, max_delay_ms } = self.anchor_limit else { return None };
+        let command_time = self.round.as_ref().and_then(|round| round.command_time);
+        let start_time = command_time.map_or(start_time, |time| time.min(start_time));
+        Some((size, start_time.add_ms(max_delay_ms)))
     }
 
     /// Discards the timers after the clock has stepped back, since they would be late by the size of the step.
     fn follow_clock(&mut self, now: MissionTime) {
         if now.add_ms(self.get_parameters().anchor_delay_ms) < self.last_input_time {
             self.last_commit_time = self.last_commit_time.min(now);
-            self.command_delay = None;
+            self.first_commit_time = self.first_commit_time.min(Some(now));
             self.round = None;
         }
         self.last_input_time = now;
@@ -210,15 +188,12 @@ impl Finality {
         let parameters = &self.get_parameters().clone();
         let mut cut = schedule::compute_cut(view.read_time(first_index)?, parameters.anchor_interval_ms, parameters);
         let mut period_ms = parameters.anchor_interval_ms;
+        let mut command_time = None;
         if let Some(index) = self.commands.find_hazardous_index(first_index) {
             period_ms = parameters.anchor_delay_ms;
             let time = view.read_time(index)?;
             cut = cut.min(schedule::compute_cut(time, period_ms, parameters));
-            if self.command_delay.as_ref().is_none_or(|delay| delay.index != index) {
-                let local_time = time.min(self.last_commit_time);
-                let command_cut = schedule::compute_cut(local_time, period_ms, parameters);
-                self.command_delay = Some(CommandDelay::new(index, command_cut));
-            }
+            command_time = Some(time).max(self.first_commit_time);
         }
         if self.closing_size.is_some() {
             cut = MissionTime::ZERO;
@@ -226,7 +201,8 @@ impl Finality {
         // With correct clocks the log reaches `cut`, or is idle, within one `anchor_delay_ms` after it.
         let mut local_cut = schedule::compute_cut(self.last_commit_time, period_ms, parameters)
             .add_ms(parameters.anchor_delay_ms.saturating_mul(2));
-        if let Some(round) = &self.round {
+        if let Some(round) = &mut self.round {
+            round.command_time = command_time;
             if round.cut <= cut && round.local_cut <= local_cut {
                 return Ok(());
             }
@@ -241,6 +217,7 @@ impl Finality {
             retry_time: None,
             retry_delay_ms,
             mirror_wait: None,
+            command_time,
             unsynced_size: None,
         });
         Ok(())

@@ -2,7 +2,6 @@
 
 mod anchoring;
 mod branches;
-mod command_delay;
 mod governance;
 mod plan_changes;
 mod witnessed;
@@ -18,7 +17,6 @@ use crate::{
 };
 use anchoring::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
-use command_delay::CommandDelay;
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
 use std::{io, sync::Arc};
@@ -80,6 +78,8 @@ pub struct Finality {
     branch_status: BranchStatus,
     size: u64,
     last_entry_time: MissionTime,
+    /// When this machine first saw the log. No earlier time counts as a wait for the mirrors.
+    first_commit_time: Option<MissionTime>,
     last_commit_time: MissionTime,
     last_input_time: MissionTime,
     closing_size: Option<u64>,
@@ -89,7 +89,6 @@ pub struct Finality {
     anchor_limit: AnchorLimit,
     durable_size: u64,
     due_size: u64,
-    command_delay: Option<CommandDelay>,
     detector: ForkDetector,
     commands: CommandTracker,
     gateway_entries: GatewayEntryTracker,
@@ -123,6 +122,7 @@ impl Finality {
             prover: Arc::new(prover),
             size: 0,
             last_entry_time: MissionTime::ZERO,
+            first_commit_time: None,
             last_commit_time: MissionTime::ZERO,
             last_input_time: MissionTime::ZERO,
             closing_size: None,
@@ -132,7 +132,6 @@ impl Finality {
             anchor_limit: AnchorLimit::Unlimited,
             durable_size: u64::MAX,
             due_size: 0,
-            command_delay: None,
             detector: ForkDetector::default(),
             commands: CommandTracker::default(),
             gateway_entries: GatewayEntryTracker::default(),
@@ -195,6 +194,7 @@ impl Finality {
     ) -> Result<(), FinalityError> {
         self.size = size;
         self.last_entry_time = last_entry_time;
+        self.first_commit_time.get_or_insert(now);
         self.last_commit_time = now;
         let prover = Arc::clone(&self.prover);
         for (index, leaf) in control_leaves {

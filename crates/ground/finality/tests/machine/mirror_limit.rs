@@ -12,7 +12,7 @@ fn set_limit(branch: &mut Branch, limit: AnchorLimit) {
 }
 
 fn set_mirrored_size(branch: &mut Branch, size: u64) {
-    set_limit(branch, AnchorLimit::Mirrored { size, max_command_delay_ms: 50_000, reference_bytes_per_s: 1_000_000 });
+    set_limit(branch, AnchorLimit::Mirrored { size, max_delay_ms: 3_600_000 });
 }
 
 /// Two faulty validators can make an anchor of any three shares.
@@ -54,18 +54,18 @@ fn anchor_a_mirrored_command_without_delay() {
 }
 
 #[test]
-fn delay_a_command_behind_a_waiting_anchor_by_50_seconds() {
+fn delay_a_command_by_one_hour_although_the_mirror_completes_earlier_intervals() {
     let mut branch = Branch::new(&create_fleet(), &ALL);
     set_mirrored_size(&mut branch, 0);
-    branch.commit_action(1_300, "load");
+    let first_index = branch.commit_action(700, "load");
+    branch.commit_action(1_100, "load");
     let index = branch.commit_entry(1_305, create_command(&branch.fleet, BURN_APID, 2));
-    for time_s in 1_306..1_370 {
-        branch.commit_action(time_s, "load");
-        set_mirrored_size(&mut branch, time_s);
-    }
-    assert_eq!(get_largest_share_size(&branch), 0);
+    branch.now = MissionTime::from_seconds(4_000);
+    set_mirrored_size(&mut branch, first_index + 1);
+    assert!((1..=first_index).contains(&get_largest_share_size(&branch)));
+    set_mirrored_size(&mut branch, first_index + 1);
     run_until_deadline(&mut branch);
-    assert_eq!(branch.now, MissionTime::from_seconds(1_320 + 50));
+    assert_eq!(branch.now, MissionTime::from_seconds(1_305 + 3_600));
     assert!(branch.nodes[0].machine.get_anchored_size() > index);
 }
 
@@ -101,18 +101,19 @@ fn delay_a_command_until_a_delivering_mirror_has_copied_a_burst() {
 }
 
 #[test]
-fn delay_a_command_by_50_seconds_once_the_mirror_of_a_burst_stops_delivering() {
-    assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s), (50, false));
-    assert_eq!(measure_command_delay(1_000_000, |delay_s| 200_000 * delay_s.min(100) + delay_s), (150, false));
-    // The same entries are claimed again and again.
-    assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s % 2 * 10_000_000), (51, false));
+fn delay_a_command_until_a_mirror_has_copied_the_backlog_of_its_own_outage() {
+    for entries_per_s in [2_000, 29_000, 100_000] {
+        let expected_s = 6_000_002u64.div_ceil(entries_per_s);
+        assert_eq!(measure_command_delay(0, |delay_s| delay_s * entries_per_s), (expected_s, true));
+    }
 }
 
 #[test]
-fn delay_a_command_by_50_seconds_for_a_backlog_that_the_mirror_has_caused() {
-    for entries_per_s in [1, 29_000, 100_000] {
-        assert_eq!(measure_command_delay(0, |delay_s| delay_s * entries_per_s), (50, false));
-    }
+fn delay_a_command_by_one_hour_at_most_whatever_the_mirror_claims() {
+    // The command was logged 20 s before its anchor was due.
+    let expected = (3_600 - 20, false);
+    assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s), expected);
+    assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s % 2 * 10_000_000), expected);
 }
 
 #[test]

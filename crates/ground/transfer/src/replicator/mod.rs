@@ -11,7 +11,8 @@
 //! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork. For such a
 //! log the replicator also reports what the mirrors hold.
 //!
-//! Records from another center are fetched by one validator at a time, and its peers copy them.
+//! Records from another center are fetched by one validator at a time, and its peers copy them. A mirror asks third
+//! centers only while the log's own center does not offer the anchor.
 //!
 //! # Driver contract
 //!
@@ -127,7 +128,7 @@ impl Replicator {
     /// `head` is verified and names the log. Time is monotonic and starts at zero.
     pub fn new(config: ReplicatorConfig, head: Arc<RootSnapshot>) -> Self {
         Self {
-            sources: Sources::new(config.log.center),
+            sources: Sources::new(config.log.center, config.own_center),
             rotation: SourceRotation::new(config.own_center),
             mirrors: MirrorMonitor::new(config.mirror_stall_timeout),
             config,
@@ -158,10 +159,14 @@ impl Replicator {
 
     /// Adds the sources that are not known yet. Their first turns are in this order.
     pub fn handle_sources(&mut self, sources: impl IntoIterator<Item = SourceId>) {
-        let mirror_centers = ledger::list_mirror_centers(&self.head.state.registry, self.config.own_center);
+        let registry = &self.head.state.registry;
+        let mirror_centers = ledger::list_assigned_mirrors(registry, self.config.own_center);
         for source in sources {
-            if self.config.is_member && source.center != self.config.own_center {
-                self.mirrors.add_source(source, mirror_centers.first() == Some(&source.center));
+            if self.config.is_member
+                && source.center != self.config.own_center
+                && !registry.is_center_retired(source.center)
+            {
+                self.mirrors.add_source(source, mirror_centers.contains(&source.center));
             }
             self.sources.add_source(source);
             self.rotation.add_source(source);
@@ -243,6 +248,7 @@ impl Replicator {
 
     /// `view` is the active branch of the stored log.
     pub fn poll_effects(&mut self, now: Duration, view: &dyn LogView) -> ReplicatorEffects {
+        self.sources.update_fallback(self.get_log_state().get_size());
         if self.effects.write.is_none() && self.resume_at.is_none_or(|resume_at| resume_at <= now) {
             self.resume_at = None;
             self.step_at = None;

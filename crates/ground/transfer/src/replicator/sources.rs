@@ -31,6 +31,8 @@ pub(super) struct Source {
     pub id: SourceId,
     /// `None` before the first answer, and after a failed request. Its receipt is verified.
     pub summary: Option<LogSummary>,
+    /// It is not polled and has no `summary`. See [`Sources::update_fallback`].
+    is_standby: bool,
     /// The unanswered request and the time at which it was sent.
     request: Option<(LogRequest, Duration)>,
     /// When the newest finished request for a summary was sent.
@@ -93,14 +95,15 @@ impl Source {
         self.poll_backoff.end = now;
     }
 
-    fn get_poll_time(&self) -> Duration {
-        self.poll_backoff.end.max(self.fault_backoff.end)
+    fn get_poll_time(&self) -> Option<Duration> {
+        (self.is_idle() && !self.is_standby).then(|| self.poll_backoff.end.max(self.fault_backoff.end))
     }
 }
 
 pub(super) struct Sources {
     /// The center whose validators write the log.
     origin: NodeId,
+    own_center: NodeId,
     pub list: Vec<Source>,
     survey_started_at: Duration,
     origin_poll_at: Duration,
@@ -108,9 +111,9 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub fn new(origin: NodeId) -> Self {
+    pub fn new(origin: NodeId, own_center: NodeId) -> Self {
         let zero = Duration::ZERO;
-        Self { origin, list: Vec::new(), survey_started_at: zero, origin_poll_at: zero, origin_cursor: 0 }
+        Self { origin, own_center, list: Vec::new(), survey_started_at: zero, origin_poll_at: zero, origin_cursor: 0 }
     }
 
     pub fn add_source(&mut self, id: SourceId) {
@@ -118,6 +121,7 @@ impl Sources {
             self.list.push(Source {
                 id,
                 summary: None,
+                is_standby: false,
                 request: None,
                 polled_at: None,
                 late_at: None,
@@ -126,6 +130,27 @@ impl Sources {
                 matched_at: None,
                 unmatched_claim: None,
             });
+        }
+    }
+
+    /// A mirror uses the sources at third centers only while a quorum of the origin has failed or lacks `anchor_size`
+    /// entries. So a faulty third center cannot slow down the copy of a healthy one.
+    pub fn update_fallback(&mut self, anchor_size: u64) {
+        if self.origin == self.own_center {
+            return;
+        }
+        let origins = self.list.iter().filter(|source| source.id.center == self.origin);
+        let lacks_anchor =
+            |source: &&Source| source.has_failed() || (source.summary.is_some() && source.get_size() < anchor_size);
+        let needs_fallback = origins.clone().filter(lacks_anchor).count() >= compute_quorum_size(origins.count());
+        for source in self.list.iter_mut().filter(|source| ![self.origin, self.own_center].contains(&source.id.center))
+        {
+            source.is_standby = !needs_fallback;
+            if source.is_standby {
+                source.summary = None;
+                source.polled_at = None;
+                source.poll_backoff = Backoff::default();
+            }
         }
     }
 
@@ -162,13 +187,13 @@ impl Sources {
     pub fn is_survey_finished(&self, now: Duration) -> bool {
         let is_finished =
             |source: &Source| source.polled_at >= Some(self.survey_started_at) || now < source.fault_backoff.end;
-        self.list.iter().all(is_finished)
+        self.list.iter().all(|source| source.is_standby || is_finished(source))
     }
 
     /// Returns the due requests for summaries. `is_growing` adds the frequent polls of the origin.
     pub fn start_polls(&mut self, now: Duration, is_growing: bool) -> Vec<(SourceId, LogRequest)> {
         let mut requests = Vec::new();
-        for source in self.list.iter_mut().filter(|source| source.is_idle() && source.get_poll_time() <= now) {
+        for source in self.list.iter_mut().filter(|source| source.get_poll_time().is_some_and(|time| time <= now)) {
             source.poll_backoff.extend_delay(now);
             requests.push(source.start_request(now, LogRequest::Summary));
         }
@@ -187,7 +212,7 @@ impl Sources {
     }
 
     pub fn get_poll_deadline(&self, is_growing: bool) -> Option<Duration> {
-        let poll_times = self.list.iter().filter(|source| source.is_idle()).map(Source::get_poll_time);
+        let poll_times = self.list.iter().filter_map(Source::get_poll_time);
         let origins =
             self.list.iter().filter(|source| is_growing && source.id.center == self.origin && source.is_idle());
         poll_times.chain(origins.map(|source| source.fault_backoff.end.max(self.origin_poll_at))).min()

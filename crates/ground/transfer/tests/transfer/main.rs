@@ -1,6 +1,7 @@
 //! The replicator and the control follower against honest and faulty sources, on virtual time.
 
 mod control;
+mod holders;
 mod mirror_progress;
 mod network;
 mod replication;

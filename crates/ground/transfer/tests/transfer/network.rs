@@ -40,7 +40,9 @@ pub struct Network {
     pub local: Replica,
     /// By validator number. A missing one refuses connections.
     pub sources: BTreeMap<u8, Replica>,
-    /// Whether sources of other centers, which have no copy of the log, accept connections.
+    /// The copies at the validators of other centers.
+    pub remote_sources: BTreeMap<SourceId, Replica>,
+    /// Whether further sources of other centers, which have no copy of the log, accept connections.
     pub is_other_center_reachable: bool,
     pub filter: ResponseFilter,
     pub receipt: Option<Arc<Receipt>>,
@@ -55,7 +57,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(role: Role) -> Self {
-        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 2).with_witness_votes());
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 3).with_witness_votes());
         let (own_center, source_count) = if matches!(role, Role::Mirror) { (NodeId(1002), 7) } else { (LOG.center, 6) };
         let head = fleet.genesis.create_snapshot();
         let is_member = matches!(role, Role::Member);
@@ -81,6 +83,7 @@ impl Network {
             local: Replica::default(),
             sources: (1..=source_count).map(|number| (number, Replica::default())).collect(),
             filter: Box::new(|_, response| Some((Duration::ZERO, response))),
+            remote_sources: BTreeMap::new(),
             is_other_center_reachable: false,
             receipt: None,
             fork_indexes: Vec::new(),
@@ -116,6 +119,13 @@ impl Network {
 
     pub fn set_logs(&mut self, numbers: impl IntoIterator<Item = u8>, log: &MemoryLog) {
         numbers.into_iter().for_each(|number| self.sources.entry(number).or_default().log = log.clone());
+    }
+
+    /// Makes the validators of `center` sources that hold `log`.
+    pub fn add_remote_center(&mut self, center: NodeId, log: &MemoryLog) {
+        let sources = (1..=7).map(|number| SourceId { center, number: ValidatorId(number) });
+        self.replicator.handle_sources(sources.clone());
+        self.remote_sources.extend(sources.map(|source| (source, Replica { log: log.clone(), matching_head: None })));
     }
 
     pub fn set_head(&mut self, head: RootSnapshot) {
@@ -180,10 +190,14 @@ impl Network {
     fn send_request(&mut self, source: SourceId, request: &LogRequest) {
         self.request_count += 1;
         self.chunk_request_count += u64::from(matches!(request, LogRequest::Records(_)));
-        let key = self.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
+        let owner = KeyOwner::Validator(LogId { center: source.center, epoch: 0 }, source.number);
+        let key = self.fleet.create_signer(owner).get_ed25519_key();
         let response = match source.center == LOG.center {
             true => self.sources.get(&source.number.0).map(|replica| self.answer_request(replica, request)),
-            false => self.is_other_center_reachable.then_some(LogResponse::Unavailable),
+            false => match self.remote_sources.get(&source) {
+                Some(replica) => Some(self.answer_request(replica, request)),
+                None => self.is_other_center_reachable.then_some(LogResponse::Unavailable),
+            },
         };
         let (delay, reply) = match response.map(|response| (self.filter)(source.number.0, response)) {
             Some(Some((delay, response))) => (ROUND_TRIP + delay, Some(SourceReply { key, response })),

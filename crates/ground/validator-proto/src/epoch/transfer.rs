@@ -105,19 +105,14 @@ impl<Log: EpochLog> TransferStage<Log> {
         }
     }
 
-    /// A mirror asks the log's center and its own peers. A log of this center may have a mirror at any other.
+    /// Any center may hold a copy, also a retired one. The replicator decides which of them it asks.
     fn list_sources(&self, epoch: &EpochView<Log::Reader>) -> Vec<SourceId> {
         let config = &self.config;
         let registry = &epoch.get_head().state.registry;
-        let origin = epoch.log.center;
         let mut sources: Vec<_> =
             config.peers.iter().map(|&number| SourceId { center: config.center, number }).collect();
         for (&center, keys) in &registry.centers {
-            // Only the earlier mirrors still have the log of a retired center.
-            let may_have_log = center == origin
-                || registry.is_center_retired(origin)
-                || (origin == config.center && !keys.is_retired());
-            if registry.parameters.has_wan && center != config.center && may_have_log {
+            if registry.parameters.has_wan && center != config.center {
                 let validator_count = keys.epochs.last().map_or(0, |validators| validators.members.len());
                 sources.extend(
                     (0..validator_count).map(|index| SourceId { center, number: ValidatorId::from_index(index) }),

@@ -3,7 +3,7 @@
 use crate::node::{Node, run_blocking};
 use anyhow::anyhow;
 use orbital_net::{Connection, PeerKey, Service};
-use orbital_protocol::{LogId, Signer, ledger::list_mirror_centers};
+use orbital_protocol::{LogId, Signer, ledger::list_assigned_mirrors};
 use orbital_transfer::{LogRequest, SourceId, SourceReply};
 use parking_lot::Mutex;
 use std::{
@@ -48,12 +48,12 @@ impl SourceLinks {
         }
     }
 
-    /// Keeps those to the mirror of the center's current log, so that the next anchor needs no handshake.
+    /// Keeps those to the mirrors of the center's current log, so that the next anchor needs no handshake.
     pub fn close_connections(&self, node: &Node) {
         let registry = &node.get_snapshot().state.registry;
         let is_current = registry.get_current_log(node.config.center) == Some(self.log);
-        let mirror_centers = list_mirror_centers(registry, node.config.center);
-        self.idle_connections.lock().retain(|source, _| is_current && mirror_centers.first() == Some(&source.center));
+        let mirror_centers = list_assigned_mirrors(registry, node.config.center);
+        self.idle_connections.lock().retain(|source, _| is_current && mirror_centers.contains(&source.center));
     }
 
     async fn exchange_messages(
