@@ -55,3 +55,33 @@ fn say_that_cancellation_is_not_on_board_and_that_late_burn_gets_no_approval() {
     let late = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01 --execute-at +0s --tolerance 0s");
     assert_explanation(&late, Value::Null, "It has no approval and gets none");
 }
+
+/// Satellite 3 only receives, so none of its outcomes arrives.
+fn start_cluster_without_downlink() -> TestCluster {
+    let cluster = TestCluster { directory: tempfile::tempdir().unwrap() };
+    let uplinks = (1..=4).map(|satellite| format!("a contact +0 +900000 1001 {satellite} 2000\n"));
+    let downlinks = [1, 2, 4].map(|satellite| format!("a contact +0 +900000 {satellite} 1001 2000\n"));
+    cluster.write_file("plan.ionrc", uplinks.chain(downlinks).collect::<String>());
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 1 --plan plan.ionrc --speed 60"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    cluster
+}
+
+#[test]
+fn await_outcome_of_successor_exactly_when_its_predecessor_may_have_run() {
+    let cluster = start_cluster_without_downlink();
+    let issue_command = |options: &str| {
+        cluster.run_json(&format!("command issue --satellite 3 {options}"))["id"].as_str().unwrap().to_owned()
+    };
+    let burn = issue_command("--apid 0x100 --data 01");
+    let successor = issue_command(&format!("--apid 16 --data 02 --after {burn}"));
+    let is_forecast = |status: &Value| status["stage"] == "uplinked" && !status["miss_probability"].is_null();
+    assert_explanation(&cluster.wait_for_status(&successor, is_forecast), "acceptance", "may be on board");
+
+    cluster.run_json(&format!("command approve {burn} --as operator-2"));
+    for id in [&burn, &successor] {
+        let status = cluster.wait_for_status(id, |status| status["stage"] == "uplinked");
+        assert_explanation(&status, "outcome", "It may have run, so do not issue it again");
+        assert!(status["forecast"].is_null(), "{status:#}");
+    }
+}

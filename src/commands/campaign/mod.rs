@@ -3,7 +3,7 @@
 mod review;
 
 use super::client_session::{ClientArguments, ClientSession};
-use super::command::{CommandView, POLL_INTERVAL, TrackArguments, is_finished, upload_image};
+use super::command::{CommandView, POLL_INTERVAL, TrackArguments, upload_image};
 use super::history_file::format_signers;
 use super::input::{parse_hash, read_image};
 use super::progress::start_spinner;
@@ -111,7 +111,7 @@ async fn read_reports(session: &ClientSession, id: CommandId) -> anyhow::Result<
 async fn report_campaign(session: &ClientSession, TrackArguments { id, wait }: TrackArguments) -> anyhow::Result<()> {
     let spinner = start_spinner(format!("campaign {id:.16}"));
     let mut reports = read_reports(session, id).await?;
-    while wait && !reports.iter().all(is_finished) {
+    while wait && !reports.iter().all(CommandReport::is_settled) {
         spinner.set_message(format!("campaign {id:.16}: {}", review::format_stage_counts(&reports)));
         tokio::time::sleep(POLL_INTERVAL * (1 + reports.len() as u32 / 20)).await;
         match read_reports(session, id).await {

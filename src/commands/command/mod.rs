@@ -12,7 +12,7 @@ mod view;
 
 pub use issue::upload_image;
 pub use report::OrderFormat;
-pub use status::{POLL_INTERVAL, is_finished};
+pub use status::POLL_INTERVAL;
 pub use view::CommandView;
 
 use super::client_session::ClientArguments;

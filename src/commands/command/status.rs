@@ -18,7 +18,7 @@ pub async fn wait_for_outcome(session: &ClientSession, id: CommandId) -> anyhow:
         match session.client.get_command_report(session.center, id).await {
             Ok(mut report) => {
                 report.apply_time(session.get_time()?);
-                if is_finished(&report) {
+                if report.is_settled() {
                     return Ok(report);
                 }
                 if report.stage == CommandStage::Reported(OutcomeKind::Held) && previous_stage != Some(report.stage) {
@@ -76,9 +76,10 @@ pub async fn report_command(
     }
     warn_of_missing_image(&view);
     session.print_result(&view.to_json(), OrderFormat::new(session)?.format_view(&view)?)?;
+    let caveat = if report.may_have_run(session.get_time()?) { ", and may have run" } else { "" };
     ensure!(
         !wait || report.get_terminal_outcome().is_some_and(OutcomeKind::is_success),
-        "command {id} ended as {}",
+        "command {id} ended as {}{caveat}",
         report.stage
     );
     Ok(())
@@ -90,12 +91,4 @@ fn warn_of_missing_image(view: &CommandView<'_>) {
     {
         eprintln!("warning: no gateway that answers has image {}; run `orbital command upload FILE`", image.digest);
     }
-}
-
-/// Returns whether nothing further can happen to the command.
-pub fn is_finished(report: &CommandReport) -> bool {
-    // A command that is on board may have run just before the end of its window, so its outcome is awaited.
-    let is_undelivered =
-        matches!(report.stage, CommandStage::Orphaned | CommandStage::WindowEnded) && report.outcomes.is_empty();
-    report.is_terminal || is_undelivered || report.stage == CommandStage::Withdrawn
 }

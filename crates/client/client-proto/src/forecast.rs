@@ -1,16 +1,16 @@
 //! Collects the inputs of forecasts from gateways and ledgers.
 
+use crate::run_evidence::GatewayView;
 use crate::{Client, ClientError, CommandReport, CommandStage};
-use futures::future::join_all;
 use orbital_contact_plan::ContactPlan;
 use orbital_forecast::{
-    FleetHealth, Forecast, ForecastInput, LinkReports, Prerequisites, QuorumHealth, QuorumState, WindowWarning,
-    compute_forecasts,
+    FleetHealth, Forecast, ForecastInput, Prerequisites, QuorumHealth, QuorumState, WindowWarning, compute_forecasts,
 };
-use orbital_history::{CommandRequest, StateChange};
+use orbital_history::{CommandRequest, RunEvidence, StartObstacle, StateChange};
 use orbital_protocol::*;
 use serde::Serialize;
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 /// A silent gateway delays a forecast by no more than this.
 const PENDING_STATE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
@@ -20,13 +20,15 @@ const MAX_PREDECESSOR_COUNT: usize = 256;
 /// Unproven advice about a command that has no terminal outcome yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct CommandProgress {
-    /// `None` also if the command may have run, or if no time can be given for another reason.
+    /// `None` if the command may have run, if it has a [`StartObstacle`], or if no time can be given.
     pub forecast: Option<Forecast>,
     /// The share of missed passes that the forecast assumes.
     pub miss_probability: Option<f64>,
     /// Of a software load, the bytes that gateways have sent to the target.
     pub image_sent_bytes: Option<u32>,
     // [`Client::explain_command`] reports the remaining fields.
+    #[serde(skip)]
+    pub evidence: RunEvidence,
     #[serde(skip)]
     pub is_image_missing: bool,
     /// Whether a governance operation that is not root-final yet voids the command.
@@ -35,12 +37,31 @@ pub struct CommandProgress {
     /// When the command's cancellation is expected on board.
     #[serde(skip)]
     pub cancellation_arrival: Option<MissionTime>,
+    /// When the command is expected to start unless its cancellation arrives first.
+    #[serde(skip)]
+    pub uncancelled_start: Option<MissionTime>,
     /// When the target is expected to be heard next.
     #[serde(skip)]
     pub next_downlink: Option<MissionTime>,
     /// Set if the command awaits the root, and a quorum needs satellites that are silent or do not vote.
     #[serde(skip)]
     pub missing_quorum: Option<QuorumHealth>,
+}
+
+impl CommandProgress {
+    /// Removes the forecast unless `report` allows one at `now`. Apply it again to a result that has been cached.
+    pub fn restrict_forecast(&mut self, report: &CommandReport, state: &RootState, now: MissionTime) {
+        let obstacle = report.find_start_obstacle(state, now);
+        // The forecast of an order that is too late for its approval shows how long a new order's window must be.
+        let shows_miss = report.stage == CommandStage::AwaitingApproval
+            && now > report.command.order.get_start_deadline()
+            && self.forecast.is_some_and(|forecast| forecast.on_time_probability == 0.0);
+        if report.may_have_run_given(self.evidence, now) || (obstacle.is_some() && !shows_miss) {
+            let start = self.forecast.take().and_then(|forecast| forecast.executed.expected);
+            self.uncancelled_start = self.uncancelled_start.or(start);
+            self.miss_probability = None;
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -50,55 +71,47 @@ struct ForecastSubject {
     stage: CommandStage,
     location: EntryLocation,
     logged_at: MissionTime,
+    evidence: RunEvidence,
+    may_have_run: bool,
+    obstacle: Option<StartObstacle>,
 }
 
 impl ForecastSubject {
+    fn new(order: &CommandOrder, stage: CommandStage, location: EntryLocation, logged_at: MissionTime) -> Self {
+        let id = order.compute_id();
+        let evidence = RunEvidence::default();
+        Self { id, order: order.clone(), stage, location, logged_at, evidence, may_have_run: false, obstacle: None }
+    }
+
     /// The approved copy does not exist yet, so no block covers its index.
     fn from_unapproved_order(order: &CommandOrder, log: LogId, now: MissionTime) -> Self {
-        let location = EntryLocation { log, index: u64::MAX };
-        Self {
-            id: order.compute_id(),
-            order: order.clone(),
-            stage: CommandStage::AwaitingApproval,
-            location,
-            logged_at: now,
-        }
+        Self::new(order, CommandStage::AwaitingApproval, EntryLocation { log, index: u64::MAX }, now)
     }
 
     fn from_report(report: &CommandReport, now: MissionTime) -> Self {
-        let CommandReport { id, stage, location, logged_at, ref command, .. } = *report;
-        let cancellation_stage = report.find_open_cancellation().map(|request| request.stage);
-        let is_cancelled = cancellation_stage == Some(CommandStage::Reported(OutcomeKind::Executed));
-        let stage = if is_cancelled { CommandStage::Reported(OutcomeKind::Cancelled) } else { stage };
+        let CommandReport { stage, location, logged_at, ref command, .. } = *report;
         match stage {
             CommandStage::AwaitingApproval => Self::from_unapproved_order(&command.order, location.log, now),
-            _ => Self { id, order: command.order.clone(), stage, location, logged_at },
+            _ => Self::new(&command.order, stage, location, logged_at),
         }
     }
 
     fn from_request(request: &CommandRequest) -> Self {
-        let CommandRequest { id, stage, location, issued_at, ref command, .. } = *request;
-        Self { id, order: command.order.clone(), stage, location, logged_at: issued_at }
+        Self::new(&request.command.order, request.stage, request.location, request.issued_at)
     }
 
-    /// Returns whether the command has run or missed its time, and only a downlink can tell which.
-    fn is_decided_on_board(&self, now: MissionTime) -> bool {
-        self.stage.is_under_way()
-            && self.stage != CommandStage::AwaitingApproval
-            && now > self.order.get_start_deadline()
+    /// Returns whether the trials include it. They tell if a cancellation is in time, and how late an unapproved order is.
+    fn is_simulated(&self) -> bool {
+        let has_no_start = match self.obstacle {
+            None | Some(StartObstacle::PendingCancellation) => false,
+            Some(_) => self.stage != CommandStage::AwaitingApproval,
+        };
+        self.stage.is_under_way() && !has_no_start
     }
 
-    fn needs_image(&self, images: &[BlobId]) -> bool {
-        matches!(self.order.action, CommandAction::SoftwareLoad { image } if images.contains(&image))
-    }
-
-    /// Trials start at `now`, and assume that the command has neither run nor, without an acceptance, arrived.
-    fn may_contradict_forecast(&self, forecast: &Forecast, now: MissionTime) -> bool {
-        match self.stage {
-            CommandStage::Uplinked => forecast.warning == Some(WindowWarning::ExpectedToMissWindow),
-            CommandStage::Reported(_) => forecast.executed.expected.is_some_and(|time| time <= now),
-            _ => false,
-        }
+    /// Trials start at `now`, and assume that a command without an acceptance has not arrived.
+    fn may_contradict_forecast(&self, forecast: &Forecast) -> bool {
+        self.stage == CommandStage::Uplinked && forecast.warning == Some(WindowWarning::ExpectedToMissWindow)
     }
 
     /// Commands with equal keys become root-final together. A routine one does not wait for the root.
@@ -133,16 +146,25 @@ impl Client {
         plan: &ContactPlan,
         now: MissionTime,
     ) -> Result<Vec<CommandProgress>, ClientError> {
-        let cancellations = Vec::from_iter(reports.iter().enumerate().filter_map(|(index, report)| {
-            Some((index, report.find_open_cancellation().filter(|request| request.is_authorized)?))
-        }));
-        let mut subjects = Vec::from_iter(reports.iter().map(|report| ForecastSubject::from_report(report, now)));
-        subjects.extend(cancellations.iter().map(|(_, request)| ForecastSubject::from_request(request)));
-        let (results, voided_ids) =
-            futures::join!(self.forecast_subjects(subjects, plan, now), self.list_pending_voidings(reports, now));
-        let mut results = results?;
+        let cancellations = Vec::from_iter(
+            reports
+                .iter()
+                .enumerate()
+                .filter_map(|(index, report)| Some((index, report.find_effective_cancellation()?))),
+        );
+        let requests = Vec::from_iter(cancellations.iter().map(|(_, request)| ForecastSubject::from_request(request)));
+        let ids =
+            Vec::from_iter(reports.iter().map(|report| report.id).chain(requests.iter().map(|request| request.id)));
+        let (results, voided_ids) = futures::join!(
+            self.forecast_subjects(reports, requests, plan, now),
+            self.list_pending_voidings(reports, now)
+        );
+        let results = results?;
+        let mut results = Vec::from_iter(ids.iter().map(|id| results[id]));
+        let head = self.get_session().get_head();
         for (report, progress) in reports.iter().zip(&mut results) {
             progress.is_voiding_pending = voided_ids.contains(&report.id);
+            progress.restrict_forecast(report, &head.state, now);
         }
         for ((index, _), progress) in cancellations.into_iter().zip(results.split_off(reports.len())) {
             results[index].cancellation_arrival = progress.forecast.and_then(|forecast| forecast.uplinked.expected);
@@ -160,7 +182,8 @@ impl Client {
     ) -> Result<Vec<CommandProgress>, ClientError> {
         let log = self.get_session().get_current_log(center)?;
         let subjects = orders.iter().map(|order| ForecastSubject::from_unapproved_order(order, log, now)).collect();
-        self.forecast_subjects(subjects, plan, now).await
+        let results = self.forecast_subjects(&[], subjects, plan, now).await?;
+        Ok(orders.iter().map(|order| results[&order.compute_id()]).collect())
     }
 
     /// Returns the votes on a command that a gateway has seen. A routine command counts as final.
@@ -170,21 +193,26 @@ impl Client {
         Ok(VoteProgress { is_final: progress.is_final || report.class == CommandClass::Routine, ..progress })
     }
 
+    /// Forecasts `reports` and then `other_subjects`, of which each follows its predecessor or has a logged one.
     async fn forecast_subjects(
         &self,
-        requested: Vec<ForecastSubject>,
+        reports: &[&CommandReport],
+        other_subjects: Vec<ForecastSubject>,
         plan: &ContactPlan,
         now: MissionTime,
-    ) -> Result<Vec<CommandProgress>, ClientError> {
+    ) -> Result<BTreeMap<CommandId, CommandProgress>, ClientError> {
         let head = self.get_session().get_head();
         let registry = &head.state.registry;
-        let (subjects, link_reports) =
-            futures::join!(self.sort_with_predecessors(requested.clone(), now), self.fetch_link_reports());
-        let subjects = subjects?;
-        let missing_images = self.fetch_missing_images(&subjects, &link_reports).await;
-        let (pending, finished): (Vec<_>, Vec<_>) = subjects.into_iter().partition(|subject| {
-            subject.stage.is_under_way() && !subject.is_decided_on_board(now) && !subject.needs_image(&missing_images)
-        });
+        let (reports, link_reports) =
+            futures::join!(self.sort_with_predecessors(reports, &other_subjects), self.fetch_link_reports());
+        let reports = reports?;
+        let reports = Vec::from_iter(reports.iter().map(Cow::as_ref));
+        let gateways = self.fetch_gateway_view(&reports, plan, &link_reports, now).await;
+        let mut subjects = judge_reports(&reports, &gateways, &head.state, now);
+        subjects.extend(other_subjects);
+        let is_pending =
+            |subject: &&ForecastSubject| subject.is_simulated() && !gateways.is_image_missing(&subject.order);
+        let pending = Vec::from_iter(subjects.iter().filter(is_pending));
         let health = &FleetHealth::from_reports(now, registry, plan, &link_reports);
         let mut votes = BTreeMap::new();
         for subject in &pending {
@@ -196,14 +224,13 @@ impl Client {
             }
         }
         let indexes: BTreeMap<_, _> = pending.iter().map(|subject| subject.id).zip(0..).collect();
-        let may_have_run = |id| {
-            finished.iter().filter(|other| other.id == id).any(|other| {
-                other.is_decided_on_board(now)
-                    || matches!(other.stage, CommandStage::Reported(kind) if kind.is_success())
-            })
+        let can_run = |subject: &&ForecastSubject| match subject.stage {
+            CommandStage::Reported(kind) if kind.is_terminal() => kind.is_success(),
+            _ => subject.may_have_run || (subject.obstacle.is_none() && indexes.contains_key(&subject.id)),
         };
+        let runnable_ids = BTreeSet::from_iter(subjects.iter().filter(can_run).map(|subject| subject.id));
         let mut inputs = Vec::new();
-        for subject @ &ForecastSubject { ref order, stage, location, logged_at, .. } in &pending {
+        for subject @ &ForecastSubject { ref order, stage, location, logged_at, .. } in pending {
             let progress = &votes[&subject.get_vote_key(registry)];
             let center = location.log.center;
             let target = order.satellite;
@@ -211,7 +238,7 @@ impl Client {
             let input = ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, health };
             let prerequisites = Prerequisites {
                 predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
-                is_blocked: order.predecessor.is_some_and(|id| !indexes.contains_key(&id) && !may_have_run(id)),
+                is_blocked: order.predecessor.is_some_and(|id| !runnable_ids.contains(&id)),
                 is_accepted: stage == CommandStage::Reported(OutcomeKind::Accepted),
                 ..Prerequisites::from_order(order, &link_reports)
             };
@@ -226,7 +253,7 @@ impl Client {
                 && matches!(health.quorum.state, QuorumState::AtRisk | QuorumState::Lost);
             let is_credible = |forecast: &Forecast| {
                 let assumes_quorum = forecast.root_final.expected.is_some();
-                !(subject.may_contradict_forecast(forecast, now)
+                !(subject.may_contradict_forecast(forecast)
                     || (lacks_quorum && health.quorum.state == QuorumState::Lost && assumes_quorum))
             };
             let image = index.and_then(|index| inputs[index].1.image);
@@ -234,14 +261,16 @@ impl Client {
                 forecast: forecast.filter(is_credible),
                 miss_probability: forecast.is_some().then_some(health.miss_probability),
                 image_sent_bytes: image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
-                is_image_missing: subject.needs_image(&missing_images),
+                evidence: subject.evidence,
+                is_image_missing: gateways.is_image_missing(&subject.order),
                 is_voiding_pending: false,
                 cancellation_arrival: None,
+                uncancelled_start: None,
                 next_downlink: downlinks.get(&subject.order.satellite).map(|contact| contact.start.max(now)),
                 missing_quorum: lacks_quorum.then_some(health.quorum),
             }
         };
-        Ok(requested.iter().map(create_progress).collect())
+        Ok(subjects.iter().map(|subject| (subject.id, create_progress(subject))).collect())
     }
 
     /// Lists those of `reports` that the operations which are pending at the gateways void.
@@ -257,44 +286,74 @@ impl Client {
         }
     }
 
-    /// Returns the images that every gateway with a link report needs and lacks.
-    async fn fetch_missing_images(&self, subjects: &[ForecastSubject], link_reports: &LinkReports) -> Vec<BlobId> {
-        if !subjects.iter().any(|subject| matches!(subject.order.action, CommandAction::SoftwareLoad { .. })) {
-            return Vec::new();
-        }
-        let gateways = link_reports.iter().filter(|(_, report)| report.is_some());
-        let statuses = join_all(gateways.map(|(center, _)| self.get_gateway_status(*center))).await;
-        let lists = statuses.into_iter().flatten().map(|status| status.missing_blobs);
-        let intersect_lists = |left: Vec<_>, right: Vec<_>| left.into_iter().filter(|id| right.contains(id)).collect();
-        lists.reduce(intersect_lists).unwrap_or_default()
-    }
-
-    /// Adds the predecessors of the commands that are under way, and puts each before its successors.
-    async fn sort_with_predecessors(
+    /// Adds the logged predecessors of `reports` and of `other_subjects`, and puts each command before its successors.
+    async fn sort_with_predecessors<'a>(
         &self,
-        requested: Vec<ForecastSubject>,
-        now: MissionTime,
-    ) -> Result<Vec<ForecastSubject>, ClientError> {
-        let mut remaining = VecDeque::from(requested);
-        let mut sorted = Vec::<ForecastSubject>::new();
-        while let Some(subject) = remaining.pop_front() {
-            let center = subject.location.log.center;
-            let mut chain = vec![subject];
-            while let Some(id) =
-                chain.last().filter(|last| last.stage.is_under_way()).and_then(|last| last.order.predecessor)
+        reports: &[&'a CommandReport],
+        other_subjects: &[ForecastSubject],
+    ) -> Result<Vec<Cow<'a, CommandReport>>, ClientError> {
+        let get_predecessor = |report: &CommandReport| {
+            let id = report.command.order.predecessor.filter(|_| !report.is_terminal)?;
+            Some((report.location.log.center, id))
+        };
+        let mut chain_ends = Vec::from_iter(reports.iter().map(|report| (report.location.log.center, report.id)));
+        for ForecastSubject { order, location, .. } in other_subjects {
+            let logged_predecessor = order.predecessor.filter(|id| other_subjects.iter().all(|other| other.id != *id));
+            chain_ends.extend(logged_predecessor.map(|id| (location.log.center, id)));
+        }
+        let known_reports = BTreeMap::from_iter(reports.iter().map(|report| (report.id, *report)));
+        let mut visited_ids = BTreeSet::new();
+        let mut sorted = Vec::new();
+        for chain_end in chain_ends {
+            let mut chain = VecDeque::new();
+            let mut next = Some(chain_end);
+            while let Some((center, id)) = next.filter(|(_, id)| !visited_ids.contains(id))
                 && chain.len() <= MAX_PREDECESSOR_COUNT
-                && sorted.iter().all(|known| known.id != id)
             {
-                match remaining.iter().position(|other| other.id == id) {
-                    Some(index) => chain.extend(remaining.remove(index)),
+                visited_ids.insert(id);
+                let report = match known_reports.get(&id) {
+                    Some(report) => Cow::Borrowed(*report),
                     None => match self.get_command_report(center, id).await {
                         Err(ClientError::CommandNotFound { .. }) => break,
-                        result => chain.push(ForecastSubject::from_report(&result?, now)),
+                        result => Cow::Owned(result?),
                     },
-                }
+                };
+                next = get_predecessor(&report);
+                chain.push_front(report);
             }
-            sorted.extend(chain.into_iter().rev());
+            sorted.extend(chain);
         }
         Ok(sorted)
     }
+}
+
+/// Applies the rules of [`CommandReport`] to `reports`, in which each command precedes its successors.
+fn judge_reports(
+    reports: &[&CommandReport],
+    gateways: &GatewayView<'_>,
+    state: &RootState,
+    now: MissionTime,
+) -> Vec<ForecastSubject> {
+    let mut unstarted_ids = BTreeSet::new();
+    let mut subjects = Vec::new();
+    for report in reports {
+        let order = &report.command.order;
+        let evidence = RunEvidence {
+            may_lack_uplink_entry: gateways.may_lack_uplink_entry(report),
+            lacks_prerequisite: order.predecessor.is_some_and(|id| unstarted_ids.contains(&id))
+                || gateways.is_image_incomplete(order),
+        };
+        let may_have_run = report.may_have_run_given(evidence, now);
+        if !may_have_run {
+            unstarted_ids.insert(report.id);
+        }
+        let obstacle = report.find_start_obstacle(state, now);
+        subjects.push(ForecastSubject {
+            evidence,
+            may_have_run,
+            obstacle,
+            ..ForecastSubject::from_report(report, now)
+        });
+    }
+    subjects
 }

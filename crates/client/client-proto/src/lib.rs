@@ -34,6 +34,7 @@ mod plan;
 mod proof;
 mod query;
 mod read;
+mod run_evidence;
 mod session;
 mod submit;
 mod subscription;
@@ -54,7 +55,7 @@ pub use orbital_forecast::{
     Awaited, Estimate, FleetHealth, Forecast, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState,
     WindowWarning,
 };
-pub use orbital_history::{CommandRefusal, Permission, SignatureEffect, SignerContext};
+pub use orbital_history::{CommandRefusal, Permission, RunEvidence, SignatureEffect, SignerContext, StartObstacle};
 pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;

@@ -93,6 +93,33 @@ impl FleetKeys<'_> {
         Some((*copy, Authorization::new(copy.command, self.select_registry(copy, scope, 0), false)))
     }
 
+    /// Selects the copy of a command on which its target has acted at `outcome_time`. `copies` has those of the ledgers
+    /// before those of the target, and `admitted` is the content of the target's newest one.
+    pub(crate) fn select_admitted_copy<'a>(
+        &self,
+        copies: &[LoggedCopy<'a>],
+        admitted: Option<&SignedCommand>,
+        outcome_time: MissionTime,
+    ) -> Option<(LoggedCopy<'a>, Authorization)> {
+        // A gate admits any operator's copy of a cancellation, and the outcome does not say which one had authority.
+        let is_admitted = |copy: &LoggedCopy<'_>| {
+            Some(copy.command) == admitted && copy.command.order.compute_cancelled_id().is_none()
+        };
+        let mut candidates = copies.to_vec();
+        if copies.iter().any(is_admitted) {
+            candidates.retain(is_admitted);
+        } else if copies.len() > 1 {
+            let registry = self.registries.get_registry_at(outcome_time);
+            candidates.sort_by_cached_key(|copy| {
+                (
+                    copy.claimed_location.is_some(),
+                    copy.command.authorize(self.verifier.get_context(), registry).is_err(),
+                )
+            });
+        }
+        self.select_copy(&candidates, RegistryScope::Closest)
+    }
+
     /// Lists the principals whose signatures verify under any key that they have had. Other signatures name nobody.
     pub(crate) fn list_signers(&self, copy: &LoggedCopy<'_>) -> Vec<CommandSigner> {
         let mut signers = Vec::new();

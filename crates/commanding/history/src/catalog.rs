@@ -1,6 +1,6 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
-use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, shares::PrincipalShares};
+use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares};
 use orbital_protocol::*;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -22,6 +22,9 @@ pub struct CommandCatalog {
     authors: HashMap<CommandId, (MissionTime, PrincipalId)>,
     evicted_principals: BTreeMap<LogId, BTreeSet<PrincipalId>>,
     versions: SatelliteVersions,
+    links: LinkIndex,
+    /// By target, the commands with an outcome that a later statement of that target may authenticate.
+    unproven_commands: BTreeMap<NodeId, BTreeSet<CommandId>>,
 }
 
 impl CommandCatalog {
@@ -41,19 +44,27 @@ impl CommandCatalog {
         &self.versions
     }
 
-    /// Adds an entry, or replaces the one at its location. Entries about neither a command nor governance are ignored.
+    /// Adds an entry, or replaces the one at its location. It keeps orders, deliveries, outcomes, links and governance.
     pub fn add_entry(&mut self, entry: LoggedEntry) {
         self.remove_entry(entry.location);
         self.versions.add_leaf(&entry.leaf);
         self.operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|operation| (entry.location, operation)));
         let id = Self::get_command_id(&entry.leaf.entry);
-        if id.is_none() && !matches!(entry.leaf.entry, Entry::Governance(_)) {
+        if !self.unproven_commands.is_empty()
+            && let Some((satellite, _)) = ChainPoint::from_leaf(&entry.leaf)
+        {
+            for command in self.unproven_commands.remove(&satellite).unwrap_or_default() {
+                self.invalidate_report(command);
+            }
+        }
+        if id.is_none() && !matches!(entry.leaf.entry, Entry::Governance(_) | Entry::ChainLink(_)) {
             return;
         }
         while let Some(location) = self.shares.find_excess_entry(&entry.leaf, self.get_author(id)) {
             self.evict_entry(location);
         }
         self.shares.assign_entry(&entry, self.get_author(id));
+        self.links.add_entry(&entry);
         let Some(id) = id else {
             self.entries.insert(entry.location, entry);
             return;
@@ -135,8 +146,15 @@ impl CommandCatalog {
 
     /// Derives the report of one command. Returns `None` if no entry holds its order.
     pub fn create_report(&self, keys: FleetKeys<'_>, command: CommandId) -> Option<CommandReport> {
-        let mut report = CommandReport::from_entries(keys, command, self.list_entries(&command).collect())?;
-        let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect());
+        let is_chained = |link: &ChainLink| self.links.is_chained(keys, &self.entries, &self.versions, link);
+        let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect(), &is_chained);
+        let mut report = derive_report(command)?;
+        if !report.was_approved
+            && let Some(target) = report.command.order.compute_target_id().and_then(derive_report)
+        {
+            report.apply_target(&target);
+        }
+        let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), &is_chained);
         let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_request).collect();
         requests.sort_by_key(|request| (request.issued_at, request.location));
         for request in requests {
@@ -152,10 +170,14 @@ impl CommandCatalog {
             self.stale_commands.extend(self.locations_by_command.keys());
         }
         for id in std::mem::take(&mut self.stale_commands) {
-            match self.create_report(keys, id) {
-                Some(report) => self.reports.insert(id, report),
-                None => self.reports.remove(&id),
+            let Some(report) = self.create_report(keys, id) else {
+                self.reports.remove(&id);
+                continue;
             };
+            if !report.replaced_key_outcomes.is_empty() {
+                self.unproven_commands.entry(report.command.order.satellite).or_default().insert(id);
+            }
+            self.reports.insert(id, report);
         }
     }
 
@@ -216,6 +238,7 @@ impl CommandCatalog {
         self.operations.remove(&location);
         let Some(entry) = self.entries.remove(&location) else { return };
         self.shares.remove_entry(&entry);
+        self.links.remove_entry(&entry);
         let Some(id) = Self::get_command_id(&entry.leaf.entry) else { return };
         self.invalidate_report(id);
         let locations = self.locations_by_command.entry(id).or_default();
@@ -243,6 +266,7 @@ impl CommandCatalog {
         self.stale_commands.insert(command);
         let target = self.targets_by_request.get(&command);
         self.stale_commands.extend(target.filter(|target| self.locations_by_command.contains_key(target)));
+        self.stale_commands.extend(self.requests_by_target.get(&command).into_iter().flatten());
     }
 }
 

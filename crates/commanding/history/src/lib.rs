@@ -7,7 +7,10 @@
 mod authorization;
 mod campaigns;
 mod catalog;
+mod links;
+mod outcomes;
 mod proof;
+mod prospect;
 mod report;
 mod rules;
 mod shares;
@@ -20,6 +23,7 @@ pub use authorization::CommandSigner;
 pub use campaigns::{CampaignSummary, StageCounts};
 pub use catalog::CommandCatalog;
 pub use proof::*;
+pub use prospect::{RunEvidence, StartObstacle};
 pub use report::{CommandReport, CommandRequest};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;

@@ -1,8 +1,7 @@
 //! The report of one command, derived from the entries of all centers.
 
 use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
-use crate::stage::get_precedence;
-use crate::statement::{KeyValidity, verify_statement};
+use crate::outcomes::{OutcomeSequence, SatelliteStatements};
 use crate::{CommandSigner, CommandStage, FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use serde::Serialize;
@@ -26,7 +25,7 @@ pub struct CommandReport {
     pub registry_sequence: u64,
     /// False if a governance operation was not found, so that a former key or name may be unknown.
     pub is_registry_history_complete: bool,
-    /// The logged copy that has come furthest.
+    /// The copy that its target has admitted, or else the logged copy that has come furthest.
     pub command: SignedCommand,
     pub signers: Vec<CommandSigner>,
     pub location: EntryLocation,
@@ -44,15 +43,31 @@ pub struct CommandReport {
     pub deliveries: Vec<Delivery>,
     /// Verified against the target's key. The last one determines the stage.
     pub outcomes: Vec<Outcome>,
-    /// Signed only with a key that had been replaced when they were logged. They may be forged, and set no stage.
+    /// Signed only with a key that had been replaced when they were logged, and not confirmed by the target's hash chain.
+    /// They may be forged, and set no stage.
     pub replaced_key_outcomes: Vec<Outcome>,
-    /// While the command is held: the boot that a confirmation must name.
+    /// While the command may be held: the boot that a confirmation must name.
     pub held_boot: Option<BootId>,
     /// The centers that were not read to the end. They may have logged more about the command.
     pub unread_centers: Vec<NodeId>,
     /// Whether a gate may have admitted it.
     #[serde(skip)]
     was_deliverable: bool,
+    /// Whether it has had every signature that it needed, so that gateways may yet send it and its target answer.
+    #[serde(skip)]
+    pub(crate) was_approved: bool,
+    /// Whether the newest registry authorizes one of its copies.
+    #[serde(skip)]
+    pub(crate) has_valid_copy: bool,
+    /// Its first start time, or 0 for a recovery command, which a gate without a confirmed time starts at once.
+    #[serde(skip)]
+    pub(crate) earliest_run_time: MissionTime,
+    /// The candidates for `held_boot`, with the likeliest last.
+    #[serde(skip)]
+    holding_boots: Vec<BootId>,
+    /// Set for a cancellation or confirmation that lacks its approval: the command that it names, and how that has ended.
+    #[serde(skip)]
+    pub(crate) finished_target: Option<(CommandId, OutcomeKind)>,
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     #[serde(skip)]
     former_authorization: Option<Authorization>,
@@ -97,14 +112,16 @@ impl CommandReport {
 
     /// Returns what `stage` and `is_terminal` are after [`Self::apply_time`].
     pub fn get_stage_at(&self, now: MissionTime) -> (CommandStage, bool) {
-        let overdue_ms = now.get_ms_since(self.command.order.not_after);
+        let order = &self.command.order;
+        let last_time = if self.was_approved { order.not_after } else { order.get_start_deadline() };
+        let overdue_ms = now.get_ms_since(last_time);
         match self.stage {
             _ if overdue_ms == 0 || self.is_terminal => (self.stage, self.is_terminal),
-            _ if self.was_deliverable && overdue_ms > OUTCOME_TIMEOUT_MS => (CommandStage::OutcomeUnknown, true),
+            _ if self.was_approved && overdue_ms > OUTCOME_TIMEOUT_MS => (CommandStage::OutcomeUnknown, true),
             CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => {
-                (self.stage, !self.was_deliverable)
+                (self.stage, !self.was_approved)
             }
-            _ => (CommandStage::WindowEnded, !self.was_deliverable),
+            _ => (CommandStage::WindowEnded, !self.was_approved),
         }
     }
 
@@ -124,13 +141,6 @@ impl CommandReport {
     /// Returns whether it has had all that a gate needs to admit it.
     pub fn was_deliverable(&self) -> bool {
         self.was_deliverable
-    }
-
-    /// Returns whether a command without a terminal outcome may have run by `now`, for all that the centers have logged.
-    pub fn may_have_run(&self, now: MissionTime) -> bool {
-        let may_be_on_board =
-            !(self.deliveries.is_empty() && self.outcomes.is_empty() && self.unread_centers.is_empty());
-        self.was_deliverable && may_be_on_board && now >= self.command.order.get_start_time()
     }
 
     /// Returns whether the target refuses the order because it has lost its disk since. A recovery command is exempt.
@@ -183,26 +193,45 @@ impl CommandReport {
     }
 
     /// Derives the report of command `id` from the `entries` that name it. Returns `None` if none holds its order.
-    pub(crate) fn from_entries(keys: FleetKeys<'_>, id: CommandId, mut entries: Vec<&LoggedEntry>) -> Option<Self> {
+    ///
+    /// `is_chained` returns whether the hash chain connects a link to a statement under a valid key.
+    pub(crate) fn from_entries(
+        keys: FleetKeys<'_>,
+        id: CommandId,
+        mut entries: Vec<&LoggedEntry>,
+        is_chained: &dyn Fn(&ChainLink) -> bool,
+    ) -> Option<Self> {
         entries.sort_by_key(|entry| (entry.leaf.time, entry.location));
-        let (statements, replaced_key_statements) = list_satellite_statements(keys, &entries);
+        let statements = SatelliteStatements::from_entries(keys, &entries, is_chained);
         let ledger_entries = entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
-        let copies: Vec<_> =
-            ledger_entries.chain(&statements).filter_map(|entry| LoggedCopy::from_entry(entry)).collect();
+        let mut copies: Vec<_> =
+            ledger_entries.chain(&statements.authentic).filter_map(|entry| LoggedCopy::from_entry(entry)).collect();
         let order = &copies.first()?.command.order;
         let issued_at = copies.iter().map(|copy| copy.logged_at).min()?;
-        let (outcomes, boots): (Vec<_>, Vec<_>) = sort_outcomes(&statements, order.satellite).into_iter().unzip();
-        let replaced_key_outcomes = sort_outcomes(&replaced_key_statements, order.satellite)
-            .into_iter()
-            .map(|(outcome, _)| outcome)
-            .filter(|outcome| !outcomes.contains(outcome))
-            .collect();
+        let sequence = OutcomeSequence::from_statements(&statements.authentic, order.satellite);
+        let outcomes = sequence.list_outcomes();
+        let mut replaced_key_outcomes =
+            OutcomeSequence::from_statements(&statements.unproven, order.satellite).list_outcomes();
+        replaced_key_outcomes.retain(|outcome| !outcomes.contains(outcome));
         let deliveries = list_deliveries(&entries, order);
-        let (copy, authorization, former_authorization) = judge_copies(keys, copies, !outcomes.is_empty())?;
+        sort_copies(&mut copies);
+        let last_kind = outcomes.last().map(|outcome| outcome.kind);
+        let has_ended = last_kind.is_some_and(OutcomeKind::is_terminal);
+        let (copy, authorization, former_authorization) = match outcomes.last() {
+            Some(outcome) => {
+                let (copy, authorization) =
+                    keys.select_admitted_copy(&copies, sequence.find_admitted_copy(), outcome.time)?;
+                (copy, authorization, None)
+            }
+            None => judge_copies(keys, copies.clone())?,
+        };
+        let has_valid_copy = match last_kind {
+            None => authorization.is_authorized,
+            Some(_) => !has_ended && keys.select_copy(&copies, RegistryScope::Head)?.1.is_authorized,
+        };
 
         let Authorization { class, is_authorized, registry_sequence } = authorization;
         let status = copy.entry.status;
-        let last_kind = outcomes.last().map(|outcome| outcome.kind);
         let has_finality = |class| class == CommandClass::Routine || status == EntryStatus::RootFinal;
         let stage = match (last_kind, status) {
             (Some(kind), _) => CommandStage::Reported(kind),
@@ -220,10 +249,15 @@ impl CommandReport {
         let was_released = release.is_authorized && has_finality(release.class);
         // A command on board outlives its entry, and the entry of its uplink can be late, or lost with the same center.
         let is_abandoned = stage == CommandStage::Orphaned && !was_released;
+        // A gateway can hold a root proof that this reader's head lacks.
+        let was_uplinked = release.is_authorized
+            && deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
+        let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
+        let holding_boots = if has_ended { Vec::new() } else { sequence.list_holding_boots() };
         Some(Self {
             id,
             stage,
-            is_terminal: is_abandoned || last_kind.is_some_and(OutcomeKind::is_terminal),
+            is_terminal: is_abandoned || has_ended,
             class,
             is_authorized,
             registry_sequence,
@@ -240,9 +274,14 @@ impl CommandReport {
             deliveries,
             outcomes,
             replaced_key_outcomes,
-            held_boot: if last_kind == Some(OutcomeKind::Held) { boots.last().copied().flatten() } else { None },
+            held_boot: holding_boots.last().copied(),
             unread_centers: Vec::new(),
-            was_deliverable: was_released || last_kind.is_some(),
+            was_deliverable: !is_abandoned && (was_released || was_uplinked || last_kind.is_some()),
+            was_approved: release.is_authorized || last_kind.is_some(),
+            has_valid_copy,
+            earliest_run_time: if is_recovery { MissionTime::ZERO } else { order.get_start_time() },
+            holding_boots,
+            finished_target: None,
             former_authorization,
         })
     }
@@ -254,6 +293,7 @@ impl CommandReport {
         keys: FleetKeys<'_>,
         id: CommandId,
         mut entries: Vec<&LoggedEntry>,
+        is_chained: &dyn Fn(&ChainLink) -> bool,
     ) -> Option<Self> {
         let judge_copy = |entry: &LoggedEntry| {
             let copy = LoggedCopy::from_entry(entry)?;
@@ -262,13 +302,31 @@ impl CommandReport {
         if entries.iter().any(|entry| judge_copy(entry) == Some(true)) {
             entries.retain(|entry| judge_copy(entry) != Some(false) || entry.leaf.entry.get_outcome().is_some());
         }
-        Self::from_entries(keys, id, entries)
+        let mut request = Self::from_entries(keys, id, entries, is_chained)?;
+        request.apply_target(self);
+        Some(request)
     }
 
+    /// Ends this cancellation or confirmation if it lacks its approval, and `target`, which it names, has ended.
+    pub(crate) fn apply_target(&mut self, target: &Self) {
+        if let Some(kind) = target.get_terminal_outcome()
+            && !self.was_approved
+            && !self.is_terminal
+        {
+            self.stage = CommandStage::Withdrawn;
+            self.is_terminal = true;
+            self.finished_target = Some((target.id, kind));
+        }
+    }
+
+    /// An operation takes effect hours after it is logged, so the registry that a gate applies to `request` can be older
+    /// than `logged_at`. Whether its signers are still valid is part of its own authorization.
     fn is_cancellable_by(&self, keys: FleetKeys<'_>, request: &SignedCommand, logged_at: MissionTime) -> bool {
-        let registry = keys.registries.get_registry_at(logged_at);
-        request.order.compute_cancelled_id().is_some()
-            && request.may_cancel(&self.command, keys.verifier.get_context(), registry)
+        let context = keys.verifier.get_context();
+        let mut registries = keys.registries.list_registries_around(logged_at);
+        let signed_registry = registries.find(|registry| request.authorize(context, registry).is_ok());
+        let registry = signed_registry.unwrap_or(keys.registries.get_registry_at(logged_at));
+        request.order.compute_cancelled_id().is_some() && request.may_cancel(&self.command, context, registry)
     }
 
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.
@@ -278,7 +336,12 @@ impl CommandReport {
             return;
         }
         let mut request = CommandRequest { id, stage, is_authorized, signers, issued_at, command, location };
-        if request.command.order.compute_cancelled_id().is_none() {
+        if let CommandAction::Confirm { boot, .. } = request.command.order.action {
+            // The target has refuted that boot, which a clock that was behind may have put in the last position.
+            if stage == CommandStage::Reported(OutcomeKind::WrongBoot) && self.holding_boots.len() > 1 {
+                self.holding_boots.retain(|other| *other != boot);
+                self.held_boot = self.holding_boots.last().copied();
+            }
             return self.confirmations.push(request);
         }
         let is_executed = stage == CommandStage::Reported(OutcomeKind::Executed);
@@ -290,54 +353,6 @@ impl CommandReport {
         }
         self.cancellations.push(request);
     }
-}
-
-/// Returns the first entry of each distinct outcome statement whose signature verifies. The second list has those that
-/// were logged after their key was replaced.
-fn list_satellite_statements<'a>(
-    keys: FleetKeys<'_>,
-    entries: &[&'a LoggedEntry],
-) -> (Vec<&'a LoggedEntry>, Vec<&'a LoggedEntry>) {
-    let mut encodings = BTreeSet::new();
-    let mut statements = Vec::new();
-    let mut replaced_key_statements = Vec::new();
-    for entry in entries {
-        let Some(outcome) = entry.leaf.entry.get_outcome() else { continue };
-        let is_new = encodings.insert(codec::encode(&entry.leaf.entry));
-        if !is_new {
-            continue;
-        }
-        let Ok(status) = entry.leaf.entry.verify_satellite_signature(keys.verifier) else { continue };
-        if status != KeyStatus::Replaced
-            || verify_statement(keys, outcome.satellite, &entry.leaf) == Some(KeyValidity::Valid)
-        {
-            statements.push(*entry);
-        } else {
-            replaced_key_statements.push(*entry);
-        }
-    }
-    (statements, replaced_key_statements)
-}
-
-/// Returns the distinct outcomes that `target` signed, each with its boot, and the decisive one last.
-///
-/// Boots are ordered by their first entry and the outcomes of a boot by sequence number, so neither a replay nor the
-/// satellite's clock can reorder them.
-fn sort_outcomes(statements: &[&LoggedEntry], target: NodeId) -> Vec<(Outcome, Option<BootId>)> {
-    let mut boots = Vec::new();
-    let mut ranked = Vec::<(_, &Outcome, _)>::new();
-    for entry in statements.iter().map(|entry| &entry.leaf.entry) {
-        let Some(outcome) = entry.get_outcome().filter(|outcome| outcome.satellite == target) else { continue };
-        let (boot, sequence) = entry.get_link().map(|signed| (signed.link.boot, signed.link.sequence)).unzip();
-        if !boots.contains(&boot) {
-            boots.push(boot);
-        }
-        let boot_index = boots.iter().position(|known| *known == boot);
-        ranked.push(((get_precedence(outcome.kind), boot_index, sequence), outcome, boot));
-    }
-    ranked.sort_by_key(|(rank, ..)| std::cmp::Reverse(*rank));
-    ranked.dedup_by_key(|(_, outcome, _)| *outcome);
-    ranked.into_iter().rev().map(|(_, outcome, boot)| (outcome.clone(), boot)).collect()
 }
 
 /// Lists the distinct claims of gateways. A claim that the window ended counts only if the ledger's time agrees.
@@ -357,20 +372,23 @@ fn list_deliveries(entries: &[&LoggedEntry], order: &CommandOrder) -> Vec<Delive
     deliveries
 }
 
-/// Selects the copy that has come furthest. Returns it, its authorization, and the authorization that it has lost.
-fn judge_copies<'a>(
-    keys: FleetKeys<'_>,
-    mut copies: Vec<LoggedCopy<'a>>,
-    has_outcome: bool,
-) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
-    let is_orphaned = |copy: &LoggedCopy<'_>| copy.entry.status == EntryStatus::Orphaned;
+fn is_orphaned(copy: &LoggedCopy<'_>) -> bool {
+    copy.entry.status == EntryStatus::Orphaned
+}
+
+/// Puts the copies that have come furthest first, and those of the target last.
+fn sort_copies(copies: &mut [LoggedCopy<'_>]) {
     copies.sort_by_key(|copy| {
         (copy.claimed_location.is_some(), is_orphaned(copy), copy.entry.status != EntryStatus::RootFinal)
     });
-    if has_outcome {
-        let (copy, authorization) = keys.select_copy(&copies, RegistryScope::Closest)?;
-        return Some((copy, authorization, None));
-    }
+}
+
+/// Selects among the sorted `copies` of a command without an outcome. Returns the copy, its authorization, and the
+/// authorization that it has lost.
+fn judge_copies<'a>(
+    keys: FleetKeys<'_>,
+    mut copies: Vec<LoggedCopy<'a>>,
+) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
     if !copies.iter().all(is_orphaned) {
         copies.retain(|copy| !is_orphaned(copy));
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum CommandStage {
     /// It lacks a valid signature that its class needs.
     AwaitingApproval,
-    /// A cancellation was logged before it was approved, so approval is refused.
+    /// A cancellation was logged before it was approved, or the command that it names has ended, so approval is refused.
     Withdrawn,
     AwaitingRoot,
     /// It has the finality that its class needs.

@@ -30,6 +30,13 @@ pub(crate) fn verify_statement(keys: FleetKeys<'_>, satellite: NodeId, leaf: &Le
     registries.into_iter().any(is_signer).then_some(KeyValidity::Removed)
 }
 
+/// Returns whether the key that signed the statement in `leaf` has not been replaced, or had not been when the statement
+/// was logged. Fails if no key of `satellite` signed it.
+pub(crate) fn has_valid_key(keys: FleetKeys<'_>, satellite: NodeId, leaf: &Leaf) -> Result<bool, ChainError> {
+    let status = leaf.entry.verify_satellite_signature(keys.verifier)?;
+    Ok(status != KeyStatus::Replaced || verify_statement(keys, satellite, leaf) == Some(KeyValidity::Valid))
+}
+
 /// Identifies the satellite's statement in `entry`, whichever gateway has received it.
 pub fn hash_statement(entry: &Entry) -> Hash {
     Hash::compute(&match entry {

@@ -3,7 +3,7 @@
 //! The ground learns of a run only from a later downlink. Until then, no text here says or suggests that a command which
 //! may be on board has not run, since an operator would issue it again.
 
-use crate::{Client, CommandProgress, CommandRefusal, CommandReport, CommandStage};
+use crate::{Client, CommandProgress, CommandRefusal, CommandReport, CommandStage, StartObstacle};
 use orbital_contact_plan::UtcScale;
 use orbital_history::CommandRequest;
 use orbital_protocol::*;
@@ -56,8 +56,8 @@ impl Client {
         let session = self.get_session();
         let utc = UtcScale::from_genesis(session.get_genesis());
         let state = &session.get_head().state;
-        let mut explanation =
-            Explainer { report, progress, now, state, context: session.get_context(), utc }.explain_command();
+        let may_have_run = report.may_have_run_given(progress.evidence, now);
+        let mut explanation = Explainer { report, progress, now, state, may_have_run, utc }.explain_command();
         if progress.is_voiding_pending {
             explanation.text +=
                 " WARNING: a pending governance operation voids it, unless it runs before that takes effect.";
@@ -71,95 +71,105 @@ struct Explainer<'a> {
     progress: CommandProgress,
     now: MissionTime,
     state: &'a RootState,
-    context: &'a CryptoContext,
+    may_have_run: bool,
     utc: UtcScale,
 }
 
 impl Explainer<'_> {
     fn explain_command(&self) -> Explanation {
         let report = self.report;
-        if let Some(kind) = report.get_terminal_outcome() {
-            return Explanation::from_result(describe_outcome(kind, &report.command.order.action));
-        }
         let (stage, _) = report.get_stage_at(self.now);
-        if stage == CommandStage::OutcomeUnknown {
-            return Explanation::from_result("The satellite's outcome is overdue; the command may have run.");
-        }
-        if !report.was_deliverable() {
-            return self.explain_undeliverable_command(stage);
-        }
-        if let Some(obstacle) = self.describe_obstacle(stage) {
-            return self.await_outcome(obstacle);
-        }
-        self.explain_cancellation().unwrap_or_else(|| self.explain_delivery(stage))
-    }
-
-    /// No center that answered has shown the signatures and the finality that a gate needs.
-    fn explain_undeliverable_command(&self, stage: CommandStage) -> Explanation {
-        let report = self.report;
-        match (stage, report.check_approvability(self.state, self.now)) {
-            (CommandStage::Contested, _) => Explanation::from_event(
+        let Some(obstacle) = report.find_start_obstacle(self.state, self.now) else {
+            return if report.is_authorized {
+                self.explain_delivery(stage)
+            } else {
+                self.await_approval("It needs an")
+            };
+        };
+        match obstacle {
+            StartObstacle::Ended => self.explain_end(stage),
+            StartObstacle::Cancelled => {
+                Explanation::from_result("The satellite has signed its cancellation, so it does not run.")
+            }
+            StartObstacle::Unapprovable(refusal) => self.explain_refusal(&refusal),
+            StartObstacle::Fork if report.was_deliverable() => {
+                self.await_outcome("Its center has forked, but it may be on board. Cancel it before you issue it again.")
+            }
+            StartObstacle::Fork => Explanation::from_event(
                 AwaitedEvent::RootFinality,
                 "Its center has forked, and its branch may still win. Do not issue it again before the root has ruled.",
             ),
-            (CommandStage::Orphaned, _) => Explanation::from_result("It lost a fork and is never replayed."),
-            (_, Ok(())) => {
-                let deadline = self.format_time(report.command.order.get_start_deadline());
-                self.add_request(Explanation::from_event(
-                    AwaitedEvent::Approval,
-                    format!("It needs an approval, and cannot start after {deadline}."),
-                ))
+            StartObstacle::DeadlinePassed => self.await_outcome("Its last start time has passed."),
+            StartObstacle::WrongIncarnation => {
+                self.await_outcome("The satellite has lost its disk, and refuses the orders that were issued before.")
             }
-            (_, Err(CommandRefusal::AlreadyApproved { .. })) => match self.describe_obstacle(stage) {
-                Some(obstacle) => self.await_outcome(obstacle),
-                None => self.explain_cancellation().unwrap_or_else(|| self.explain_delivery(stage)),
-            },
-            (_, Err(refusal)) if !report.unread_centers.is_empty() => Explanation::from_result(format!(
-                "A center that did not answer may have logged its approval. Otherwise it never runs: {refusal}."
-            )),
-            (CommandStage::WindowEnded, _) => {
+            StartObstacle::Voided if !self.may_have_run && report.check_approvability(self.state, self.now).is_ok() => {
+                self.await_approval(
+                    "A governance operation has voided its approval, which the satellite may not know yet. It needs a new",
+                )
+            }
+            StartObstacle::Voided => {
+                self.await_outcome("A governance operation has voided it, which the satellite may not know yet.")
+            }
+            StartObstacle::PendingCancellation => self.explain_cancellation(),
+        }
+    }
+
+    /// The report's `stage` is terminal.
+    fn explain_end(&self, stage: CommandStage) -> Explanation {
+        let report = self.report;
+        let refusal = report.check_approvability(self.state, self.now).err();
+        match (stage, refusal) {
+            (CommandStage::Reported(kind), _) => {
+                Explanation::from_result(describe_outcome(kind, &report.command.order.action))
+            }
+            (CommandStage::OutcomeUnknown, _) => {
+                Explanation::from_result("The satellite's outcome is overdue; the command may have run.")
+            }
+            (CommandStage::Orphaned, _) => Explanation::from_result("It lost a fork and is never replayed."),
+            (CommandStage::WindowEnded, _)
+                if report.unread_centers.is_empty() && self.now > report.command.order.not_after =>
+            {
                 Explanation::from_result("The validity window ended before approval; issue a new command.")
             }
-            (_, Err(refusal)) => Explanation::from_result(format!("It has no approval and gets none: {refusal}.")),
+            (_, refusal) => self.explain_refusal(&refusal.unwrap_or(CommandRefusal::Expired(report.id))),
         }
     }
 
-    /// Returns why an approved command does not start from now on, whether or not it has run.
-    fn describe_obstacle(&self, stage: CommandStage) -> Option<&'static str> {
-        let command = &self.report.command;
-        if matches!(stage, CommandStage::Contested | CommandStage::Orphaned) {
-            Some("Its center has forked, but it may be on board. Cancel it before you issue it again.")
-        } else if self.now > command.order.get_start_deadline() {
-            Some("Its last start time has passed.")
-        } else if self.report.is_for_earlier_incarnation(self.state) {
-            Some("The satellite has lost its disk, and refuses the orders that were issued before.")
-        } else if command.authorize(self.context, &self.state.registry).is_err() {
-            Some("A governance operation has voided it, which the satellite may not know yet.")
+    /// No center that answered has shown an approval, and `refusal` prevents one.
+    fn explain_refusal(&self, refusal: &CommandRefusal) -> Explanation {
+        Explanation::from_result(if self.report.unread_centers.is_empty() {
+            format!("It has no approval and gets none: {refusal}.")
         } else {
-            None
-        }
+            format!("A center that did not answer may have logged its approval. Otherwise it never runs: {refusal}.")
+        })
     }
 
-    fn explain_cancellation(&self) -> Option<Explanation> {
-        let request = self.report.find_open_cancellation().filter(|request| request.is_authorized)?;
-        if request.stage == CommandStage::Reported(OutcomeKind::Executed) {
-            return Some(Explanation::from_result("The satellite has signed its cancellation, so it does not run."));
-        }
-        let arrival = self.progress.cancellation_arrival;
-        let start = self.progress.forecast.and_then(|forecast| forecast.executed.expected);
+    /// `introduction` ends with the article or adjective of "approval".
+    fn await_approval(&self, introduction: &str) -> Explanation {
+        let deadline = self.format_time(self.report.command.order.get_start_deadline());
+        let text = format!("{introduction} approval, and cannot start after {deadline}.");
+        self.add_request(Explanation::from_event(AwaitedEvent::Approval, text))
+    }
+
+    fn explain_cancellation(&self) -> Explanation {
+        let request = self.report.find_effective_cancellation().expect("the obstacle is a pending cancellation");
         let delivery = match request.stage {
             CommandStage::AwaitingUplink => "Its cancellation is logged, but is not on board yet.",
             _ => "Its cancellation was sent, but the satellite has not signed it yet.",
         };
-        let prospect = match (arrival, start) {
-            _ if self.report.may_have_run(self.now) => "The command may have run already.",
+        if self.may_have_run {
+            return self.await_outcome(delivery);
+        }
+        let arrival = self.progress.cancellation_arrival;
+        let prospect = match (arrival, self.progress.uncancelled_start) {
             _ if request.stage != CommandStage::AwaitingUplink => "Until then, the command may still run.",
             (Some(arrival), Some(start)) if arrival <= start => "It is expected to arrive in time.",
             (Some(_), Some(_)) => "It is expected to arrive TOO LATE, after the command has run.",
             _ => "Until it is, the command may still run.",
         };
         let explanation = Explanation::from_event(AwaitedEvent::Cancellation, format!("{delivery} {prospect}"));
-        Some(self.add_time(explanation, "The next uplink", arrival))
+        self.add_time(explanation, "The next uplink", arrival)
     }
 
     /// The command is approved, and can still start.
@@ -168,26 +178,18 @@ impl Explainer<'_> {
         let blocker = forecast.and_then(|forecast| forecast.awaited);
         let mut explanation = match stage {
             CommandStage::Reported(OutcomeKind::Held) => self.explain_hold(),
-            _ if self.progress.is_image_missing => Explanation::from_event(
-                AwaitedEvent::ImageUpload,
-                "Its image is missing at every gateway that answers. Unless the satellite has all of it, upload it again.",
-            ),
+            _ if self.progress.is_image_missing => self.explain_missing_image(),
+            _ if self.may_have_run => self.await_outcome(self.describe_delivery(stage)),
             CommandStage::AwaitingRoot => self.explain_root_wait(),
             CommandStage::AwaitingUplink => {
                 let explanation =
                     Explanation::from_event(AwaitedEvent::Uplink, "It is ready, and no uplink is logged yet.");
                 self.add_time(explanation, "Its arrival", forecast.and_then(|forecast| forecast.uplinked.expected))
             }
-            CommandStage::Uplinked if self.report.may_have_run(self.now) => {
-                self.await_outcome("A gateway has sent it.")
-            }
             CommandStage::Uplinked => {
                 let text = "A gateway has sent it, so it may be on board. The satellite has not answered yet.";
                 let explanation = Explanation::from_event(AwaitedEvent::Acceptance, text);
                 self.add_time(explanation, "The next downlink", self.progress.next_downlink)
-            }
-            _ if forecast.is_none() && self.report.may_have_run(self.now) => {
-                self.await_outcome("The satellite has accepted it, and its first start time has passed.")
             }
             _ => {
                 let explanation = Explanation::from_event(AwaitedEvent::Start, "It waits on board.");
@@ -198,6 +200,25 @@ impl Explainer<'_> {
             explanation.text.extend(blocker.map(|blocker| format!(" It waits for {blocker}.")));
         }
         self.add_request(explanation)
+    }
+
+    /// Returns why a command that is under way may have run.
+    fn describe_delivery(&self, stage: CommandStage) -> &'static str {
+        match stage {
+            CommandStage::Reported(_) => "The satellite has accepted it, and its first start time has passed.",
+            _ if !self.report.deliveries.is_empty() => "A gateway has sent it.",
+            _ => "It is ready, and a gateway may have sent it without a log entry that could be read.",
+        }
+    }
+
+    fn explain_missing_image(&self) -> Explanation {
+        let mut text =
+            "Its image is missing at every gateway that answers. Unless the satellite has all of it, upload it again."
+                .to_owned();
+        if self.may_have_run {
+            text += " If it has, the command may have run, so do not issue it again.";
+        }
+        Explanation::from_event(AwaitedEvent::ImageUpload, text)
     }
 
     fn explain_root_wait(&self) -> Explanation {
@@ -217,6 +238,13 @@ impl Explainer<'_> {
         let deadline = self.format_time(self.report.command.order.get_start_deadline());
         let is_for_this_boot = |request: &&CommandRequest| matches!(request.command.order.action, CommandAction::Confirm { boot, .. } if Some(boot) == self.report.held_boot);
         let confirmations = self.report.confirmations.iter().filter(is_for_this_boot);
+        let may_be_on_board = |request: &CommandRequest| {
+            let is_sent = request.stage != CommandStage::AwaitingUplink || !self.report.unread_centers.is_empty();
+            request.is_authorized && is_sent && request.stage != CommandStage::Reported(OutcomeKind::WrongBoot)
+        };
+        if self.may_have_run && confirmations.clone().any(may_be_on_board) {
+            return self.await_outcome("It was held, and its confirmation may be on board.");
+        }
         let confirmation = match confirmations.map(|request| request.is_authorized).max() {
             None => "It runs only if a confirmation arrives",
             Some(false) => "Its confirmation needs a second signature, and must arrive",
@@ -230,9 +258,12 @@ impl Explainer<'_> {
     }
 
     fn await_outcome(&self, fact: &str) -> Explanation {
-        let advice = match self.report.command.order.action.is_control() {
-            true => "Its outcome has not arrived.",
-            false => "It may have run, so do not issue it again before its outcome arrives.",
+        let advice = if self.report.command.order.action.is_control() {
+            "Its outcome has not arrived."
+        } else if self.may_have_run {
+            "It may have run, so do not issue it again before its outcome arrives."
+        } else {
+            "Do not issue it again before its outcome arrives."
         };
         let explanation = Explanation::from_event(AwaitedEvent::Outcome, format!("{fact} {advice}"));
         self.add_time(explanation, "The next downlink", self.progress.next_downlink)

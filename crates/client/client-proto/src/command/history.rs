@@ -133,7 +133,7 @@ impl Client {
 
     /// Returns an index up to `size` below which every entry is older than `time`. It is the greatest such index, unless
     /// a read fails.
-    async fn find_start_index(&self, log: LogId, size: u64, time: MissionTime) -> u64 {
+    pub(super) async fn find_start_index(&self, log: LogId, size: u64, time: MissionTime) -> u64 {
         let mut indexes = 0..if time == MissionTime::ZERO { 0 } else { size };
         while !indexes.is_empty() {
             let index = indexes.start.midpoint(indexes.end);

@@ -180,12 +180,17 @@ impl<'a> Lookup<'a> {
         self.catalog.find_order(id).ok_or_else(|| self.explain_absence(id))
     }
 
-    /// Adds the cancellations and confirmations of `ids`, and then derives all reports.
+    /// Adds the cancellations and confirmations of `ids`, and the commands that `ids` name, and then derives all reports.
     async fn derive_reports(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
-        let requests = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
-        self.add_commands(&requests).await?;
+        let mut related_ids = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
+        related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
+        self.add_commands(&related_ids).await?;
         let registries = self.client.fetch_registry_history(&self.client.list_centers()).await;
-        self.catalog.update_reports(FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries });
+        let keys = FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries };
+        self.catalog.update_reports(keys);
+        for id in ids.iter().chain(&related_ids) {
+            self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
+        }
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use crate::mock::*;
 use orbital_client::{ClientError, CommandRefusal, CommandStage, Refusal, Timeouts};
 use orbital_fixtures::TestFleet;
-use orbital_protocol::*;
+use orbital_protocol::{codec::Statement, *};
 use std::time::Duration;
 
 const OTHER_LOG: LogId = LogId { center: OTHER_CENTER, epoch: 0 };
@@ -50,6 +50,36 @@ async fn find_outcome_and_former_approver_at_another_center() {
         assert_eq!((report.stage, report.is_authorized, report.signers[1].name.as_str()), (EXECUTED, true, "deputy"));
         assert!(report.is_registry_history_complete && report.unread_centers.is_empty());
     }
+}
+
+#[tokio::test]
+async fn read_chain_that_confirms_outcome_under_replaced_key() {
+    let fleet = MockFleet::start_fleet();
+    let satellite = NodeId(3);
+    let [old_keys, new_keys] = [satellite, NodeId(99)].map(KeyOwner::Satellite).map(create_keys);
+    let action = GovernanceAction::SetSatellite { id: satellite, keys: new_keys.get_node_keys() };
+    fleet.append_entries(LOG, 0, vec![Entry::Governance(Box::new(FLEET.sign_governance(0, vec![action.clone()])))]);
+    let command = log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);
+    let time = MissionTime::ZERO;
+    let outcome = Outcome { command, center: CENTER, satellite, kind: OutcomeKind::Executed, time };
+    let event = ChainEvent::Outcome { outcome, copy: None };
+    let boot = BootId([0; 16]);
+    let previous = Hash::default();
+    let link = ChainLink { satellite, incarnation: 0, boot, sequence: 0, previous, final_count: 0, time, event };
+    let event = ChainEvent::Heartbeat { oldest_incarnation: 0, oldest_sequence: 0 };
+    let next_link = ChainLink { sequence: 1, previous: link.compute_hash(), event, ..link.clone() };
+    fleet.append_entries(LOG, 0, vec![link.sign(&FLEET.context, &old_keys).into()]);
+    let head = finalize_governance(&FLEET.genesis.create_snapshot(), vec![action]);
+    for center in [CENTER, OTHER_CENTER] {
+        fleet.set_head(center, &head);
+    }
+    let client = fleet.create_client(OPERATOR);
+    client.refresh_head(CENTER).await.unwrap();
+    assert_eq!(client.get_command_report(CENTER, command).await.unwrap().replaced_key_outcomes.len(), 1);
+
+    fleet.append_entries(OTHER_LOG, 0, vec![next_link.sign(&FLEET.context, &new_keys).into()]);
+    assert_eq!(client.get_command_report(CENTER, command).await.unwrap().stage, EXECUTED);
+    assert_eq!(client.list_command_reports(CENTER).await.unwrap().0[0].stage, EXECUTED);
 }
 
 #[tokio::test]

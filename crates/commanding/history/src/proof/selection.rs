@@ -4,7 +4,7 @@
 use super::chain::{collect_points, select_points};
 use super::*;
 use crate::FleetKeys;
-use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
+use crate::authorization::{Authorization, LoggedCopy};
 use crate::statement::{is_execution, verify_statement};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -109,9 +109,17 @@ impl<'a> Selection<'a> {
         is_execution(outcome).then_some(outcome)
     }
 
-    /// `copies` has those of the ledgers before those of the satellite.
-    fn add_order(&mut self, command: CommandId, copies: &[LoggedCopy<'_>]) -> Option<OrderRecord> {
-        let selected = self.keys.select_copy(copies, RegistryScope::Closest);
+    /// `copies` has those of the ledgers, and then those of the satellite in chain order.
+    fn add_order(&mut self, outcome: &Outcome, copies: &[LoggedCopy<'_>]) -> Option<OrderRecord> {
+        let command = outcome.command;
+        let precedes_outcome = |copy: &&LoggedCopy<'_>| {
+            copy.entry.leaf.entry.get_outcome().is_some_and(|reported| reported.time <= outcome.time)
+        };
+        let admitted = copies.iter().rfind(precedes_outcome);
+        let selected = self.keys.select_admitted_copy(copies, admitted.map(|copy| copy.command), outcome.time);
+        if let Some(copy) = admitted {
+            self.add_evidence(copy.entry);
+        }
         if selected.is_none_or(|(copy, _)| copy.claimed_location.is_some()) {
             self.gaps.push(HistoryGap::MissingOrder { command });
         }
@@ -163,8 +171,8 @@ fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&Log
     let mut selection =
         Selection { keys, satellite, period: from..=to, entries, evidence: BTreeMap::new(), gaps: Vec::new() };
     let mut commands = Vec::new();
-    for &Outcome { command: id, kind, time, .. } in selection.add_chain(&points) {
-        let record = selection.add_order(id, copies.get(&id).map_or(&[], Vec::as_slice));
+    for outcome @ &Outcome { command: id, kind, time, .. } in selection.add_chain(&points) {
+        let record = selection.add_order(outcome, copies.get(&id).map_or(&[], Vec::as_slice));
         commands.push(ExecutedCommand { id, outcome: kind, time, record });
     }
     selection.add_governance(&operations);

@@ -111,7 +111,7 @@ impl SignerContext {
         let last = CommandReport::verify_campaign(reports)?;
         let mut cancellable = Vec::new();
         for report in reports {
-            if report.find_open_cancellation().is_some_and(|request| request.is_authorized) {
+            if report.find_effective_cancellation().is_some() {
                 continue;
             }
             match self.check_cancellation(report) {
@@ -137,7 +137,7 @@ impl SignerContext {
 
     fn check_cancellable(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
         check_not_finished(report)?;
-        if report.command.order.compute_cancelled_id().is_some() {
+        if report.command.order.action.is_control() {
             return Err(CommandRefusal::NotCancellable(report.id));
         }
         if self.now > report.command.order.not_after {
@@ -222,6 +222,9 @@ impl CommandReport {
         }
         check_not_cancelled(self)?;
         check_not_finished(self)?;
+        if let Some((command, kind)) = self.finished_target {
+            return Err(CommandRefusal::Finished { command, kind });
+        }
         if now > order.get_start_deadline() {
             return Err(CommandRefusal::Expired(command));
         }

@@ -33,7 +33,9 @@ pub enum CommandRefusal {
     NotHeld { command: CommandId, stage: CommandStage },
     #[error("the satellite has restarted since the confirmation of command {0} was requested; confirm it again")]
     WrongBoot(CommandId),
-    #[error("command {0} is a cancellation, which cannot be cancelled; issue its command again")]
+    #[error(
+        "command {0} is a cancellation or confirmation, which cannot be cancelled; cancel the command that a confirmation names, or issue a cancelled command again"
+    )]
     NotCancellable(CommandId),
     #[error("only an operator who signed command {0} may cancel it alone; two others can cancel it together")]
     NotASigner(CommandId),

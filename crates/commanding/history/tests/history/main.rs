@@ -2,7 +2,9 @@
 
 mod ledger;
 mod mutations;
+mod outcomes;
 mod proofs;
+mod prospects;
 mod reports;
 mod rules;
 mod shares;

@@ -102,14 +102,14 @@ fn give_every_command_a_terminal_stage() {
     ledger.log_order(HOME, &unapproved, &[OPERATOR]);
     ledger.finalize_logs();
     let unanchored = ledger.log_burn(HOME);
-    for (order, stage) in [(silent, AwaitingUplink), (accepted, Reported(Accepted)), (held, Reported(Held))] {
+    let approved =
+        [(unanchored, AwaitingRoot), (silent, AwaitingUplink), (accepted, Reported(Accepted)), (held, Reported(Held))];
+    for (order, stage) in approved {
         let stages = [0, 48 * HOUR_MS, 49 * HOUR_MS].map(|delay_ms| get_late_stage(&ledger, &order, delay_ms));
         assert_eq!(stages, [(stage, false), (WindowEnded, false), (OutcomeUnknown, true)]);
     }
-    for (order, stage) in [(unapproved, AwaitingApproval), (unanchored, AwaitingRoot)] {
-        let stages = [0, 1, 49 * HOUR_MS].map(|delay_ms| get_late_stage(&ledger, &order, delay_ms));
-        assert_eq!(stages, [(stage, false), (WindowEnded, true), (WindowEnded, true)]);
-    }
+    let stages = [0, 1, 49 * HOUR_MS].map(|delay_ms| get_late_stage(&ledger, &unapproved, delay_ms));
+    assert_eq!(stages, [(AwaitingApproval, false), (WindowEnded, true), (WindowEnded, true)]);
 }
 
 #[test]
@@ -167,7 +167,10 @@ fn take_no_stage_from_outcome_that_is_logged_after_its_key_was_replaced() {
     ledger.log_outcome(&burn, Accepted);
     let keys = ledger.fleet.create_signer(new_key).get_node_keys();
     ledger.apply_governance(GovernanceAction::SetSatellite { id: SATELLITE, keys });
+    // The satellite's own chain does not continue from a forged link.
+    let genuine_chain = ledger.chain;
     ledger.log_outcome(&burn, Executed);
+    ledger.chain = genuine_chain;
     assert_eq!(ledger.create_report(&early_burn).stage, Reported(Executed));
     assert_eq!(ledger.create_report(&burn).stage, Reported(Accepted));
 

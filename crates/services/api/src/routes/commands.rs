@@ -118,7 +118,10 @@ async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTre
     for (index, report) in reports.iter().enumerate() {
         let key = ForecastKey { command: report.id, location: report.location, stage: report.stage, plan };
         let forecast = state.forecasts.get_forecast(key, async { Some(group.clone().await?[index]) });
-        results.extend(timeout_at(deadline, forecast).await.ok().flatten().map(|progress| (report.id, progress)));
+        if let Ok(Some(mut progress)) = timeout_at(deadline, forecast).await {
+            progress.restrict_forecast(report, &state.client.get_session().get_head().state, state.clock.get_time());
+            results.insert(report.id, progress);
+        }
     }
     results
 }

@@ -1,0 +1,99 @@
+//! What gateways and the contact plan add to the logs about whether a command may have run.
+
+use crate::{Client, CommandReport, CommandStage};
+use futures::future::join_all;
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_forecast::LinkReports;
+use orbital_protocol::{gateway::GatewayStatus, *};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A gateway that has just sent its link report delays a forecast by no more than this.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The unproven state of the gateways at `now`.
+pub(crate) struct GatewayView<'a> {
+    plan: &'a ContactPlan,
+    now: MissionTime,
+    link_reports: &'a LinkReports,
+    /// Of the gateways that have answered.
+    statuses: BTreeMap<NodeId, GatewayStatus>,
+}
+
+impl Client {
+    /// Asks the gateways for their statuses only if one of `reports` depends on them.
+    pub(crate) async fn fetch_gateway_view<'a>(
+        &self,
+        reports: &[&CommandReport],
+        plan: &'a ContactPlan,
+        link_reports: &'a LinkReports,
+        now: MissionTime,
+    ) -> GatewayView<'a> {
+        let needs_statuses =
+            reports.iter().any(|report| get_image(&report.command.order).is_some() || is_due_and_unsent(report, now));
+        let gateways = link_reports.iter().filter(|(_, report)| needs_statuses && report.is_some());
+        let fetch_status = |(&center, _)| async move {
+            Some((center, self.limit_time(STATUS_TIMEOUT, self.get_gateway_status(center)).await?.ok()?))
+        };
+        let statuses = join_all(gateways.map(fetch_status)).await.into_iter().flatten().collect();
+        GatewayView { plan, now, link_reports, statuses }
+    }
+}
+
+impl GatewayView<'_> {
+    /// Returns whether every gateway that has answered needs the image of `order` and lacks it.
+    pub fn is_image_missing(&self, order: &CommandOrder) -> bool {
+        get_image(order).is_some_and(|image| {
+            !self.statuses.is_empty() && self.statuses.values().all(|status| status.missing_blobs.contains(&image))
+        })
+    }
+
+    /// Returns whether the planned contacts since a gateway last heard the target are too short for the rest of the
+    /// image of `order`. A gateway learns what the target lacks only in a two-way pass.
+    pub fn is_image_incomplete(&self, order: &CommandOrder) -> bool {
+        let Some(image) = get_image(order) else { return false };
+        let target = order.satellite;
+        let transfers = self.link_reports.values().flatten().filter_map(|report| {
+            let (.., unsent_bytes) =
+                report.unsent_image_bytes.iter().find(|(satellite, blob, _)| (*satellite, *blob) == (target, image))?;
+            Some((*unsent_bytes, *report.last_heard_at.get(&target)?))
+        });
+        transfers.min().is_some_and(|(unsent_bytes, heard_at)| {
+            let contacts = self.list_contacts_since(heard_at).filter(|contact| contact.receiver == target);
+            let compute_capacity = |contact: &Contact| {
+                let duration_ms = contact.end.min(self.now).get_ms_since(contact.start.max(heard_at));
+                duration_ms.saturating_mul(contact.bytes_per_s.into()) / 1000
+            };
+            contacts.map(compute_capacity).fold(0, u64::saturating_add) < u64::from(unsent_bytes)
+        })
+    }
+
+    /// Returns whether a gateway that is silent, or has entries that no ledger has confirmed, has had a planned pass in
+    /// which it may have sent the command to its target or to a carrier.
+    pub fn may_lack_uplink_entry(&self, report: &CommandReport) -> bool {
+        if !is_due_and_unsent(report, self.now) {
+            return false;
+        }
+        let contacts = Vec::from_iter(self.list_contacts_since(report.logged_at));
+        let into_target = contacts.iter().filter(|contact| contact.receiver == report.command.order.satellite);
+        let has_crosslink = into_target.clone().any(|contact| contact.sender.is_satellite());
+        let may_lag = |contact: &&Contact| {
+            contact.sender.is_center()
+                && self.statuses.get(&contact.sender).is_none_or(|status| status.unlogged_entry_count > 0)
+        };
+        if has_crosslink { contacts.iter().any(may_lag) } else { into_target.into_iter().any(may_lag) }
+    }
+
+    fn list_contacts_since(&self, time: MissionTime) -> impl Iterator<Item = &Contact> {
+        let started = self.plan.get_contacts().iter().take_while(|contact| contact.start <= self.now);
+        started.filter(move |contact| contact.end > time)
+    }
+}
+
+fn get_image(order: &CommandOrder) -> Option<BlobId> {
+    if let CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None }
+}
+
+fn is_due_and_unsent(report: &CommandReport, now: MissionTime) -> bool {
+    report.stage == CommandStage::AwaitingUplink && now >= report.command.order.get_start_time()
+}

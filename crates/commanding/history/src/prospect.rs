@@ -1,0 +1,101 @@
+//! Whether a command may have run, and whether it can still start. Every interface decides with these functions.
+
+use crate::{CommandRefusal, CommandReport, CommandRequest, CommandStage};
+use orbital_protocol::*;
+
+/// What is known about a command beyond the entries that name it. The default value adds nothing to those entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunEvidence {
+    /// Whether a gateway may have sent it without having logged that yet.
+    pub may_lack_uplink_entry: bool,
+    /// Whether its predecessor has not run, or its image cannot be complete on board.
+    pub lacks_prerequisite: bool,
+}
+
+/// Why a command is not expected to start from now on, whether or not it has run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StartObstacle {
+    /// Its stage is terminal.
+    Ended,
+    /// The target has signed its cancellation.
+    Cancelled,
+    /// It has never had an approval, and gets none.
+    Unapprovable(CommandRefusal),
+    /// Its entry is contested or orphaned.
+    Fork,
+    DeadlinePassed,
+    WrongIncarnation,
+    /// It was authorized, and no copy of it is under the newest registry.
+    Voided,
+    /// An authorized cancellation is on its way.
+    PendingCancellation,
+}
+
+impl CommandReport {
+    /// Returns whether the command has run or may have run by `now`, for all that the centers have logged.
+    pub fn may_have_run(&self, now: MissionTime) -> bool {
+        self.may_have_run_given(RunEvidence::default(), now)
+    }
+
+    /// Does what [`Self::may_have_run`] does, with `evidence` from gateways and from the predecessor's report.
+    pub fn may_have_run_given(&self, evidence: RunEvidence, now: MissionTime) -> bool {
+        if let Some(kind) = self.get_terminal_outcome() {
+            return kind.is_success() || kind.is_effect_unknown();
+        }
+        if self.get_stage_at(now).0 == CommandStage::OutcomeUnknown {
+            return true;
+        }
+        let may_be_on_board =
+            !(self.deliveries.is_empty() && self.outcomes.is_empty() && self.unread_centers.is_empty())
+                || evidence.may_lack_uplink_entry;
+        self.was_deliverable()
+            && may_be_on_board
+            && now >= self.earliest_run_time
+            && !evidence.lacks_prerequisite
+            && !self.has_signed_cancellation()
+    }
+
+    /// Returns whether the command may have taken effect, and its target has not signed that it has.
+    pub fn is_run_unknown(&self, evidence: RunEvidence, now: MissionTime) -> bool {
+        !self.command.order.action.is_control()
+            && !self.get_terminal_outcome().is_some_and(OutcomeKind::is_success)
+            && self.may_have_run_given(evidence, now)
+    }
+
+    /// Returns `None` if the command can still start with no other intervention than its approval or confirmation.
+    pub fn find_start_obstacle(&self, state: &RootState, now: MissionTime) -> Option<StartObstacle> {
+        let (stage, is_terminal) = self.get_stage_at(now);
+        if is_terminal {
+            Some(StartObstacle::Ended)
+        } else if self.has_signed_cancellation() {
+            Some(StartObstacle::Cancelled)
+        } else if matches!(stage, CommandStage::Contested | CommandStage::Orphaned) {
+            Some(StartObstacle::Fork)
+        } else if !self.was_approved {
+            self.check_approvability(state, now).err().map(StartObstacle::Unapprovable)
+        } else if now > self.command.order.get_start_deadline() {
+            Some(StartObstacle::DeadlinePassed)
+        } else if self.is_for_earlier_incarnation(state) {
+            Some(StartObstacle::WrongIncarnation)
+        } else if !self.has_valid_copy {
+            Some(StartObstacle::Voided)
+        } else {
+            self.find_effective_cancellation().map(|_| StartObstacle::PendingCancellation)
+        }
+    }
+
+    /// Returns whether a caller that waits for the command's end can stop. Call [`Self::apply_time`] first.
+    pub fn is_settled(&self) -> bool {
+        self.is_terminal || (self.stage == CommandStage::Withdrawn && !self.was_approved)
+    }
+
+    /// Returns the authorized cancellation that is on its way to the target, or that the target has applied.
+    pub fn find_effective_cancellation(&self) -> Option<&CommandRequest> {
+        self.find_open_cancellation().filter(|request| request.is_authorized)
+    }
+
+    fn has_signed_cancellation(&self) -> bool {
+        let executed = CommandStage::Reported(OutcomeKind::Executed);
+        self.cancellations.iter().any(|request| request.is_authorized && request.stage == executed)
+    }
+}

@@ -1,0 +1,122 @@
+//! Whether a command may have run, and whether it can still start.
+
+use crate::ledger::*;
+use orbital_history::{CommandStage::*, *};
+use orbital_protocol::{OutcomeKind::*, *};
+
+fn log_uplink(ledger: &mut Ledger, order: &CommandOrder) {
+    let event = DeliveryEvent::Uplinked { satellite: SATELLITE };
+    ledger
+        .log_entry(HOME, Entry::Delivery(Box::new(Delivery { command: order.compute_id(), event, time: ledger.now })));
+}
+
+fn create_timed_burn(ledger: &Ledger) -> CommandOrder {
+    CommandOrder { execute_at: Some(ledger.now.add_ms(600_000)), ..ledger.create_order(BURN_APID) }
+}
+
+fn find_obstacle(ledger: &Ledger, order: &CommandOrder, now: MissionTime) -> Option<StartObstacle> {
+    ledger.create_report(order).find_start_obstacle(&ledger.head.state, now)
+}
+
+#[test]
+fn await_outcome_of_uplinked_command_after_its_window() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    ledger.finalize_logs();
+    log_uplink(&mut ledger, &burn);
+    let mut report = ledger.create_report(&burn);
+    let now = burn.not_after.add_ms(1);
+    report.apply_time(now);
+    assert_eq!((report.stage, report.is_settled(), report.may_have_run(now)), (WindowEnded, false, true));
+}
+
+#[test]
+fn count_uplink_of_burn_whose_root_proof_reader_lacks() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+    log_uplink(&mut ledger, &burn);
+    assert!(ledger.create_report(&burn).may_have_run(ledger.now));
+}
+
+#[test]
+fn apply_start_time_and_evidence_to_possible_run() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    let start = burn.get_start_time();
+    ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
+    ledger.finalize_logs();
+    let report = ledger.create_report(&burn);
+    let late_entry = RunEvidence { may_lack_uplink_entry: true, ..RunEvidence::default() };
+    assert_eq!([report.may_have_run(start), report.may_have_run_given(late_entry, start)], [false, true]);
+
+    ledger.log_outcome(&burn, Accepted);
+    let report = ledger.create_report(&burn);
+    assert_eq!([ledger.now, start].map(|now| report.may_have_run(now)), [false, true]);
+    assert!(!report.may_have_run_given(RunEvidence { lacks_prerequisite: true, ..RunEvidence::default() }, start));
+}
+
+#[test]
+fn find_each_obstacle_of_approved_burn() {
+    let mut ledger = Ledger::new();
+    let [burn, cancelled] = [(); 2].map(|()| {
+        let burn = create_timed_burn(&ledger);
+        ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
+        ledger.log_outcome(&burn, Accepted);
+        burn
+    });
+    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), None);
+    let after_deadline = burn.get_start_deadline().add_ms(1);
+    assert_eq!(find_obstacle(&ledger, &burn, after_deadline), Some(StartObstacle::DeadlinePassed));
+
+    let cancellation = cancelled.create_cancellation([0; 16]);
+    ledger.log_order(HOME, &cancellation, &[OPERATOR]);
+    assert_eq!(find_obstacle(&ledger, &cancelled, ledger.now), Some(StartObstacle::PendingCancellation));
+    ledger.log_outcome(&cancellation, Executed);
+    assert_eq!(find_obstacle(&ledger, &cancelled, ledger.now), Some(StartObstacle::Cancelled));
+    assert!(!ledger.create_report(&cancelled).may_have_run(after_deadline));
+
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
+    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::Voided));
+    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+}
+
+#[test]
+fn end_unapproved_burn_at_its_last_start_time() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    let report = ledger.create_report(&burn);
+    let stages = [0, 1].map(|delay_ms| report.get_stage_at(burn.get_start_deadline().add_ms(delay_ms)));
+    assert_eq!(stages, [(AwaitingApproval, false), (WindowEnded, true)]);
+
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: OPERATOR });
+    let refusal = CommandRefusal::AuthorRevoked(report.id);
+    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::Unapprovable(refusal)));
+}
+
+#[test]
+fn end_unapproved_request_with_its_command() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    let mut request = burn.create_cancellation([0; 16]);
+    request.extensions.needs_approver = true;
+    ledger.log_order(HOME, &request, &[OPERATOR]);
+    assert_eq!(ledger.create_report(&request).stage, AwaitingApproval);
+    ledger.log_outcome(&burn, Executed);
+    let report = ledger.create_report(&request);
+    assert_eq!((report.stage, report.is_terminal), (Withdrawn, true));
+    assert_eq!(ledger.create_report(&burn).cancellations[0].stage, Withdrawn);
+}
+
+#[test]
+fn refuse_cancellation_of_confirmation() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    ledger.log_outcome(&burn, Held);
+    let confirmation = burn.create_confirmation([0; 16], ledger.chain.boot, CommandClass::Hazardous);
+    ledger.log_order(HOME, &confirmation, &[OPERATOR]);
+    let signer = SignerContext { principal: OPERATOR, state: ledger.head.state.clone(), now: ledger.now };
+    let report = ledger.create_report(&confirmation);
+    assert_eq!(signer.check_cancellation(&report).unwrap_err(), CommandRefusal::NotCancellable(report.id));
+}
