@@ -72,6 +72,12 @@ impl Client {
     pub fn open_submitter_with_limits(&self, center: NodeId, limits: SubmitLimits) -> Submitter {
         Submitter(self.0.open_submitter_with_limits(center, limits), self.clone())
     }
+
+    /// See [`proto::Client::open_tagged_submitter`].
+    pub(crate) fn open_tagged_submitter(&self, center: NodeId) -> (Submitter, u32) {
+        let (submitter, stream_tag) = self.0.open_tagged_submitter(center);
+        (Submitter(submitter, self.clone()), stream_tag)
+    }
 }
 
 impl Submitter {

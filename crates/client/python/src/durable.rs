@@ -160,7 +160,7 @@ fn convert_seconds(parameter_name: &str, seconds: f64) -> PyResult<Duration> {
 fn convert_error(error: orbital_client::OutboxError) -> PyErr {
     use orbital_client::OutboxError::*;
     match error {
-        ControlEntry | EntryTooLarge(_) => create_value_error(error),
+        ControlEntry | EntryTooLarge(_) | BatchTooLarge(_) => create_value_error(error),
         Full => OutboxFullError::new_err(error.to_string()),
         Locked(_) | Storage { .. } => OutboxError::new_err(error.to_string()),
     }

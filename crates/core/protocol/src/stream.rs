@@ -28,6 +28,11 @@ impl SubmissionStream {
         (self.id >> SEQUENCE_BITS) as u32
     }
 
+    /// Returns the stream with the low 24 bits of `tag` as its tag, and the other bits of `id`.
+    pub fn replace_tag(self, tag: u32) -> Self {
+        Self { id: join_sequence_and_tag(self.id & MAX_SEQUENCE, tag), ..self }
+    }
+
     /// Returns whether the submission is valid after one with stream `predecessor`.
     pub fn can_follow(self, predecessor: Self) -> bool {
         !self.is_continuation || self.id == predecessor.id

@@ -172,7 +172,7 @@ impl<'a> Driver<'a> {
             .centers
             .keys()
             .any(|center| PrincipalId::from_gateway(*center) == principal);
-        let stream_id = if is_gateway { 0 } else { session.draw_random::<u64>().max(1) };
+        let stream_id = if is_gateway { 0 } else { self.shared.draw_stream_id() };
         Ok(*pipeline.position.insert(Position { log, client: principal, next_sequence, stream_id }))
     }
 

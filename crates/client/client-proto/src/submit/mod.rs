@@ -98,6 +98,8 @@ struct SharedState {
     center: NodeId,
     /// A relay does not sign, so it can neither choose a sequence number nor move a submission to another epoch.
     is_relay: bool,
+    /// The tag of all of the submitter's streams. Without it, each stream has a random one.
+    stream_tag: Option<u32>,
     pipeline: Mutex<Pipeline>,
     /// Wakes the driver when the pipeline stops being empty.
     work_added: Event,
@@ -112,7 +114,20 @@ impl Client {
     }
 
     pub fn open_submitter_with_limits(&self, center: NodeId, limits: SubmitLimits) -> Submitter {
-        let shared = Arc::new(SharedState::new(self.clone(), center, limits));
+        self.start_submitter(SharedState::new(self.clone(), center, limits))
+    }
+
+    /// Like [`Self::open_submitter`], and returns the random, nonzero `stream_tag` of all leaves that it will log. A caller
+    /// that stores the tag can tell these leaves from the equal ones of another process with the same key.
+    pub fn open_tagged_submitter(&self, center: NodeId) -> (Submitter, u32) {
+        let stream_tag =
+            SubmissionStream { id: self.get_session().draw_random(), is_continuation: false }.get_tag().max(1);
+        let shared = SharedState::new(self.clone(), center, SubmitLimits::default());
+        (self.start_submitter(SharedState { stream_tag: Some(stream_tag), ..shared }), stream_tag)
+    }
+
+    fn start_submitter(&self, shared: SharedState) -> Submitter {
+        let shared = Arc::new(shared);
         let (task, driver_task) = abortable(driver::run_driver(shared.clone()));
         self.start_task(task.map(drop));
         Submitter { shared, driver_task }
@@ -207,11 +222,17 @@ impl SharedState {
             client,
             center,
             is_relay: false,
+            stream_tag: None,
             pipeline: Pipeline::new(limits).into(),
             work_added,
             connected,
             last_failure,
         }
+    }
+
+    fn draw_stream_id(&self) -> u64 {
+        let id = self.client.get_session().draw_random::<u64>().max(1);
+        self.stream_tag.map_or(id, |tag| SubmissionStream { id, is_continuation: false }.replace_tag(tag).id)
     }
 
     fn sign_submission(&self, submission: Submission) -> SignedSubmission {

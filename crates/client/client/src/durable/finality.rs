@@ -139,6 +139,7 @@ impl SharedSubmitter {
             return Ok(());
         }
         // The epoch may have closed or forked inside the span.
+        let Some(filter) = span.filter else { return Ok(()) };
         let principal = self.client.get_principal()?;
         let end_index = anchor.size.min(span.tree.size);
         let mut location = EntryLocation { log: anchor.log, index: span.first_index };
@@ -148,7 +149,7 @@ impl SharedSubmitter {
             let batch = self.client.read_entries(location, max_count).await?;
             location.index += batch.leaves.len() as u64;
             assert!(location.index <= batch.root_final_size, "the entries below the anchor are root-final");
-            for leaf in batch.leaves.into_iter().filter(|leaf| leaf.client == principal) {
+            for leaf in batch.leaves.into_iter().filter(|leaf| leaf.client == principal && filter.matches_leaf(leaf)) {
                 if expected_entries.is_empty()
                     && !numbers.is_empty()
                     && let Ok(StoredBatch::Entries(entries)) = self.outbox.read_batch(numbers.clone()).await
@@ -194,7 +195,7 @@ impl SharedSubmitter {
                 let span = ReceiptSpan { merge_level: merge_level.saturating_add(1), ..*span };
                 contents.set_stage(numbers.clone(), Some(Stage::Acknowledged(span)));
             }
-            let span = ReceiptSpan { tree: last_span.tree, first_index: first_span.first_index, merge_level };
+            let span = ReceiptSpan { first_index: first_span.first_index, merge_level, ..*last_span };
             contents.set_stage(first_numbers.start..last_numbers.end, Some(Stage::Acknowledged(span)));
         });
     }
@@ -204,5 +205,6 @@ fn is_mergeable((numbers, span): &NumberedSpan, (next_numbers, next_span): &Numb
     numbers.end == next_numbers.start
         && span.merge_level == next_span.merge_level
         && span.tree.log == next_span.tree.log
+        && span.filter.map(|filter| filter.stream_tag) == next_span.filter.map(|filter| filter.stream_tag)
         && span.first_index < next_span.first_index
 }

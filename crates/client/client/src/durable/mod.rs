@@ -144,7 +144,7 @@ impl Client {
         }
         let (sender, receiver) = mpsc::channel(MAX_UNREAD_EVENT_COUNT);
         let events = EventSender(sender);
-        let route = SubmissionRoute::new(self.open_submitter(center), failover_timeout, events.clone());
+        let route = SubmissionRoute::new(self, center, failover_timeout, events.clone());
         let route = Arc::new(Mutex::new(route));
         let mut locked_route = route.clone().try_lock_owned().expect("the mutex is new");
         let shared =

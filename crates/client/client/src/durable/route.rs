@@ -16,6 +16,8 @@ const PROBE_STAGGER: Duration = Duration::from_millis(250);
 /// the receipt of any new one shows that each of them is either in the log or can never be.
 pub struct SubmissionRoute {
     submitter: Arc<Submitter>,
+    /// The tag in the leaves of `submitter`.
+    pub(super) stream_tag: u32,
     failover_timeout: Duration,
     events: EventSender,
     /// Known after the first answer from the center.
@@ -23,8 +25,9 @@ pub struct SubmissionRoute {
 }
 
 impl SubmissionRoute {
-    pub(super) fn new(submitter: Submitter, failover_timeout: Duration, events: EventSender) -> Self {
-        Self { submitter: Arc::new(submitter), failover_timeout, events, next_submission: None }
+    pub(super) fn new(client: &Client, center: NodeId, failover_timeout: Duration, events: EventSender) -> Self {
+        let (submitter, stream_tag) = client.open_tagged_submitter(center);
+        Self { submitter: Arc::new(submitter), stream_tag, failover_timeout, events, next_submission: None }
     }
 
     pub fn get_center(&self) -> NodeId {
@@ -74,8 +77,7 @@ impl SubmissionRoute {
     pub(super) fn change_center(&mut self, center: NodeId) {
         if center != self.get_center() {
             self.events.send_event(DurableEvent::CenterChanged { previous_center: self.get_center(), center });
-            self.submitter = Arc::new(self.submitter.get_client().open_submitter(center));
-            self.next_submission = None;
+            *self = Self::new(self.submitter.get_client(), center, self.failover_timeout, self.events.clone());
         }
     }
 

@@ -1,10 +1,10 @@
 //! Submits the pending entries of an outbox, oldest first.
 
-use super::outbox::{ReceiptSpan, Stage, StoredBatch, count_submission_entries};
+use super::outbox::{LeafFilter, ReceiptSpan, Stage, StoredBatch, count_submission_entries};
 use super::route::{fetch_sequence_bound, retry_operation};
 use super::{Attempt, DurableEvent, OutboxError, SequenceBound, SharedSubmitter, SubmissionRoute};
 use crate::{Acknowledgement, ClientError, SubmissionLookup};
-use orbital_protocol::{Entry, LogId, Submission};
+use orbital_protocol::{Entry, LogId, Submission, SubmissionStream};
 use std::convert::Infallible;
 use std::ops::Range;
 use tokio::time::sleep;
@@ -40,7 +40,7 @@ impl SharedSubmitter {
             return Ok(());
         }
         for entries in self.read_submissions(attempt.numbers.clone()).await? {
-            let find_receipt = retry_operation(|| self.find_attempt(attempt.start, entries.clone()));
+            let find_receipt = retry_operation(|| self.find_attempt(&attempt, entries.clone()));
             let Some(Some(acknowledgement)) = route.run_with_failover(find_receipt).await else { break };
             self.record_receipt(&mut attempt, &acknowledgement);
         }
@@ -81,13 +81,15 @@ impl SharedSubmitter {
         });
     }
 
+    /// Skips the submissions of other processes that share the key, which may have equal entries.
     async fn find_attempt(
         &self,
-        SequenceBound { log, sequence }: SequenceBound,
+        attempt: &Attempt,
         entries: Vec<Entry>,
     ) -> Result<Option<Acknowledgement>, ClientError> {
-        let mut submission =
-            Submission { log, client: self.client.get_principal()?, sequence, stream: Default::default(), entries };
+        let SequenceBound { log, sequence } = attempt.start;
+        let stream = SubmissionStream::default().replace_tag(attempt.stream_tag);
+        let mut submission = Submission { log, client: self.client.get_principal()?, sequence, stream, entries };
         loop {
             let is_last_log = submission.log >= self.client.get_session().get_current_log(log.center)?;
             match self.client.look_up_submission(&submission).await {
@@ -124,7 +126,7 @@ impl SharedSubmitter {
             return Ok(());
         }
         numbers.end = numbers.start + submissions.iter().map(Vec::len).sum::<usize>() as u64;
-        let mut attempt = Attempt { start, numbers };
+        let mut attempt = Attempt { start, numbers, stream_tag: route.stream_tag };
         let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(Some(attempt.clone())));
         self.outbox.wait_until_durable(change).await?;
         let submitter = route.get_submitter();
@@ -179,5 +181,6 @@ fn create_stage(acknowledgement: &Acknowledgement) -> Stage {
     let tree = *acknowledgement.certificate.get_checkpoint();
     let end_index = acknowledgement.first_index + u64::from(acknowledgement.entry_count);
     assert!(end_index <= tree.size, "a receipt of size {} does not hold the entries below {end_index}", tree.size);
-    Stage::Acknowledged(ReceiptSpan { tree, first_index: acknowledgement.first_index, merge_level: 0 })
+    let filter = Some(LeafFilter { stream_tag: acknowledgement.stream.get_tag(), max_time: acknowledgement.time });
+    Stage::Acknowledged(ReceiptSpan { tree, first_index: acknowledgement.first_index, merge_level: 0, filter })
 }

@@ -8,6 +8,7 @@ use orbital_net::ledger::{ClientMessage, Response};
 use orbital_protocol::*;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const OTHER_LOG: LogId = LogId { center: OTHER_CENTER, epoch: 0 };
@@ -216,4 +217,58 @@ async fn send_backlog_without_waiting_for_receipts_and_log_it_once_after_restart
     fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
     limit_time(fixture.open_submitter(TIMEOUT).get_outbox().wait_until_acknowledged()).await.unwrap();
     assert!(fixture.list_digests(LOG) == entries);
+}
+
+/// Logs an entry as another process with the submitter's key.
+async fn log_with_shared_key(fixture: &Fixture, tag: u8) {
+    let submitter = fixture.fleet.create_client(OPERATOR).open_submitter(CENTER);
+    limit_time(submitter.submit_entries(create_entries([tag]))).await.unwrap();
+}
+
+#[tokio::test]
+async fn log_entry_in_flight_after_restart_although_another_process_has_logged_an_equal_one() {
+    let fixture = Fixture::start_fleet();
+    let submitter = fixture.open_submitter(TIMEOUT);
+    log_entries(&submitter, [0]).await;
+    log_with_shared_key(&fixture, 1).await;
+    let is_submitted = Arc::new(AtomicBool::new(false));
+    let flag = is_submitted.clone();
+    let drop_submissions: Behavior = Arc::new(move |message, answer_honestly| match message {
+        ClientMessage::Submit(_) => {
+            flag.store(true, Ordering::Relaxed);
+            Vec::new()
+        }
+        _ => answer_honestly(),
+    });
+    fixture.fleet.set_behavior(1..=7, drop_submissions);
+    submitter.store_entry(create_entries([1]).remove(0)).await.unwrap();
+    wait_until(|| is_submitted.load(Ordering::Relaxed)).await;
+    submitter.close_submitter().await;
+    fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    limit_time(fixture.open_submitter(TIMEOUT).get_outbox().wait_until_acknowledged()).await.unwrap();
+    assert_eq!(fixture.list_digests(LOG), create_entries([0, 1, 1]));
+}
+
+#[tokio::test]
+async fn log_orphaned_entry_again_although_the_anchor_has_an_equal_one() {
+    for is_other_process in [false, true] {
+        let fixture = Fixture::start_fleet();
+        let submitter = fixture.open_submitter(TIMEOUT);
+        log_entries(&submitter, [0]).await;
+        let backup = fixture.fleet.lock_world().logs[&(LOG, 0)].clone();
+        fixture.fleet.append_entries(LOG, 0, create_entries([255]));
+        submitter.store_entries(create_entries(1..3)).await.unwrap();
+        limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
+        // On the winning branch, another process takes the sequence number, and index 2 has an equal entry.
+        fixture.fleet.lock_world().logs.insert((LOG, 0), backup);
+        log_with_shared_key(&fixture, 254).await;
+        if is_other_process {
+            log_with_shared_key(&fixture, 1).await;
+        } else {
+            fixture.fleet.lock_world().time_offset = 1;
+            log_entries(&submitter, [1]).await;
+        }
+        fixture.close_epoch(&fixture.fleet.finalize_branch(0));
+        fixture.assert_logged_again(&submitter, 1..3).await;
+    }
 }

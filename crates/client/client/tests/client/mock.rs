@@ -56,6 +56,8 @@ pub struct World {
     /// What clients have reported, and to which center.
     pub evidence: Vec<(NodeId, ForkEvidence)>,
     pub connection_count: usize,
+    /// The time of a submission is its first index plus this.
+    pub time_offset: u64,
 }
 
 pub struct MockFleet {
@@ -284,7 +286,7 @@ impl World {
             if submission.stream.is_continuation && last_tag != Some(submission.stream.get_tag()) {
                 return Err(Refusal::Invalid("wrong predecessor".into()));
             }
-            let index = view.append_submission(MissionTime(view.get_size()), submission);
+            let index = view.append_submission(MissionTime(view.get_size() + self.time_offset), submission);
             self.signatures.insert((EntryLocation { log, index }, validator.branch), *signature);
         }
         let (first_index, Leaf { time, .. }) = find_submission(view, client, Some(sequence)).unwrap();

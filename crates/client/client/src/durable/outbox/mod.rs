@@ -9,10 +9,11 @@ mod segments;
 mod state;
 #[cfg(test)]
 mod tests;
+mod version_1;
 mod writers;
 
 pub use state::{Attempt, SequenceBound};
-pub(super) use state::{ReceiptSpan, Stage};
+pub(super) use state::{LeafFilter, ReceiptSpan, Stage};
 
 use orbital_protocol::{Entry, MAX_ENTRY_BYTES, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, codec};
 use orbital_storage::DirectoryLock;
@@ -27,9 +28,14 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use tokio::sync::Notify;
 
+/// That of segments.
 const FORMAT_VERSION: u8 = 1;
+/// That of the commits in the write-ahead log.
+const COMMIT_FORMAT_VERSION: u8 = 2;
 /// Bounds memory while the disk accepts no write: 60 s of 20,000 digests per second.
 const MAX_RECENT_BYTES: usize = 40 << 20;
+/// Exceeds what an idle outbox keeps in memory: the cached entries, and those that only a later commit flushes.
+const MAX_IDLE_BYTES: usize = 4 << 20;
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +65,8 @@ pub enum OutboxError {
     ControlEntry,
     #[error("the entry has {0} bytes; the limit is {MAX_ENTRY_BYTES}")]
     EntryTooLarge(usize),
+    #[error("the entries of one call have {0} bytes; the limit is {MAX_RECENT_BYTES}")]
+    BatchTooLarge(usize),
     #[error("the outbox {} is locked by another process", .0.display())]
     Locked(PathBuf),
     #[error("cannot use the outbox at {}: {reason}", path.display())]
@@ -144,7 +152,7 @@ impl OutboxContents {
     }
 
     fn check_entries(&self, entries: &[Entry]) -> Result<(), OutboxError> {
-        let mut recent_bytes = self.recent_bytes;
+        let mut batch_bytes = 0;
         for entry in entries {
             let size = codec::get_encoded_size(entry);
             if entry.is_control() {
@@ -152,9 +160,13 @@ impl OutboxContents {
             } else if size > MAX_ENTRY_BYTES {
                 return Err(OutboxError::EntryTooLarge(size));
             }
-            recent_bytes += size;
+            batch_bytes += size;
         }
-        if self.exceeds_disk_limit || recent_bytes > MAX_RECENT_BYTES { Err(OutboxError::Full) } else { Ok(()) }
+        if batch_bytes > MAX_RECENT_BYTES {
+            return Err(OutboxError::BatchTooLarge(batch_bytes));
+        }
+        let exceeds_memory_limit = self.recent_bytes.saturating_sub(MAX_IDLE_BYTES) + batch_bytes > MAX_RECENT_BYTES;
+        if self.exceeds_disk_limit || exceeds_memory_limit { Err(OutboxError::Full) } else { Ok(()) }
     }
 
     fn push_entry(&mut self, entry: Entry) -> u64 {
@@ -177,7 +189,7 @@ impl OutboxContents {
     }
 
     /// Names the submission in flight. The next submitter that opens the outbox looks it up before it repeats it.
-    pub fn set_attempt(&mut self, attempt: Option<Attempt>) {
+    pub(super) fn set_attempt(&mut self, attempt: Option<Attempt>) {
         self.add_record(Record::Attempt(attempt));
     }
 

@@ -3,7 +3,7 @@
 use super::segments::{self, Chunks, SegmentWriter};
 use super::state::{OutboxState, Record};
 use super::writers::{WAL_OPTIONS, run_log_writer, run_segment_writer};
-use super::{FORMAT_VERSION, Outbox, OutboxContents, OutboxError, OutboxLimits, SharedOutbox, Stage};
+use super::{COMMIT_FORMAT_VERSION, Outbox, OutboxContents, OutboxError, OutboxLimits, SharedOutbox, Stage, version_1};
 use orbital_protocol::codec;
 use orbital_storage::{Directory, DirectoryLock, StorageError, Wal, WalRecord};
 use parking_lot::{Condvar, Mutex};
@@ -75,9 +75,11 @@ fn recover_state(path: &Path, commits: &[WalRecord]) -> Result<OutboxState, Outb
     }
     let mut chunks = Chunks::new();
     for commit in commits {
-        let records: Vec<Record> = codec::decode_versioned(FORMAT_VERSION, &commit.bytes)
-            .map_err(|error| OutboxError::from_cause(path, error))?;
-        for record in records {
+        let records = match commit.bytes.split_first() {
+            Some((1, bytes)) => version_1::decode_records(bytes),
+            _ => codec::decode_versioned(COMMIT_FORMAT_VERSION, &commit.bytes),
+        };
+        for record in records.map_err(|error| OutboxError::from_cause(path, error))? {
             state.apply_record(&record);
             if let Record::Entries { first_number, entries } = record {
                 chunks.insert(first_number, entries);

@@ -4,7 +4,7 @@
 //! holds a snapshot, therefore gives the same state.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Checkpoint, Entry, LogId};
+use orbital_protocol::{Checkpoint, Entry, Leaf, LogId, MissionTime};
 use rangemap::RangeMap;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +21,8 @@ pub struct SequenceBound {
 pub struct Attempt {
     pub start: SequenceBound,
     pub numbers: Range<u64>,
+    /// The tag in the leaves of these submissions.
+    pub stream_tag: u32,
 }
 
 /// Locates entries with consecutive numbers: the certified `tree` holds them all, in order, from `first_index` on.
@@ -30,6 +32,22 @@ pub(crate) struct ReceiptSpan {
     pub first_index: u64,
     /// How often the span has been a candidate for a merge.
     pub merge_level: u8,
+    /// `None` in a span of format version 1, whose entries are released only by an anchor that extends `tree`.
+    pub filter: Option<LeafFilter>,
+}
+
+/// Tells the leaves of a span from equal ones under the same key: those of another process, and later ones on another branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LeafFilter {
+    pub stream_tag: u32,
+    /// The time in the span's last leaf.
+    pub max_time: MissionTime,
+}
+
+impl LeafFilter {
+    pub fn matches_leaf(&self, leaf: &Leaf) -> bool {
+        leaf.stream_tag == self.stream_tag && leaf.time <= self.max_time
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,6 +7,7 @@ const RECEIPT: Stage = Stage::Acknowledged(ReceiptSpan {
     tree: Checkpoint { log: LogId { center: NodeId(1001), epoch: 0 }, size: 1 << 20, root: Hash([0; 32]) },
     first_index: 0,
     merge_level: 0,
+    filter: None,
 });
 const SMALL_LIMITS: OutboxLimits = OutboxLimits { max_disk_bytes: 16 << 20, min_free_bytes: 0 };
 
@@ -154,4 +155,39 @@ async fn accept_entries_again_once_a_burst_has_left_memory() {
     outbox.update_contents(|contents| while append_entry(contents).is_ok() {});
     tokio::time::timeout(Duration::from_secs(60), outbox.wait_for_memory_capacity()).await.unwrap().unwrap();
     outbox.update_contents(append_entry).0.unwrap();
+}
+
+#[tokio::test]
+async fn accept_largest_batch_after_earlier_entries_and_name_the_limit_for_a_larger_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let outbox = Outbox::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap();
+    assert!(append_entries(&outbox, 300, RECEIPT).await);
+    let entry = Entry::OperatorAction { bytes: create_content(0) };
+    let entry_bytes = codec::get_encoded_size(&entry);
+    let append_batch = |count| outbox.update_contents(|contents| contents.append_entries(vec![entry.clone(); count])).0;
+    let max_count = MAX_RECENT_BYTES / entry_bytes;
+    assert_eq!(append_batch(max_count), Ok(()));
+    assert_eq!(append_batch(max_count + 1), Err(OutboxError::BatchTooLarge((max_count + 1) * entry_bytes)));
+}
+
+/// The library of commit 59c83e23 wrote the archive, with an attempt for the entries 3 and 4.
+#[tokio::test]
+async fn open_outbox_of_format_version_1_whole() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/outbox-version-1.tar.gz");
+    let status = std::process::Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
+    let expected = OutboxState {
+        next_number: 7,
+        stages: [(1..3, RECEIPT), (3..7, Stage::Pending)].into_iter().collect(),
+        attempt: None,
+        metadata: BTreeMap::from([(7, vec![8])]),
+    };
+    // The second time, the write-ahead log has commits of both versions.
+    for _ in 0..2 {
+        let outbox = Outbox::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap();
+        assert_eq!(outbox.read_state(OutboxState::clone), expected);
+        assert_eq!(list_missing(&outbox, 1..7).await, [0; 0]);
+        outbox.wait_until_durable(outbox.update_contents(|_| {}).1).await.unwrap();
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::segments::{SegmentWriter, remove_segment};
 use super::state::Record;
-use super::{FORMAT_VERSION, OutboxContents, SharedOutbox, Stage};
+use super::{COMMIT_FORMAT_VERSION, OutboxContents, SharedOutbox, Stage};
 use orbital_protocol::codec;
 use orbital_storage::disk::PAGE_BYTES;
 use orbital_storage::{StorageError, Wal, WalOptions};
@@ -48,7 +48,7 @@ pub(super) fn run_log_writer(shared: &SharedOutbox, mut wal: Wal) -> Result<(), 
         if is_flushed {
             wal.release_before(snapshot_record_number);
         }
-        let bytes = codec::encode_versioned(FORMAT_VERSION, &records);
+        let bytes = codec::encode_versioned(COMMIT_FORMAT_VERSION, &records);
         let record_number = wal.append_record(&bytes)?;
         retry_while_full(shared, StorageError::is_retryable, || wal.commit_copies(COMMIT_COPY_COUNT as u64))?;
         written_bytes += COMMIT_COPY_COUNT * bytes.len().next_multiple_of(PAGE_BYTES);
