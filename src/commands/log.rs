@@ -81,19 +81,21 @@ async fn follow_log(
 
 async fn print_log(session: &ClientSession, start: EntryLocation, mut remaining_count: u64) -> anyhow::Result<()> {
     let mut location = start;
+    let mut end_index = u64::MAX;
     let mut size_query = Some(tokio::spawn(find_active_size(session.client.clone(), location)));
     let size_deadline = Instant::now() + SIZE_TIMEOUT;
     loop {
         if let Some(query) = &mut size_query
             && let Ok(size) = timeout_at(size_deadline, query).await
         {
-            remaining_count = remaining_count.min(size?.unwrap_or(u64::MAX).saturating_sub(location.index));
+            end_index = size?.unwrap_or(u64::MAX);
             size_query = None;
         }
-        if remaining_count == 0 {
+        let max_count = remaining_count.min(end_index.saturating_sub(location.index));
+        if max_count == 0 {
             break;
         }
-        let batch = match session.client.read_entries(location, remaining_count.try_into().unwrap_or(u32::MAX)).await {
+        let batch = match session.client.read_entries(location, max_count.try_into().unwrap_or(u32::MAX)).await {
             Err(ClientError::EntryNotFound(_) | ClientError::Forked(_) | ClientError::Orphaned(_)) => break,
             Err(error @ ClientError::MirrorEnded(_)) => {
                 eprintln!("warning: {error}");
@@ -110,7 +112,7 @@ async fn print_log(session: &ClientSession, start: EntryLocation, mut remaining_
             }
             result => result?,
         };
-        let entry_count = print_batch(session, batch, remaining_count, None).await?;
+        let entry_count = print_batch(session, batch, max_count, None).await?;
         remaining_count -= entry_count;
         location.index += entry_count;
     }
@@ -184,8 +186,10 @@ async fn print_branches(session: &ClientSession, start: EntryLocation, mut remai
     }
     let trees = client.collect_certified_trees(start.log).await?;
     let branches = client.find_branches(&trees).await;
-    if !trees.has_quorum || branches.iter().any(Result::is_err) {
-        eprintln!("warning: {} may have further branches, which cannot be read", start.log);
+    if let Some(error) =
+        trees.check_complete().err().or_else(|| branches.iter().find_map(|branch| branch.clone().err()))
+    {
+        eprintln!("warning: {} may have further branches, which cannot be read: {error}", start.log);
     }
     let is_contested = client.get_session().get_root_log(start.log).is_some_and(|state| !state.is_tail_orphaned());
     let get_status = |index| if is_contested && index >= trees.anchor.size { "contested" } else { "orphaned" };

@@ -3,18 +3,20 @@
 //! A branch may survive on a single validator, or only on a mirror, so every read here asks all of them.
 
 use crate::channel::{Channel, expect_response};
+use crate::query::count_voters;
 use crate::session::ValidatorSlot;
 use crate::{Client, ClientError, ProvenEntry, Session};
 use futures::StreamExt;
 use futures::future::{join_all, try_join};
 use futures::stream::FuturesUnordered;
 use orbital_merkle::{CompactRange, hash_leaf};
-use orbital_protocol::ledger::{
-    EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_BRANCH_COUNT, Refusal, Request, list_mirror_centers,
+use orbital_protocol::ledger::{EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_BRANCH_COUNT, Refusal, Request, Response};
+use orbital_protocol::{
+    Checkpoint, CheckpointCertificate, Ed25519PublicKey, EntryStatus, EpochStatus, Hash, Leaf, LogId, NodeId,
+    ValidatorId, codec,
 };
-use orbital_protocol::{Checkpoint, CheckpointCertificate, EntryStatus, Hash, Leaf, LogId, NodeId, codec};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// The entries of a certified tree that neither the root's anchor nor an earlier listed branch holds.
@@ -30,8 +32,23 @@ pub struct CertifiedTrees {
     pub anchor: Checkpoint,
     /// The largest first.
     pub trees: Vec<Checkpoint>,
-    /// Whether a quorum of the log's center or of its mirror has answered.
+    /// Whether a quorum of some center holds a copy of the log.
     pub has_quorum: bool,
+    /// The centers that may hold a further tree, and of which no quorum has answered.
+    pub unread_centers: Vec<NodeId>,
+    /// The validators of the log's own center that have not answered. After a fork, each may be the last that holds a branch.
+    pub unread_validators: Vec<ValidatorId>,
+}
+
+impl CertifiedTrees {
+    /// Fails unless a quorum of every center that may hold the log has answered.
+    pub fn check_complete(&self) -> Result<(), ClientError> {
+        let log = self.anchor.log;
+        if !self.unread_centers.is_empty() {
+            return Err(ClientError::HoldersUnread { log, centers: self.unread_centers.clone() });
+        }
+        if self.has_quorum { Ok(()) } else { Err(Refusal::Unavailable.into()) }
+    }
 }
 
 /// Consecutive entries of a certified tree, of any status.
@@ -45,12 +62,19 @@ pub struct BranchBatch {
 }
 
 impl Session {
+    /// Returns whether the session or the root has evidence of a fork in `log`.
+    pub fn has_forked(&self, log: LogId) -> bool {
+        let head = self.get_head();
+        self.get_evidence(log).is_some()
+            || head.state.chain.logs.get(&log).is_some_and(|state| matches!(state.status, EpochStatus::Forked { .. }))
+    }
+
     /// Returns whether `log` has a known fork, or has ended without an anchored closing entry.
     pub fn may_have_branches(&self, log: LogId) -> bool {
         let is_cut_off = self.get_head().state.chain.logs.get(&log).is_some_and(|state| {
             !state.status.is_active() && !state.certificate.as_ref().is_some_and(|anchor| anchor.statement.is_closing)
         });
-        is_cut_off || self.get_evidence(log).is_some()
+        is_cut_off || self.has_forked(log)
     }
 }
 
@@ -60,20 +84,23 @@ impl Client {
         let anchor = state.get_checkpoint(log);
         let fetch_trees = |slot| async move {
             let result = self.limit_time(self.get_timeouts().failover * 20, self.fetch_trees(log, slot)).await;
-            Some((slot.address.center, result?.ok()?))
+            Some((slot.address, result?.ok()?))
         };
-        let mut answer_counts = BTreeMap::<NodeId, usize>::new();
-        let mut trees = Vec::new();
-        for (center, answer) in
-            join_all(self.list_holders(log).into_iter().map(fetch_trees)).await.into_iter().flatten()
-        {
-            *answer_counts.entry(center).or_default() += 1;
-            trees.extend(answer);
-        }
+        let answers = Vec::from_iter(join_all(self.list_holders().map(fetch_trees)).await.into_iter().flatten());
+        let mut trees = Vec::from_iter(answers.iter().flat_map(|(_, (_, trees))| trees).flatten().copied());
         trees.sort_by_key(|tree| (Reverse(tree.size), tree.root));
         trees.dedup();
-        let quorum_size = self.get_voters(log)?.get_quorum_size();
-        Ok(CertifiedTrees { anchor, trees, has_quorum: answer_counts.values().any(|count| *count >= quorum_size) })
+        let keys = Vec::from_iter(answers.iter().map(|(_, (key, _))| *key));
+        let copy_keys = Vec::from_iter(answers.iter().filter_map(|(_, (key, trees))| trees.as_ref().map(|_| *key)));
+        let has_quorum = self.list_centers().into_iter().any(|center| self.is_center_quorum(center, &copy_keys));
+        let mut unread_validators = Vec::new();
+        for slot in self.get_session().get_slots(log.center).unwrap_or_default() {
+            if answers.iter().all(|(address, _)| *address != slot.address) {
+                unread_validators.push(slot.address.number);
+            }
+        }
+        let unread_centers = self.list_unread_centers(log, &keys);
+        Ok(CertifiedTrees { anchor, trees, has_quorum, unread_centers, unread_validators })
     }
 
     /// Finds where each tree leaves the anchor and the larger trees. A tree that nobody serves yields an error, as all do
@@ -145,7 +172,8 @@ impl Client {
         entries
     }
 
-    async fn find_first_new_index(&self, tree: Checkpoint, references: &[Checkpoint]) -> Result<u64, ClientError> {
+    /// Returns the size of the longest prefix that `tree` shares with any of `references`.
+    pub async fn find_first_new_index(&self, tree: Checkpoint, references: &[Checkpoint]) -> Result<u64, ClientError> {
         let mut shared_size = 0;
         for &reference in references {
             // Most trees are prefixes or extensions of the reference, so the first probe is at the largest size.
@@ -174,8 +202,9 @@ impl Client {
     }
 
     /// Asks all holders for the entry at `index` of `tree`, and runs `attempt` against those that have it, in the order
-    /// of their answers, until one succeeds.
-    async fn query_holders<T, Attempt>(
+    /// of their answers, until one succeeds. It fails with [`Refusal::Unavailable`] only if a quorum of every center
+    /// lacks the entry.
+    pub(crate) async fn query_holders<T, Attempt>(
         &self,
         tree: Checkpoint,
         index: u64,
@@ -186,27 +215,57 @@ impl Client {
     {
         let timeout = self.get_timeouts().request;
         let mut probes = FuturesUnordered::new();
-        for slot in self.list_holders(tree.log) {
+        for slot in self.list_holders() {
             probes.push(self.limit_request(tree.log.center, timeout, async move {
                 let channel = self.connect_holder(tree.log, slot).await?;
-                fetch_batch(&channel, tree, index, 1).await.map(|batch| (channel, batch))
+                let result = fetch_batch(&channel, tree, index, 1).await;
+                Ok((channel, result))
             }));
         }
+        let mut lacking_keys = Vec::new();
+        let mut attempt_error = None;
         while let Some(probe) = probes.next().await {
-            if let Ok((channel, batch)) = probe
-                && let Some(Ok(answer)) = self.limit_time(timeout / 4, attempt(channel, batch)).await
-            {
-                return Ok(answer);
+            match probe {
+                Ok((channel, Ok(batch))) => {
+                    match self.limit_request(tree.log.center, timeout / 4, attempt(channel, batch)).await {
+                        Ok(answer) => return Ok(answer),
+                        Err(error) if error.is_retryable() => attempt_error = Some(error),
+                        Err(_) => {}
+                    }
+                }
+                Ok((channel, Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)))) => {
+                    lacking_keys.push(channel.key);
+                }
+                _ => {}
             }
         }
-        Err(Refusal::Unavailable.into())
+        match self.list_unread_centers(tree.log, &lacking_keys) {
+            centers if centers.is_empty() => Err(attempt_error.unwrap_or(Refusal::Unavailable.into())),
+            centers => Err(ClientError::HoldersUnread { log: tree.log, centers }),
+        }
     }
 
-    /// Lists the validators of the log's center and of its full mirror.
-    fn list_holders(&self, log: LogId) -> Vec<&ValidatorSlot> {
-        let mirrors = list_mirror_centers(&self.get_session().get_head().state.registry, log.center);
-        let centers = std::iter::once(log.center).chain(mirrors.first().copied());
-        centers.flat_map(|center| self.get_session().get_slots(center).unwrap_or_default()).collect()
+    /// Any center may hold any log: a copy stays where it is when governance changes the assignment of mirrors.
+    fn list_holders(&self) -> impl Iterator<Item = &ValidatorSlot> {
+        self.get_session().0.validators.values().flatten()
+    }
+
+    fn is_center_quorum(&self, center: NodeId, keys: &[Ed25519PublicKey]) -> bool {
+        let head = self.get_session().get_head();
+        let mut epochs = head.state.registry.centers.get(&center).into_iter().flat_map(|center| &center.epochs);
+        epochs.any(|validators| count_voters(validators, keys.iter()) >= validators.get_quorum_size())
+    }
+
+    /// Lists the active centers of which `keys` are no quorum. A session may have addresses of only some centers, so
+    /// one without an address is left out if a quorum of the validators that wrote `log` has answered.
+    fn list_unread_centers(&self, log: LogId, keys: &[Ed25519PublicKey]) -> Vec<NodeId> {
+        let session = self.get_session();
+        let has_author_quorum =
+            self.get_voters(log).is_ok_and(|voters| count_voters(&voters, keys.iter()) >= voters.get_quorum_size());
+        let mut centers = Vec::from_iter(session.get_head().state.registry.list_active_centers());
+        centers.retain(|center| !has_author_quorum || session.get_slots(*center).is_ok());
+        centers.retain(|center| !self.is_center_quorum(*center, keys));
+        centers
     }
 
     async fn connect_holder(&self, log: LogId, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
@@ -214,8 +273,21 @@ impl Client {
         Ok(if slot.address.center == log.center { channel } else { channel.select_mirror(log) })
     }
 
-    async fn fetch_trees(&self, log: LogId, slot: &ValidatorSlot) -> Result<Vec<Checkpoint>, ClientError> {
-        let receipts = expect_response!(self.connect_holder(log, slot).await?, Request::ListBranches { log }, Branches);
+    /// Returns the validator's key, and its trees unless it is of another center and has no full copy.
+    async fn fetch_trees(
+        &self,
+        log: LogId,
+        slot: &ValidatorSlot,
+    ) -> Result<(Ed25519PublicKey, Option<Vec<Checkpoint>>), ClientError> {
+        let channel = self.connect_holder(log, slot).await?;
+        let receipts = match channel.send_request(Request::ListBranches { log }).await {
+            Ok(Response::Branches(receipts)) => receipts,
+            Ok(_) => return Err(ClientError::from_invalid_answer("expected Branches")),
+            Err(ClientError::Refused(Refusal::NotFound)) if slot.address.center != log.center => {
+                return Ok((channel.key, None));
+            }
+            Err(error) => return Err(error),
+        };
         if receipts.len() > MAX_BRANCH_COUNT || receipts.iter().any(|receipt| receipt.checkpoint.log != log) {
             return Err(ClientError::from_invalid_answer("the receipts are too many or of another log"));
         }
@@ -223,7 +295,7 @@ impl Client {
             let verified = self.get_trust().verify_certificate(&CheckpointCertificate::Receipt(receipt))?;
             Ok(*verified.certificate.get_checkpoint())
         };
-        receipts.into_iter().map(verify_receipt).collect()
+        Ok((channel.key, Some(receipts.into_iter().map(verify_receipt).collect::<Result<_, ClientError>>()?)))
     }
 }
 

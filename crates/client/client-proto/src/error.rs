@@ -49,6 +49,8 @@ pub enum ClientError {
     /// The log's own validators may hold more.
     #[error("center {} is unreachable, and its mirrors have no further entries of {}", .0.center, .0)]
     MirrorEnded(LogId),
+    #[error("{} may hold more of {log}, and no quorum has answered there", format_centers(centers))]
+    HoldersUnread { log: LogId, centers: Vec<NodeId> },
     #[error("no validator of center {center} accepts a connection ({failures})")]
     Unreachable { center: NodeId, failures: String },
     #[error("center {0} is not in the registry, or the client has no address for it")]
@@ -86,6 +88,7 @@ impl ClientError {
             Self::Overloaded { .. }
                 | Self::Timeout { .. }
                 | Self::MirrorEnded(_)
+                | Self::HoldersUnread { .. }
                 | Self::Unreachable { .. }
                 | Self::Connection(_)
         )
@@ -103,6 +106,10 @@ impl ClientError {
     pub(crate) fn from_invalid_answer(reason: impl ToString) -> Self {
         Self::InvalidAnswer(reason.to_string())
     }
+}
+
+fn format_centers(centers: &[NodeId]) -> String {
+    Vec::from_iter(centers.iter().map(|center| format!("center {center}"))).join(" and ")
 }
 
 // `#[from]` would also make the refusal the source, and an error chain would print it twice.

@@ -16,6 +16,7 @@
 
 mod batch_proof;
 mod branch;
+mod branch_signatures;
 mod channel;
 mod client;
 mod command;
@@ -42,6 +43,7 @@ mod tree;
 mod trust;
 
 pub use branch::{BranchBatch, CertifiedTrees, LogBranch};
+pub use branch_signatures::SignedBranchBatch;
 pub use channel::Connection;
 pub use client::Client;
 pub use command::{AwaitedEvent, CommandFollower, CommandReport, CommandStage, Explanation, OrderOptions, UnreadLog};

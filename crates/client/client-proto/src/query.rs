@@ -101,7 +101,7 @@ impl<T> Tally<T> {
     }
 }
 
-fn count_voters<'a>(voters: &ValidatorSet, keys: impl Iterator<Item = &'a Ed25519PublicKey>) -> usize {
+pub(crate) fn count_voters<'a>(voters: &ValidatorSet, keys: impl Iterator<Item = &'a Ed25519PublicKey>) -> usize {
     keys.filter_map(|key| voters.find_validator(key)).collect::<BTreeSet<_>>().len()
 }
 

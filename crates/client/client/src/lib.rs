@@ -32,8 +32,10 @@
 mod driver;
 mod durable;
 mod handles;
+mod relog;
 mod state_file;
 
 pub use durable::*;
 pub use handles::{Client, Session, Submitter};
 pub use orbital_client_proto::*;
+pub use relog::{RelogError, RelogOmission, RelogReport};

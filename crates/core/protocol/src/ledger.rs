@@ -131,6 +131,8 @@ pub enum Request {
     ReadBranchEntries { tree: Checkpoint, start_index: u64, max_count: u32 },
     /// Answered by [`Response::WitnessedAnchors`]: those of the listed logs that exceed the listed sizes.
     GetWitnessedAnchors { known_sizes: Vec<(LogId, u64)> },
+    /// Answered by [`Response::BranchSubmissions`], from any branch that holds `tree`.
+    ReadBranchSubmissions { tree: Checkpoint, start_index: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -151,6 +153,16 @@ pub enum Response {
     Branches(Vec<Receipt>),
     BranchEntries(LeafRange),
     WitnessedAnchors(Vec<RootAnchor>),
+    BranchSubmissions(SubmissionRange),
+}
+
+/// Consecutive submissions of a tree that the client knows, from the one that holds the requested entry.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SubmissionRange {
+    /// Each with the time in its leaves. No proof covers the signatures.
+    pub submissions: Vec<(MissionTime, SignedSubmission)>,
+    /// Locates those of their leaves that lie in the tree.
+    pub proof: RangeProof,
 }
 
 /// Consecutive encoded `Leaf` values, and their proof in a tree that the client knows.

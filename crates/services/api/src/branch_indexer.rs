@@ -129,7 +129,7 @@ impl BranchIndexer {
         let trees = client.collect_certified_trees(self.log).await?;
         if compared_trees.as_ref() != Some(&trees) {
             let branches = client.find_branches(&trees).await;
-            let is_stalled = !trees.has_quorum || branches.iter().any(Result::is_err);
+            let is_stalled = trees.check_complete().is_err() || branches.iter().any(Result::is_err);
             let indexes =
                 branches.into_iter().flatten().map(|branch| self.open_index(branch)).collect::<Result<_, _>>()?;
             *self.known.lock() = KnownBranches { anchor: Some(trees.anchor), indexes, is_stalled };

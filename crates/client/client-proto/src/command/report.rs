@@ -90,7 +90,7 @@ impl Client {
         known.clone()
     }
 
-    async fn fetch_registry_history(&self, centers: &[NodeId]) -> Arc<RegistryHistory> {
+    pub(crate) async fn fetch_registry_history(&self, centers: &[NodeId]) -> Arc<RegistryHistory> {
         let known = self.update_registry_history(std::iter::empty());
         if known.is_complete() {
             return known;

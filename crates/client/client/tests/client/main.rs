@@ -7,5 +7,6 @@ mod finality;
 mod mirror_reports;
 mod mock;
 mod reads;
+mod relog;
 mod submissions;
 mod witnessed;

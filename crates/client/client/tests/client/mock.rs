@@ -10,6 +10,7 @@ use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_merkle::{PrefixProof, RangeProof};
 use orbital_net::ledger::{CertifiedTree, ClientMessage, CommittedRun, EntryBatch, Request, Response, ServerMessage};
 use orbital_net::{Connection, Endpoint, Frame, bind_listener};
+use orbital_protocol::ledger::{LeafRange, SubmissionRange};
 use orbital_protocol::*;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
@@ -42,6 +43,8 @@ pub struct MockValidator {
     pub branch: u8,
     /// The epoch of its key, and of the log that it appends to.
     pub epoch: u32,
+    /// Which copy of other centers' logs it serves as a mirror.
+    pub mirrored_branch: Option<u8>,
     pub behavior: Option<Behavior>,
     /// Evidence of a fork, and the last record that agreed with its branch.
     pub fork: Option<(Arc<ForkEvidence>, Arc<RecordProof>)>,
@@ -52,7 +55,7 @@ pub struct World {
     pub logs: BTreeMap<(LogId, u8), FillerLog>,
     pub validators: BTreeMap<(NodeId, u8), MockValidator>,
     /// By the location of the submission's first entry, and by branch.
-    signatures: BTreeMap<(EntryLocation, u8), Ed25519Signature>,
+    pub submissions: BTreeMap<(EntryLocation, u8), SignedSubmission>,
     /// What clients have reported, and to which center.
     pub evidence: Vec<(NodeId, ForkEvidence)>,
     pub connection_count: usize,
@@ -111,18 +114,21 @@ pub fn change_results(change_result: impl Fn(&mut Result<Response, Refusal>) + S
 
 impl MockFleet {
     pub fn start_fleet() -> Self {
+        Self::start_centers(&[CENTER, OTHER_CENTER])
+    }
+
+    pub fn start_centers(centers: &[NodeId]) -> Self {
         let world = Arc::<Mutex<World>>::default();
         let mut addresses = Vec::new();
         let mut servers = JoinSet::new();
         let head = Arc::new(FLEET.genesis.create_snapshot());
-        for (center, number) in
-            [CENTER, OTHER_CENTER].into_iter().flat_map(|center| (1..=7).map(move |number| (center, number)))
-        {
+        for (center, number) in centers.iter().flat_map(|&center| (1..=7).map(move |number| (center, number))) {
             let validator = MockValidator {
                 head: head.clone(),
                 witnessed_anchor: None,
                 branch: 0,
                 epoch: 0,
+                mirrored_branch: None,
                 behavior: None,
                 fork: None,
             };
@@ -253,13 +259,17 @@ impl World {
     fn answer_message(&mut self, center: NodeId, number: u8, message: &ClientMessage) -> Vec<ServerMessage> {
         let validator = self.validators[&(center, number)].clone();
         match message {
-            ClientMessage::Submit(SignedSubmission { submission, signature }) => {
-                self.commit_submission(&validator, submission, signature).unwrap_or_else(|refusal| {
+            ClientMessage::Submit(signed @ SignedSubmission { submission, .. }) => {
+                self.commit_submission(&validator, signed).unwrap_or_else(|refusal| {
                     vec![ServerMessage::Refused { log: submission.log, sequence: submission.sequence, refusal }]
                 })
             }
-            ClientMessage::MirrorRequest { id, .. } => {
-                vec![ServerMessage::Response { id: *id, result: Err(Refusal::NotFound) }]
+            ClientMessage::MirrorRequest { id, log, request } => {
+                let result = validator.mirrored_branch.ok_or(Refusal::NotFound).and_then(|branch| {
+                    let mirror = MockValidator { branch, epoch: log.epoch, ..validator };
+                    self.answer_request(log.center, &mirror, request).map_err(|_| Refusal::Unavailable)
+                });
+                vec![ServerMessage::Response { id: *id, result }]
             }
             ClientMessage::Request { id, request } => {
                 vec![ServerMessage::Response { id: *id, result: self.answer_request(center, &validator, request) }]
@@ -270,9 +280,9 @@ impl World {
     fn commit_submission(
         &mut self,
         validator: &MockValidator,
-        submission: &Submission,
-        signature: &Ed25519Signature,
+        signed: &SignedSubmission,
     ) -> Result<Vec<ServerMessage>, Refusal> {
+        let submission = &signed.submission;
         let Submission { log, client, sequence, .. } = *submission;
         if log.epoch != validator.epoch {
             return Err(Refusal::EpochClosed { current_log: LogId { epoch: validator.epoch, ..log } });
@@ -287,7 +297,7 @@ impl World {
                 return Err(Refusal::Invalid("wrong predecessor".into()));
             }
             let index = view.append_submission(MissionTime(view.get_size() + self.time_offset), submission);
-            self.signatures.insert((EntryLocation { log, index }, validator.branch), *signature);
+            self.submissions.insert((EntryLocation { log, index }, validator.branch), signed.clone());
         }
         let (first_index, Leaf { time, .. }) = find_submission(view, client, Some(sequence)).unwrap();
         let indexes = first_index..first_index + submission.entries.len() as u64;
@@ -315,7 +325,33 @@ impl World {
             let leaves = get_view(&log).list_leaves(start_index).filter(|(_, leaf)| leaf.entry.is_control());
             leaves.map(move |(index, _)| EntryLocation { log, index })
         };
+        let get_branch = |tree: &Checkpoint| {
+            let view = get_view(&tree.log);
+            let is_held = tree.size <= view.get_size() && Checkpoint::read(view, tree.log, tree.size).unwrap() == *tree;
+            is_held.then_some(view).ok_or(Refusal::NotFound)
+        };
         Ok(match request {
+            Request::ListBranches { log } => match certify_tree(validator, *log, get_view(log)).certificate {
+                CheckpointCertificate::Receipt(receipt) if receipt.checkpoint.size > 0 => {
+                    Response::Branches(vec![receipt])
+                }
+                _ => Response::Branches(Vec::new()),
+            },
+            Request::ReadBranchEntries { tree, start_index, .. } => {
+                let view = get_branch(tree)?;
+                let leaves = vec![codec::encode(&view.read_leaf(*start_index).unwrap())];
+                let proof = RangeProof::read(view, *start_index..start_index + 1, tree.size).unwrap();
+                Response::BranchEntries(LeafRange { leaves, proof })
+            }
+            Request::ReadBranchSubmissions { tree, start_index } => {
+                let view = get_branch(tree)?;
+                let leaf = view.read_leaf(*start_index).unwrap();
+                let index = start_index - u64::from(leaf.position);
+                let signed = self.submissions[&(EntryLocation { log: tree.log, index }, validator.branch)].clone();
+                let indexes = index..tree.size.min(index + signed.submission.entries.len() as u64);
+                let proof = RangeProof::read(view, indexes, tree.size).unwrap();
+                Response::BranchSubmissions(SubmissionRange { submissions: vec![(leaf.time, signed)], proof })
+            }
             Request::GetStatus => {
                 let log = LogId { center, epoch: validator.epoch };
                 Response::Status(ValidatorStatus { log, ..create_status(center) })
@@ -375,7 +411,7 @@ impl World {
             }
             Request::GetRevocations => Response::Revocations(Vec::new()),
             Request::GetSubmissionSignature(location) => Response::SubmissionSignature(
-                *self.signatures.get(&(*location, validator.branch)).ok_or(Refusal::Pending)?,
+                self.submissions.get(&(*location, validator.branch)).ok_or(Refusal::Pending)?.signature,
             ),
             Request::SignNote { .. } => unreachable!("no test of the mock asks for a note"),
             Request::ReportEvidence(evidence) => {

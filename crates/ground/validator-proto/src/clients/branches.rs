@@ -1,10 +1,11 @@
 //! Serves every branch that a log has here, whatever the root has made of it.
 
-use super::{Plan, answer_in_job, batches::read_leaves};
+use super::{Plan, answer_in_job, batches::read_leaves, tree::describe_storage_failure};
 use crate::storage::holds_checkpoint;
 use crate::{BranchReader, EpochView};
+use orbital_merkle::RangeProof;
 use orbital_protocol::Checkpoint;
-use orbital_protocol::ledger::{MAX_BRANCH_COUNT, Refusal, Response};
+use orbital_protocol::ledger::{MAX_BATCH_BYTES, MAX_BRANCH_COUNT, Refusal, Response, SubmissionRange};
 use std::sync::Arc;
 
 pub(super) fn list_receipts<Reader>(epoch: &EpochView<Reader>) -> Plan {
@@ -19,12 +20,39 @@ pub(super) fn read_branch_entries(
     start_index: u64,
     max_count: u32,
 ) -> Plan {
+    answer_from_branch(epoch, tree, start_index, move |reader| {
+        read_leaves(reader, start_index, max_count, tree.size).map(Response::BranchEntries)
+    })
+}
+
+pub(super) fn read_branch_submissions(
+    epoch: Arc<EpochView<impl BranchReader>>,
+    tree: Checkpoint,
+    start_index: u64,
+) -> Plan {
+    answer_from_branch(epoch, tree, start_index, move |reader| {
+        let mut records = reader.read_chunk_records(start_index, MAX_BATCH_BYTES).map_err(describe_storage_failure)?;
+        records.retain(|record| record.first_index < tree.size);
+        let (first, last) = records.first().zip(records.last()).ok_or(Refusal::NotFound)?;
+        let indexes = first.first_index..last.get_indexes().end.min(tree.size);
+        let proof = RangeProof::read(reader, indexes, tree.size).map_err(describe_storage_failure)?;
+        let submissions = records.into_iter().map(|record| (record.time, record.signed)).collect();
+        Ok(Response::BranchSubmissions(SubmissionRange { submissions, proof }))
+    })
+}
+
+fn answer_from_branch<Reader: BranchReader>(
+    epoch: Arc<EpochView<Reader>>,
+    tree: Checkpoint,
+    start_index: u64,
+    read_branch: impl FnOnce(&Reader) -> Result<Response, Refusal> + Send + 'static,
+) -> Plan {
     if start_index >= tree.size {
         return Err(Refusal::Invalid(format!("start_index {start_index} is not below size {}", tree.size)).into());
     }
     answer_in_job(move || {
         let mut branches = std::iter::once(&epoch.active_branch).chain(&epoch.orphaned_branches);
         let branch = branches.find(|branch| holds_checkpoint(&branch.reader, &tree)).ok_or(Refusal::NotFound)?;
-        read_leaves(&branch.reader, start_index, max_count, tree.size).map(Response::BranchEntries)
+        read_branch(&branch.reader)
     })
 }

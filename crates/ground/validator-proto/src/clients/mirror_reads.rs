@@ -45,6 +45,9 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ReadBranchEntries { tree, start_index, max_count } => {
                 branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
             }
+            Request::ReadBranchSubmissions { tree, start_index } => {
+                branches::read_branch_submissions(get_epoch(tree.log)?, tree, start_index)
+            }
             Request::FindCommand { command } => {
                 list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
                 self.locate_entries(list_logs(newest_log), IndexQuery::Command(command))

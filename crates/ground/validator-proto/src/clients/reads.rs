@@ -63,6 +63,9 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ReadBranchEntries { tree, start_index, max_count } => {
                 branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
             }
+            Request::ReadBranchSubmissions { tree, start_index } => {
+                branches::read_branch_submissions(get_epoch(tree.log)?, tree, start_index)
+            }
             Request::FindCommand { command } => self.find_command(command),
             Request::FindGovernance { log, skip_count } => {
                 self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
