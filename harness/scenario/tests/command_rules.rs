@@ -361,7 +361,7 @@ fn require_log_to_show_loss_of_unsent_outcome() {
         let mut history = History::new(None, Vec::new());
         history.execute_command(2.2);
         history.restore_disk(loss_hours, 1.0);
-        history.log_link(loss_hours, ChainEvent::Start { is_disk_current, disk_time: MissionTime::ZERO });
+        history.log_link(loss_hours, ChainEvent::Start { is_disk_current, disk_time: convert_hours(1.0) });
         kind.into_iter().for_each(|kind| history.log_outcome(4.0, kind));
         history.assert_violations(expected);
     }

@@ -33,7 +33,8 @@ pub enum ChainEvent {
     Start {
         /// Whether a monotonic counter has shown that the disk records every command that ran before this boot.
         is_disk_current: bool,
-        /// The earlier links hold every command that ran before this time, at which the disk was last written.
+        /// The earlier links hold every command that ran before this time, at which the disk was last written. It is
+        /// zero if the stop has interrupted a command, whose outcome then follows this link.
         disk_time: MissionTime,
     },
     /// Replaces the [`ChainHead`] of a satellite with too few ground passes. It names the oldest link that the satellite

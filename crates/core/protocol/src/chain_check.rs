@@ -100,7 +100,7 @@ pub enum UnprovenCause {
     Gap,
     /// See [`ChainReport::branches`].
     Branch,
-    /// The satellite restarted, and had no monotonic counter to show that its disk was current.
+    /// The satellite restarted during a command, or had no monotonic counter to show that its disk was current.
     Restart,
     /// The satellite lost its disk, with any links that it had not sent.
     NewIncarnation,
@@ -200,13 +200,15 @@ fn find_discontinuity(previous: Option<&ChainPoint>, point: &ChainPoint) -> Opti
         let is_first_ever = (point.incarnation, link_count) == (0, 0) && is_disk_current;
         return (!is_first_ever).then_some(UnprovenCause::BeforeFirstPoint);
     };
+    // The outcome of that command has the time of the restart, so no link shows when it ran.
+    let has_interrupted_command = matches!(point.kind, PointKind::Link { disk_time: MissionTime::ZERO, .. });
     if previous.incarnation != point.incarnation {
         Some(UnprovenCause::NewIncarnation)
     } else if previous.link_count < link_count {
         Some(UnprovenCause::Gap)
     } else if (previous.link_count, previous.hash) != (link_count, hash) {
         Some(UnprovenCause::Branch)
-    } else if previous.boot != point.boot && !is_disk_current {
+    } else if previous.boot != point.boot && (!is_disk_current || has_interrupted_command) {
         Some(UnprovenCause::Restart)
     } else {
         None

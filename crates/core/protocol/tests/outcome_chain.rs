@@ -105,9 +105,13 @@ fn begin_the_period_of_a_restart_at_the_last_write_of_its_disk() {
 }
 
 #[test]
-fn accept_a_restart_with_a_monotonic_counter() {
-    let chain = append_boot(&append_boot(&[], 1, true, &[20, 30]), 2, true, &[60]);
-    assert!(check_links(&chain, &[create_head(&chain[2], 100)]).is_complete());
+fn accept_a_restart_with_a_monotonic_counter_unless_it_has_interrupted_a_command() {
+    for (disk_time, expected) in [(35, vec![]), (0, vec![(30, 60, Restart)])] {
+        let mut chain = append_boot(&append_boot(&[], 1, true, &[20, 30]), 2, true, &[60]);
+        chain[2].event = ChainEvent::Start { is_disk_current: true, disk_time: MissionTime(disk_time) };
+        let report = check_links(&chain, &[create_head(&chain[2], 100)]);
+        assert_eq!((report.is_complete(), list_periods(&report)), (expected.is_empty(), expected));
+    }
 }
 
 #[test]

@@ -389,3 +389,18 @@ fn log_outcome_at_the_issuing_center_although_another_delivered_a_copy_first() {
     fleet.ground.release_bundle(copy);
     fleet.run_until(12, |fleet| list_final_centers(fleet, order.compute_id()) == CENTERS.into());
 }
+
+#[test]
+fn report_unproven_period_only_for_restart_that_interrupts_a_command() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(2 * HOUR_MS);
+    fleet.start_node(TARGET);
+    fleet.run_for(2 * HOUR_MS);
+    fleet.crash_after_execution = Some(TARGET);
+    let command = submit_routine(&mut fleet);
+    fleet.wait_for_outcome(TARGET, command, Failed);
+    fleet.run_for(4 * HOUR_MS);
+    let periods = check_logged_chain(&fleet).unproven_periods;
+    let [UnprovenPeriod { from, until, cause: UnprovenCause::Restart }] = periods[..] else { panic!("{periods:?}") };
+    assert!((from..=until).contains(&fleet.flight.executions[0].time));
+}
