@@ -66,6 +66,7 @@ impl FlightSoftware for TestSoftware {
 struct Run {
     /// The terminal outcome.
     outcome: Option<OutcomeKind>,
+    outcome_time: MissionTime,
     was_held: bool,
     error: Option<String>,
     datagram_count: usize,
@@ -177,7 +178,10 @@ impl Fixture {
                         let order = self.order.create_confirmation([0; 16], *boot.wait(), CommandClass::Routine);
                         self.submit_order(&mut gateway, clock.get_time(), order);
                     }
-                    Some(kind) if kind.is_terminal() => run.outcome = Some(kind),
+                    Some(kind) if kind.is_terminal() => {
+                        run.outcome = Some(kind);
+                        run.outcome_time = outcome.unwrap().time;
+                    }
                     _ => {}
                 }
             }
@@ -276,6 +280,26 @@ fn execute_nothing_that_full_disk_has_delayed_past_its_tolerance() {
         false
     });
     assert_eq!((run.error, run.outcome, fixture.count_executions()), (None, Some(OutcomeKind::Missed), 0));
+}
+
+#[test]
+fn date_run_that_full_disk_has_delayed_by_its_dispatch() {
+    let mut fixture = Fixture::new(0);
+    let clock = fixture.read_config().node.read_clock().unwrap();
+    fixture.order.not_before = clock.get_time().add_ms(100_000);
+    let full_period = MissionTime(fixture.order.not_before.0 - 20_000)..fixture.order.not_before.add_ms(40_000);
+    let mut last_idle_time = MissionTime::ZERO;
+    let run = fixture.run_pass(|_| {
+        let now = clock.get_time();
+        fixture.disk.set_free_bytes(full_period.contains(&now).then_some(0));
+        if full_period.contains(&now) && fixture.count_executions() == 0 {
+            last_idle_time = now;
+        }
+        false
+    });
+    let execution_time = read_executions(&fixture.read_config().node.log_directory).unwrap()[0].time;
+    assert_eq!((run.outcome, run.outcome_time), (Some(OutcomeKind::Executed), execution_time));
+    assert!(execution_time >= last_idle_time, "execution_time {execution_time}, last_idle_time {last_idle_time}");
 }
 
 #[test]

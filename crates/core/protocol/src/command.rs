@@ -249,7 +249,12 @@ impl CommandBundle {
                 return Err(CommandError::NotRootFinal);
             }
             CommandFinality::GroundFinal(receipt) => {
-                let validators = state.get_active_validators(checkpoint.log);
+                // Retired validators must not release a command. A cancellation only stops one, on the authority of its
+                // signers, and must stay valid for as long as the root-final proof of its command does.
+                let validators = match self.get_command()?.order.action {
+                    CommandAction::Cancel { .. } => state.registry.get_validators(checkpoint.log),
+                    _ => state.get_active_validators(checkpoint.log),
+                };
                 receipt
                     .verify(verifier.get_context(), validators.ok_or(CommandError::EpochNotOpen(checkpoint.log))?)?;
             }

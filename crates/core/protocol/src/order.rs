@@ -231,6 +231,11 @@ impl CommandOrder {
         self.execute_at.map_or(self.not_after, |time| time.add_ms(tolerance_ms).min(self.not_after))
     }
 
+    /// Returns whether the order depends on no time inside its window and on no other command.
+    pub fn is_unconditional(&self) -> bool {
+        self.execute_at.is_none() && self.predecessor.is_none()
+    }
+
     /// Returns the order that cancels this one. It has the same window, but the gate applies it on arrival.
     ///
     /// See [`SignedCommand::may_cancel`] for who must sign it.

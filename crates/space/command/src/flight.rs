@@ -10,7 +10,7 @@ pub struct Execution {
     pub order: CommandOrder,
     /// For a software load, the image. It matches the digest in `order`.
     pub image: Option<Vec<u8>>,
-    /// When the gate released the command.
+    /// When the flight software is given the command.
     pub time: MissionTime,
     /// How long after `time` the command may still start.
     pub max_delay_ms: u64,

@@ -14,7 +14,7 @@ use orbital_root::Replica;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The courier's records are written at the end of a pass, or this long after the last write.
+/// The courier's records are written at the end of a pass, when a held command is cancelled, or this long after the last write.
 const COURIER_WRITE_INTERVAL_MS: u64 = 600_000;
 const COURIER_RECORD_VERSION: u8 = 2;
 
@@ -284,7 +284,8 @@ impl Relay {
     }
 
     pub fn take_courier_writes(&mut self, now: MissionTime) -> Vec<Write> {
-        if self.last_courier_write.is_some_and(|time| (time..time.add_ms(COURIER_WRITE_INTERVAL_MS)).contains(&now)) {
+        let is_recent = |time: MissionTime| (time..time.add_ms(COURIER_WRITE_INTERVAL_MS)).contains(&now);
+        if self.last_courier_write.is_some_and(is_recent) && !self.protocols.courier.has_unsaved_cancellation() {
             return Vec::new();
         }
         self.last_courier_write = Some(now);

@@ -46,6 +46,7 @@ pub trait SatelliteMachine: RadioNode {
     /// Runs the timers that are due and returns the effects of all input so far.
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects;
 
+    /// `now` and the last [`Self::handle_uptime`] give the time of the dispatch, which becomes that of the outcome.
     fn handle_execution_result(&mut self, now: MissionTime, command: CommandId, result: ExecutionResult);
 }
 
@@ -169,12 +170,17 @@ impl SatelliteNode {
         provide_gate_inputs(&self.relay, revision, &self.past_executions, |inputs| self.gate.poll_request(inputs))
     }
 
-    /// A command stays in the courier while the outcome chain has no capacity for it.
+    /// A command stays in the courier while the outcome chain has no capacity for it, or while the gate could not be given
+    /// its cancellation.
     fn admit_bundles(&mut self, revision: InputRevision) {
         let satellite = self.relay.get_setup().node;
-        let new_bundles = self.relay.get_courier().list_bundles().filter(|(command, bundle)| {
-            let is_new =
-                |signed: &SignedCommand| signed.order.satellite == satellite && self.gate.is_new_copy(command, signed);
+        let courier = self.relay.get_courier();
+        let new_bundles = courier.list_bundles().filter(|(command, bundle)| {
+            let is_new = |signed: &SignedCommand| {
+                signed.order.satellite == satellite
+                    && self.gate.is_new_copy(command, signed)
+                    && !courier.has_only_unstored_cancellation(**command, signed)
+            };
             bundle.get_command().is_ok_and(is_new)
         });
         let mut new_bundles: Vec<_> = new_bundles.map(|(command, bundle)| (*command, bundle.clone())).collect();
@@ -183,7 +189,10 @@ impl SatelliteNode {
             |bundle: &CommandBundle| bundle.get_command().is_ok_and(|signed| signed.order.action.is_control());
         new_bundles.sort_by_key(|(_, bundle)| (is_control(bundle), bundle.leaf.time, bundle.index));
         for (command, bundle) in new_bundles {
-            if !self.relay.get_courier_mut().has_chain_capacity(&command) {
+            let is_exempt = |inputs: &GateInputs| self.gate.is_exempt_from_limits(inputs, &bundle);
+            if !self.relay.get_courier_mut().has_chain_capacity(&command)
+                && !provide_gate_inputs(&self.relay, revision, &self.past_executions, is_exempt)
+            {
                 tracing::debug!(%command, "postponed a command until earlier outcomes are root-final");
                 continue;
             }
@@ -223,6 +232,8 @@ fn provide_gate_inputs<T>(
         past_executions,
         read_image: &|image| courier.read_blob(image),
         list_void_copies: &|command| courier.list_void_copies(command),
+        list_command_copies: &|command| courier.list_command_copies(command).cloned().collect(),
+        has_cancellation: &|command, signed| courier.has_cancellation(command, signed),
     })
 }
 
@@ -268,7 +279,8 @@ impl SatelliteMachine for SatelliteNode {
         SatelliteEffects { is_counter_increment_due, writes, transmits, request, events }
     }
 
-    fn handle_execution_result(&mut self, _now: MissionTime, command: CommandId, result: ExecutionResult) {
+    fn handle_execution_result(&mut self, now: MissionTime, command: CommandId, result: ExecutionResult) {
+        self.update_gate_clock(now);
         self.gate.handle_result(command, result);
     }
 }

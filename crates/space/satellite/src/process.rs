@@ -69,9 +69,11 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
     pub fn run_iteration(&mut self) -> anyhow::Result<()> {
         let poll_instant = Instant::now();
-        self.node.handle_uptime(self.uptime.get_uptime_ms());
+        let poll_uptime_ms = self.uptime.get_uptime_ms();
+        let poll_time = self.host.clock.get_time();
+        self.node.handle_uptime(poll_uptime_ms);
         let SatelliteEffects { is_counter_increment_due, mut writes, transmits, request, events } =
-            self.node.poll_effects(self.host.clock.get_time());
+            self.node.poll_effects(poll_time);
         if is_counter_increment_due {
             self.host.commit_effects(std::mem::take(&mut writes), Vec::new(), &[])?;
             self.increment_counter().context("cannot increment the monotonic counter")?;
@@ -84,14 +86,23 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
             }
         }
         if let Some(request) = request {
+            // A full or slow disk can delay the write for hours.
+            let mut delay_ms = self.uptime.get_uptime_ms().saturating_sub(poll_uptime_ms);
             let (command, result) = match request {
-                // A full or slow disk can delay the write for hours.
                 ExecutionRequest::Run(execution) if self.is_late(poll_instant.elapsed(), execution.max_delay_ms) => {
                     (execution.command, ExecutionResult::Missed)
                 }
+                ExecutionRequest::Run(mut execution) => {
+                    // A write within MIN_WRITE_TIMEOUT counts as on time.
+                    delay_ms = delay_ms.min(execution.max_delay_ms);
+                    execution.time = execution.time.add_ms(delay_ms);
+                    execution.max_delay_ms -= delay_ms;
+                    ExecutionRequest::Run(execution).dispatch_request(&mut self.flight_software)
+                }
                 request => request.dispatch_request(&mut self.flight_software),
             };
-            self.node.handle_execution_result(self.host.clock.get_time(), command, result);
+            self.node.handle_uptime(poll_uptime_ms + delay_ms);
+            self.node.handle_execution_result(poll_time.add_ms(delay_ms), command, result);
         }
         for packet in self.host.wait_for_inputs(self.node.get_deadline()) {
             dispatch_packet(&mut self.node, self.host.clock.get_time(), packet);

@@ -1,8 +1,7 @@
-//! The first message of a pass, and which commands the courier withholds because they are cancelled.
+//! The first message of a pass.
 
 use super::bundles::HeldBundle;
 use super::{Courier, Tag};
-use crate::gate::get_command;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,6 +110,17 @@ impl Courier {
                 cancelled.entry(command).or_default().insert((!is_valid).then_some(held.copy_tag));
             }
         }
+        for (command, copy_tag, signed) in self.unstored_cancellations.list_cancellations() {
+            if signed.order.satellite == target {
+                let is_valid = match self.list_command_copies(command).next() {
+                    Some(copy) => self.has_only_unstored_cancellation(command, copy),
+                    None => copy_tag == Tag::from_order(&signed.order),
+                };
+                if is_valid {
+                    cancelled.entry(command).or_default().insert(None);
+                }
+            }
+        }
         // The target's disk may be older than a cancellation that it has applied.
         for outcome in self.list_outcomes(target).filter(|outcome| outcome.kind == OutcomeKind::Cancelled) {
             cancelled.entry(outcome.command).or_default().insert(None);
@@ -134,23 +144,5 @@ impl Courier {
                 && self.find_kind(target, *command).is_some_and(|kind| !kind.is_terminal())
         });
         ranked.into_iter().map(|(_, command)| command).chain(accepted)
-    }
-
-    /// Lists the commands that must not be sent, because they could overtake a valid cancellation. A command follows its
-    /// cancellation once `has_target_received` holds for the cancellation's tag or the target has accepted it, since the
-    /// gate may need the command to judge the cancellation.
-    pub(super) fn list_withheld_commands(
-        &self,
-        has_target_received: impl Fn(NodeId, Tag) -> bool,
-    ) -> BTreeSet<CommandId> {
-        let withheld = self.bundles.list_entries().filter_map(|(id, held)| {
-            let order = held.get_order();
-            let command = order.compute_cancelled_id()?;
-            let is_unconditional = order.execute_at.is_none() && order.predecessor.is_none();
-            let is_on_board = has_target_received(order.satellite, held.copy_tag)
-                || self.find_copy_kind(*id, get_command(&held.bundle)).is_some();
-            (is_unconditional && !is_on_board && !self.lacks_authority(held)).then_some(command)
-        });
-        withheld.collect()
     }
 }

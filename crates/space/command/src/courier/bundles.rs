@@ -4,7 +4,7 @@ use super::{Share, Tag};
 use crate::gate::get_order;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// A bundle has at most 4 KiB of packet, 2 KiB of path and a certificate over 1024 blocks.
@@ -34,6 +34,9 @@ pub struct HeldBundle {
     pub size: usize,
     pub received_at: MissionTime,
     pub is_expiry_reported: bool,
+    /// See [`super::Courier::attach_control_orders`].
+    #[borsh(skip)]
+    pub is_attached: bool,
 }
 
 impl HeldBundle {
@@ -60,16 +63,20 @@ impl HeldBundle {
 /// Bundles that share a quota: the operator, the priority, and whether this node is the target.
 type Group = (PrincipalId, Priority, bool);
 
+/// A command and [`HeldBundle::copy_tag`].
+pub type BundleKey = (CommandId, Tag);
+
 pub struct BundleStore {
     node: NodeId,
     max_bytes: usize,
-    /// By [`HeldBundle::copy_tag`].
-    bundles: BTreeMap<(CommandId, Tag), HeldBundle>,
+    bundles: BTreeMap<BundleKey, HeldBundle>,
+    /// The keys of the cancellations and confirmations, by the command that they name.
+    control_keys: BTreeMap<CommandId, BTreeSet<BundleKey>>,
 }
 
 impl BundleStore {
     pub fn new(node: NodeId, max_bytes: usize) -> Self {
-        Self { node, max_bytes, bundles: BTreeMap::new() }
+        Self { node, max_bytes, bundles: BTreeMap::new(), control_keys: BTreeMap::new() }
     }
 
     /// Returns whether a held command loads `image` on `target`.
@@ -118,38 +125,66 @@ impl BundleStore {
         })
     }
 
-    /// Returns whether `held` was stored. A full store evicts from its largest group, unless that is the group of `held`.
-    pub fn insert_bundle(&mut self, command: CommandId, held: HeldBundle) -> bool {
-        let group = self.get_group(&held);
-        loop {
-            let mut group_sizes = BTreeMap::from([(group, held.size)]);
-            for other in self.bundles.values() {
-                *group_sizes.entry(self.get_group(other)).or_default() += other.size;
-            }
-            if group_sizes[&group] > self.max_bytes / GROUP_SHARE_DIVISOR {
-                return false;
-            }
-            if group_sizes.values().sum::<usize>() <= self.max_bytes {
-                self.bundles.insert((command, held.copy_tag), held);
-                return true;
-            }
-            let largest_group = group_sizes.into_iter().max_by_key(|(_, size)| *size).map(|(group, _)| group);
-            let evictable = (self.bundles.iter())
-                .filter(|(_, other)| largest_group != Some(group) && largest_group == Some(self.get_group(other)));
-            let Some((&evicted, _)) = evictable.max_by_key(|(_, other)| other.received_at) else { return false };
-            self.bundles.remove(&evicted);
+    /// Lists the cancellations and confirmations of `command`, each with its own identifier.
+    pub fn list_control_orders(&self, command: CommandId) -> impl Iterator<Item = (CommandId, &HeldBundle)> {
+        self.control_keys.get(&command).into_iter().flatten().map(|key| (key.0, &self.bundles[key]))
+    }
+
+    /// Lists the commands that a held cancellation or confirmation names.
+    pub fn list_control_targets(&self) -> Vec<CommandId> {
+        self.control_keys.keys().copied().collect()
+    }
+
+    /// Marks exactly those of the cancellations and confirmations of `command` as attached that have one of the `keys`.
+    pub fn set_attached_orders(&mut self, command: CommandId, keys: &BTreeSet<BundleKey>) {
+        for key in self.control_keys.get(&command).into_iter().flatten() {
+            self.bundles.get_mut(key).expect("control_keys names only held bundles").is_attached = keys.contains(key);
         }
     }
 
-    pub fn remove_bundle(&mut self, command: CommandId, copy_tag: Tag) {
-        self.bundles.remove(&(command, copy_tag));
+    /// Stores `held`, and replaces any bundle with the same key. The caller enforces the limits.
+    pub fn insert_bundle(&mut self, command: CommandId, held: HeldBundle) {
+        if let Some(target) = held.get_order().compute_target_id() {
+            self.control_keys.entry(target).or_default().insert((command, held.copy_tag));
+        }
+        self.bundles.insert((command, held.copy_tag), held);
     }
 
-    /// Returns whether anything was removed.
-    pub fn retain_bundles(&mut self, mut is_kept: impl FnMut(&CommandId, &HeldBundle) -> bool) -> bool {
-        let previous_count = self.bundles.len();
-        self.bundles.retain(|(command, _), held| is_kept(command, held));
-        self.bundles.len() < previous_count
+    /// Lists the group that must shrink for the bundle with `new_key`: its own if that exceeds its share, or else the largest
+    /// one if the store exceeds its limit. Attached orders count toward neither.
+    pub fn list_overflowing_group(&self, new_key: BundleKey) -> Option<Vec<(CommandId, &HeldBundle)>> {
+        let new_group = self.get_group(self.bundles.get(&new_key).filter(|held| !held.is_attached)?);
+        let charged = || self.bundles.iter().filter(|(_, held)| !held.is_attached);
+        let mut group_sizes = BTreeMap::<Group, usize>::new();
+        charged().for_each(|(_, held)| *group_sizes.entry(self.get_group(held)).or_default() += held.size);
+        let group = if group_sizes[&new_group] > self.max_bytes / GROUP_SHARE_DIVISOR {
+            new_group
+        } else if group_sizes.values().sum::<usize>() > self.max_bytes {
+            group_sizes.into_iter().max_by_key(|(_, size)| *size)?.0
+        } else {
+            return None;
+        };
+        Some(charged().filter(|(_, held)| self.get_group(held) == group).map(|(key, held)| (key.0, held)).collect())
+    }
+
+    pub fn remove_bundle(&mut self, command: CommandId, copy_tag: Tag) -> Option<HeldBundle> {
+        let held = self.bundles.remove(&(command, copy_tag))?;
+        if let Some(target) = held.get_order().compute_target_id()
+            && let Some(keys) = self.control_keys.get_mut(&target)
+        {
+            keys.remove(&(command, copy_tag));
+            if keys.is_empty() {
+                self.control_keys.remove(&target);
+            }
+        }
+        Some(held)
+    }
+
+    /// Returns the bundles that were removed.
+    pub fn retain_bundles(&mut self, mut is_kept: impl FnMut(&CommandId, &HeldBundle) -> bool) -> Vec<HeldBundle> {
+        let removed = self.bundles.iter().filter(|((command, _), held)| !is_kept(command, held));
+        let keys = Vec::from_iter(removed.map(|(key, _)| *key));
+        keys.into_iter().filter_map(|(command, copy_tag)| self.remove_bundle(command, copy_tag)).collect()
     }
 
     fn get_group(&self, held: &HeldBundle) -> Group {

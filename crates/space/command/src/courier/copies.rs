@@ -4,7 +4,7 @@
 //! can void one copy of a command and leave another valid. Each set of signers therefore has its own tag, so that no
 //! copy displaces another in a store or an inventory.
 
-use super::bundles::HeldBundle;
+use super::bundles::{HeldBundle, Priority};
 use super::{Courier, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
@@ -28,24 +28,26 @@ impl Courier {
         self.bundles.list_copies(command).find(|held| get_command(&held.bundle) == signed)
     }
 
-    /// Lists the tags of the held cancellations of `command` whose signers have no authority over it.
-    pub fn list_void_copies(&self, command: CommandId) -> Vec<Tag> {
-        let copies =
-            self.bundles.list_bundles().filter(|held| held.get_order().compute_cancelled_id() == Some(command));
-        copies.filter(|held| self.lacks_authority(held)).map(|held| held.copy_tag).collect()
+    /// Lists the held copies of `command`.
+    pub fn list_command_copies(&self, command: CommandId) -> impl Iterator<Item = &SignedCommand> {
+        self.bundles.list_copies(command).map(|held| get_command(&held.bundle))
     }
 
-    /// Returns whether `held` names a command that is here and shows that the signers of `held` have no authority.
+    /// Lists the tags of the held cancellations of `command` whose signers have no authority over it.
+    pub fn list_void_copies(&self, command: CommandId) -> Vec<Tag> {
+        let copies = self.bundles.list_control_orders(command).map(|(_, held)| held);
+        let cancellations = copies.filter(|held| held.priority == Priority::Cancellation);
+        cancellations.filter(|held| self.lacks_authority(held)).map(|held| held.copy_tag).collect()
+    }
+
+    /// Returns whether `held` names a command that is here, and has authority over none of its copies.
     pub(super) fn lacks_authority(&self, held: &HeldBundle) -> bool {
-        let target = held.get_order().compute_target_id().and_then(|target| self.bundles.find_bundle(target));
-        target.is_some_and(|target| {
-            let context = self.config.verifier.get_context();
-            !get_command(&held.bundle).has_authority_over(
-                Some(get_command(&target.bundle)),
-                context,
-                &self.root.registry,
-            )
-        })
+        let Some(target) = held.get_order().compute_target_id() else { return false };
+        let mut copies = self.list_command_copies(target).peekable();
+        let context = self.config.verifier.get_context();
+        copies.peek().is_some()
+            && !copies
+                .any(|copy| get_command(&held.bundle).has_authority_over(Some(copy), context, &self.root.registry))
     }
 
     /// Like [`Self::find_kind`], but the acceptance of a cancellation or confirmation counts only for the accepted copy.

@@ -10,8 +10,16 @@ use std::sync::Arc;
 /// Per peer and maintenance interval. Further bundles, reports and proofs from the peer are dropped unverified.
 const MAX_FAILURE_COUNT: u32 = 32;
 
+/// Failures of cancellations are counted apart, so that no other data of a peer makes this node drop them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FailureKind {
+    Cancellation,
+    Other,
+}
+
 impl Courier {
-    /// Verifies and stores a bundle. One that is already held, retired or long expired is ignored.
+    /// Verifies and stores a bundle. One that is retired, long expired, or already held with a proof that is as durable, is
+    /// ignored.
     pub fn insert_bundle(
         &mut self,
         now: MissionTime,
@@ -23,7 +31,10 @@ impl Courier {
         let command = order.compute_id();
         // The target's gate judges expiry itself, since the clock may be wrong.
         let is_expired = order.satellite != self.config.node && is_past_grace(now, order);
-        if self.find_equivalent_copy(command, signed).is_some() || is_expired || self.is_retired(command, signed) {
+        let is_redundant = |held: &HeldBundle| self.rank_finality(&bundle) <= self.rank_finality(&held.bundle);
+        let known = self.find_equivalent_copy(command, signed);
+        let is_known = known.is_some();
+        if known.is_some_and(is_redundant) || is_expired || self.is_retired(command, signed) {
             return Ok(());
         }
         let size = codec::get_encoded_size(&*bundle);
@@ -36,36 +47,46 @@ impl Courier {
             (Ok(CommandClass::Routine), _) => Priority::Routine,
             (Err(error), _) => {
                 self.invalid_count += 1;
+                // The signatures are valid, and the proof may need an epoch or a committee that this node has not seen.
+                if !is_known && matches!(error, CommandError::EpochNotOpen(_) | CommandError::Proof(_)) {
+                    self.record_unstored_cancellation(signed);
+                }
                 self.deferred.defer_bundle(source, size, bundle);
                 return Err(error.into());
             }
         };
         let operator = signed.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
-        let tag = Tag::from_order(order);
         let copy_tag = self.compute_copy_tag(signed);
-        if self.bundles.list_copies(command).any(|held| held.copy_tag == copy_tag) {
+        let replaced = self.bundles.list_copies(command).find(|held| held.copy_tag == copy_tag);
+        if replaced.is_some_and(is_redundant) {
             return Ok(());
+        }
+        let held = HeldBundle {
+            bundle: bundle.clone(),
+            tag: Tag::from_order(order),
+            copy_tag,
+            operator,
+            priority,
+            size,
+            received_at: replaced.map_or(now, |held| held.received_at),
+            is_expiry_reported: replaced.is_some_and(|held| held.is_expiry_reported),
+            is_attached: replaced.is_some_and(|held| held.is_attached),
+        };
+        if replaced.is_some() {
+            self.reset_peer_knowledge(&held);
         }
         if let CommandFinality::GroundFinal(receipt) = &bundle.finality {
             self.events.push_back(Event::Receipt(receipt.clone()));
         }
-        let held =
-            HeldBundle { bundle, tag, copy_tag, operator, priority, size, received_at: now, is_expiry_reported: false };
-        let previous_count = self.bundles.count_bundles();
-        let is_stored = self.bundles.insert_bundle(command, held);
-        if self.bundles.count_bundles() <= previous_count {
-            self.commands_at_overflow = Some(self.bundles.list_entries().map(|(command, _)| *command).collect());
-        }
-        if !is_stored {
-            return Err(BundleError::QuotaExceeded);
-        }
-        self.update_needed_blobs(now);
-        self.record_change();
-        Ok(())
+        self.store_bundle(now, command, held)
     }
 
     pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
-        if self.has_exhausted_failures(peer) {
+        let kind = match bundle.get_command().map(|signed| &signed.order.action) {
+            Ok(CommandAction::Cancel { .. }) => FailureKind::Cancellation,
+            _ => FailureKind::Other,
+        };
+        if self.has_exhausted_failures_of_kind(peer, kind) {
             return;
         }
         let bundle = Arc::new(bundle);
@@ -78,16 +99,49 @@ impl Courier {
                 }
             }
             Err(BundleError::QuotaExceeded) => {}
-            Err(error) => self.record_failure(peer, &error),
+            Err(error) => self.record_failure_of_kind(peer, kind, &error),
         }
     }
 
     pub(super) fn has_exhausted_failures(&self, peer: NodeId) -> bool {
-        self.failure_counts.get(&peer).is_some_and(|count| *count >= MAX_FAILURE_COUNT)
+        self.has_exhausted_failures_of_kind(peer, FailureKind::Other)
     }
 
     pub(super) fn record_failure(&mut self, peer: NodeId, error: &dyn std::error::Error) {
+        self.record_failure_of_kind(peer, FailureKind::Other, error);
+    }
+
+    fn store_bundle(&mut self, now: MissionTime, command: CommandId, held: HeldBundle) -> Result<(), BundleError> {
+        let copy_tag = held.copy_tag;
+        let target = held.get_order().compute_target_id();
+        self.bundles.insert_bundle(command, held);
+        if let Some(target) = target {
+            self.unstored_cancellations.remove_cancellation(target, copy_tag);
+        }
+        let subject = target.unwrap_or(command);
+        self.attach_control_orders(subject);
+        if !self.enforce_store_limits(now, (command, copy_tag)) {
+            self.attach_control_orders(subject);
+            return Err(BundleError::QuotaExceeded);
+        }
+        self.record_cancellation(subject);
+        self.update_needed_blobs(now);
+        self.record_change();
+        Ok(())
+    }
+
+    /// A root-final proof lasts for ever, and a receipt until the end of its epoch.
+    fn rank_finality(&self, bundle: &CommandBundle) -> (bool, bool) {
+        let is_root_final = matches!(bundle.finality, CommandFinality::RootFinal(_));
+        (is_root_final, !is_root_final && self.root.get_active_validators(bundle.get_checkpoint().log).is_some())
+    }
+
+    fn has_exhausted_failures_of_kind(&self, peer: NodeId, kind: FailureKind) -> bool {
+        self.failure_counts.get(&(peer, kind)).is_some_and(|count| *count >= MAX_FAILURE_COUNT)
+    }
+
+    fn record_failure_of_kind(&mut self, peer: NodeId, kind: FailureKind, error: &dyn std::error::Error) {
         tracing::debug!(%peer, %error, "rejected courier data");
-        *self.failure_counts.entry(peer).or_default() += 1;
+        *self.failure_counts.entry((peer, kind)).or_default() += 1;
     }
 }

@@ -9,8 +9,10 @@ mod backoff;
 mod blobs;
 mod briefing;
 mod bundles;
+mod cancellations;
 mod chain;
 mod copies;
+mod eviction;
 mod exchange;
 mod intake;
 mod message;
@@ -35,11 +37,14 @@ pub use session::{SessionKind, Urgency};
 pub use shares::{Share, ShareUsage, interleave_shares};
 pub use state::{CourierState, CourierStateV1};
 
+use crate::gate::get_command;
 use crate::{Blob, HOUR_MS};
 use backoff::PassHistory;
 use blobs::BlobStore;
 use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES};
+use cancellations::UnstoredCancellations;
 use chain::OutcomeChain;
+use intake::FailureKind;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use report_store::ReportStore;
@@ -61,13 +66,21 @@ const REQUEST_WINDOW_SIZE: usize = 32;
 /// The bounds on what a node stores.
 struct Limits {
     bundle_bytes: usize,
+    /// Per operator; see [`UnstoredCancellations`].
+    unstored_cancellation_count: usize,
     blob_bytes: u64,
     /// A satellite cannot replace a damaged image before its next pass, so it stores each complete blob twice.
     has_blob_backups: bool,
 }
 
-const SATELLITE_LIMITS: Limits = Limits { bundle_bytes: 2 << 20, blob_bytes: 16 << 20, has_blob_backups: true };
-const GATEWAY_LIMITS: Limits = Limits { bundle_bytes: 8 << 20, blob_bytes: 256 << 20, has_blob_backups: false };
+const SATELLITE_LIMITS: Limits =
+    Limits { bundle_bytes: 2 << 20, unstored_cancellation_count: 4096, blob_bytes: 16 << 20, has_blob_backups: true };
+const GATEWAY_LIMITS: Limits = Limits {
+    bundle_bytes: 8 << 20,
+    unstored_cancellation_count: 65_536,
+    blob_bytes: 256 << 20,
+    has_blob_backups: false,
+};
 
 pub struct CourierConfig {
     pub node: NodeId,
@@ -123,6 +136,10 @@ pub struct Courier {
     root: Arc<RootState>,
     bundles: BundleStore,
     deferred: DeferredBundles,
+    unstored_cancellations: UnstoredCancellations,
+    /// A held command has an unstored cancellation, which the node has not requested again yet.
+    lacks_cancellation: bool,
+    has_unsaved_cancellation: bool,
     reports: BTreeMap<StoreId, ReportStore>,
     /// Only a satellite has a chain.
     chain: Option<OutcomeChain>,
@@ -139,7 +156,7 @@ pub struct Courier {
     blind_cursors: BTreeMap<(NodeId, BlobId), u32>,
     /// Per target and image, the number of chunks that were not sent when their last two-way pass ended.
     unsent_chunk_counts: BTreeMap<(NodeId, BlobId), u32>,
-    failure_counts: BTreeMap<NodeId, u32>,
+    failure_counts: BTreeMap<(NodeId, FailureKind), u32>,
     invalid_count: u64,
     events: VecDeque<Event>,
     /// Increases whenever a session may have something new to send.
@@ -164,6 +181,9 @@ impl Courier {
             root,
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             deferred: DeferredBundles::default(),
+            unstored_cancellations: UnstoredCancellations::new(limits.unstored_cancellation_count),
+            lacks_cancellation: false,
+            has_unsaved_cancellation: false,
             reports: stored.reports,
             chain: None,
             chain_statuses: OnceLock::new(),
@@ -192,8 +212,8 @@ impl Courier {
                 courier.bundles.insert_bundle(command.order.compute_id(), HeldBundle { tag, copy_tag, ..held });
             }
         }
-        courier.verify_bundles();
         courier.verify_reports();
+        courier.verify_bundles();
         courier.update_needed_blobs(now);
         courier
     }
@@ -208,6 +228,8 @@ impl Courier {
             if previous.registry.committee != self.root.registry.committee {
                 self.verify_reports();
             }
+            // The peers' data may have failed only under the previous registry.
+            self.failure_counts.clear();
             for (source, bundle) in self.deferred.take_bundles() {
                 let _ = self.insert_bundle(now, source, bundle);
             }
@@ -327,10 +349,14 @@ impl Courier {
         self.blobs.list_requests().into_iter().map(|(id, _)| id).collect()
     }
 
-    /// Returns the state if it has changed.
+    /// Returns the state if it has changed. It omits each command whose cancellation it would lack.
     pub fn take_state(&mut self) -> Option<CourierState> {
+        self.has_unsaved_cancellation = false;
         std::mem::take(&mut self.is_dirty).then(|| CourierState {
-            bundles: self.bundles.list_bundles().cloned().collect(),
+            bundles: (self.bundles.list_entries())
+                .filter(|(command, held)| !self.has_only_unstored_cancellation(**command, get_command(&held.bundle)))
+                .map(|(_, held)| held.clone())
+                .collect(),
             reports: self.reports.clone(),
             uploads: self.blobs.get_uploads().clone(),
         })

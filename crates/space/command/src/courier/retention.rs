@@ -52,12 +52,14 @@ impl Courier {
     pub(super) fn verify_bundles(&mut self) {
         let verifier = &self.config.verifier;
         let root = &self.root;
-        let has_dropped_bundle = self.bundles.retain_bundles(|command, held| {
+        let dropped = self.bundles.retain_bundles(|command, held| {
             let result = held.bundle.verify(verifier, root);
             result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
         });
+        dropped.iter().for_each(|held| self.reset_peer_knowledge(held));
+        self.bundles.list_control_targets().into_iter().for_each(|command| self.attach_control_orders(command));
         // A dropped bundle may have made this node ignore a copy with other signers, or from another log.
-        if has_dropped_bundle {
+        if !dropped.is_empty() {
             self.events.push_back(Event::BundlesDropped);
         }
     }
@@ -106,19 +108,22 @@ impl Courier {
                 && self.find_kind(node, **command).is_some_and(|kind| !kind.is_terminal())
         });
         let waiting_loads: BTreeSet<_> = waiting_loads.map(|(command, _)| *command).collect();
-        self.is_dirty |= self.bundles.retain_bundles(|command, held| {
+        let expired = self.bundles.retain_bundles(|command, held| {
             let is_new_for_gate =
                 held.get_order().satellite == node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
             let is_unreported = node.is_center() && !held.is_expiry_reported;
             !is_past_grace(now, held.get_order()) || is_new_for_gate || is_unreported || waiting_loads.contains(command)
         });
+        self.is_dirty |= !expired.is_empty();
+        self.unstored_cancellations.remove_expired_cancellations(now);
     }
 
-    /// A full store refuses bundles, and a clock that is ahead expires them. Asks for them again once that has ended.
+    /// A full store refuses bundles, and a clock that is ahead expires them. Asks for them again once that has ended,
+    /// or once a refused cancellation can be attached to its command.
     fn request_dropped_bundles(&mut self, has_clock_stepped_back: bool) {
         let has_free_space =
             self.commands_at_overflow.iter().flatten().any(|command| self.bundles.find_bundle(*command).is_none());
-        if has_free_space || has_clock_stepped_back {
+        if std::mem::take(&mut self.lacks_cancellation) || has_free_space || has_clock_stepped_back {
             self.commands_at_overflow = None;
             self.events.push_back(Event::BundlesDropped);
         }

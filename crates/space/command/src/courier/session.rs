@@ -7,6 +7,7 @@ use super::{Courier, CourierMessage, Event, ForwardedReport, OVERDUE_MS, Tag, is
 use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 const MAX_INVENTORY_TAG_COUNT: usize = 8192;
@@ -54,6 +55,8 @@ pub struct CourierSession {
     peer_inventory_time: Option<MissionTime>,
     is_return_due: bool,
     is_head_due: bool,
+    /// What the peer has listed in its last inventory.
+    inventory: BTreeSet<Tag>,
     /// What the peer has listed, sent or been sent.
     known: BTreeSet<Tag>,
     /// The peer's requests. A count decreases with each chunk sent.
@@ -116,6 +119,7 @@ impl Courier {
             peer_inventory_time: None,
             is_return_due: false,
             is_head_due: false,
+            inventory: BTreeSet::new(),
             known: BTreeSet::new(),
             blob_requests: Vec::new(),
             announced_blobs: Vec::new(),
@@ -205,7 +209,8 @@ impl Courier {
             session.known.clear();
         }
         self.pass_histories.entry(peer).or_default().record_answer(now);
-        session.known.extend(tags);
+        session.inventory = tags.into_iter().collect();
+        session.known.extend(&session.inventory);
         session.is_return_due = is_starting && peer.is_satellite();
         session.queue_revision = None;
         let known = session.known.clone();
@@ -227,6 +232,14 @@ impl Courier {
             && session.known.len() < 4 * session.kind.get_max_tag_count()
         {
             session.known.insert(tag);
+        }
+    }
+
+    /// Lets the open sessions send another bundle of `held`, whose proof their peers may have rejected.
+    pub(super) fn reset_peer_knowledge(&mut self, held: &HeldBundle) {
+        for session in self.sessions.values_mut() {
+            session.known.remove(&held.tag);
+            session.known.remove(&held.copy_tag);
         }
     }
 
@@ -314,21 +327,22 @@ impl Courier {
     }
 
     fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
-        // A two-way pass delivers in order. Gateways need each command, to send it once its cancellation is on board.
-        let cancelled = self.list_withheld_commands(|target, tag| match session.kind {
-            SessionKind::TwoWayPass => target == peer && session.known.contains(&tag),
-            SessionKind::Wan => session.known.contains(&tag),
-            SessionKind::OneWayPass => false,
-        });
         let mut candidates: Vec<_> = (self.bundles.list_entries())
             .filter(|(command, held)| !session.known.contains(&self.bundles.get_exchange_tag(**command, held)))
-            .filter(|(command, _)| !cancelled.contains(command))
-            .filter(|(_, held)| self.is_repetition_due(peer, session, held.received_at))
+            .filter(|(command, held)| {
+                !self.is_withheld(**command, held, (held.get_order().satellite == peer).then_some(&session.inventory))
+            })
+            .filter(|(_, held)| {
+                self.is_repetition_due(peer, session, held.received_at) || self.is_command_at_peer(peer, session, held)
+            })
             .map(|(command, held)| (*command, held.clone()))
             .collect();
         // The commands of a dead satellite stay overdue for days, and must not take the budget from newer ones.
         let is_flooded = |held: &HeldBundle| held.get_order().satellite != peer && is_overdue(now, held);
-        candidates.sort_by_key(|(_, held)| (is_flooded(held), held.bundle.leaf.time, held.bundle.index));
+        candidates.sort_by_cached_key(|(_, held)| {
+            let urgency = (self.is_command_at_peer(peer, session, held), held.is_attached);
+            (Reverse(urgency), is_flooded(held), held.bundle.leaf.time, held.bundle.index)
+        });
         candidates.retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held));
         let mut items = Vec::new();
         for (command, held) in candidates {
@@ -359,6 +373,16 @@ impl Courier {
         }
     }
 
+    /// Returns whether `held` is an attached cancellation whose command `peer` may have already.
+    fn is_command_at_peer(&self, peer: NodeId, session: &CourierSession, held: &HeldBundle) -> bool {
+        let target = held.get_order().satellite;
+        held.is_attached
+            && held.get_order().compute_cancelled_id().is_some_and(|command| {
+                session.known.contains(&Tag::from_command(target, command))
+                    || (target == peer && self.is_accepted(target, command))
+            })
+    }
+
     /// An inventory shows what the peer lacks. Without one, repetitions become rarer.
     fn is_repetition_due(&self, peer: NodeId, session: &CourierSession, received_at: MissionTime) -> bool {
         session.kind != SessionKind::OneWayPass
@@ -385,7 +409,9 @@ impl Courier {
     ) -> bool {
         let node = self.config.node;
         let target = held.get_order().satellite;
-        let is_unloggable = peer.is_satellite() && self.exhausted_shares.contains(&held.get_share());
+        let is_unloggable = peer.is_satellite()
+            && self.exhausted_shares.contains(&held.get_share())
+            && !self.is_command_at_peer(peer, session, held);
         let is_own_cancellation = target == peer && held.get_order().compute_cancelled_id().is_some();
         if is_unloggable || self.lacks_authority(held) || (self.is_retired_peer(peer) && !is_own_cancellation) {
             return false;

@@ -8,6 +8,7 @@ use super::state::{Record, Stage, get_command, get_order};
 use super::{Gate, GateInputs, Hold};
 use crate::HOUR_MS;
 use orbital_protocol::*;
+use std::sync::Arc;
 
 /// A valid cancellation waits this long for a command whose record an old disk may have lost.
 pub(super) const TARGET_TIMEOUT_MS: u64 = HOUR_MS;
@@ -28,13 +29,44 @@ impl Gate {
             _ if !inputs.is_authorized(inputs.root, bundle) => return Authority::Insufficient,
             None if inputs.is_revocation_witnessed(bundle) => return Authority::Unknown,
             None => return Authority::Sufficient,
-            Some(target) => self.state.get_pending_bundle(&target).map(|bundle| get_command(bundle)),
+            Some(target) => target,
         };
-        match (signed.has_authority_over(target, inputs.verifier.get_context(), &inputs.root.registry), target) {
-            (true, _) => Authority::Sufficient,
-            (false, None) => Authority::Unknown,
-            (false, Some(_)) => Authority::Insufficient,
+        let has_authority_over = |copy: Option<&SignedCommand>| {
+            signed.has_authority_over(copy, inputs.verifier.get_context(), &inputs.root.registry)
+        };
+        let Some(pending) = self.state.get_pending_bundle(&target).map(|bundle| get_command(bundle)) else {
+            return if has_authority_over(None) { Authority::Sufficient } else { Authority::Unknown };
+        };
+        // The signers of every copy have signed the command, whichever copy the gate has admitted.
+        let has_authority_over_other_copy = || {
+            let copies = (inputs.list_command_copies)(target);
+            copies.iter().any(|copy| copy.order == pending.order && copy != pending && has_authority_over(Some(copy)))
+        };
+        match has_authority_over(Some(pending)) || has_authority_over_other_copy() {
+            true => Authority::Sufficient,
+            false => Authority::Insufficient,
         }
+    }
+
+    /// Returns whether `bundle` is the first order that cancels a pending command, or that releases a held one. No limit
+    /// applies to such an order; the limits on commands bound their number.
+    pub fn is_exempt_from_limits(&self, inputs: &GateInputs, bundle: &CommandBundle) -> bool {
+        let Ok(SignedCommand { order, .. }) = bundle.get_command() else { return false };
+        let Some(target) = order.compute_target_id() else { return false };
+        let is_effective = |bundle: &CommandBundle| {
+            let order = get_order(bundle);
+            let has_effect = match order.action {
+                CommandAction::Confirm { boot, .. } => {
+                    boot == self.config.boot && self.holds.get(&target) == Some(&Hold::Reported)
+                }
+                _ => self.state.get_pending_bundle(&target).is_some(),
+            };
+            has_effect && order.is_unconditional() && self.check_authority(inputs, bundle) == Authority::Sufficient
+        };
+        let is_rival = |other: &&Arc<CommandBundle>| {
+            get_order(other).action == order.action && get_order(other).compute_target_id() == Some(target)
+        };
+        is_effective(bundle) && !self.list_pending_bundles().filter(is_rival).any(|other| is_effective(other))
     }
 
     /// Applies the pending cancellation or confirmation of `target` in `bundle`, and returns its own decision.

@@ -52,7 +52,7 @@ impl Gate {
         let bounds = self.clock.get_bounds();
         let is_recovery = inputs.root.registry.is_recovery_order(order);
         let obstacle = if is_recovery {
-            self.check_recovery_window(order)
+            self.check_recovery_command(inputs, command, bundle)
         } else {
             self.check_boot_and_window(inputs, command, bundle)
         };
@@ -62,6 +62,8 @@ impl Gate {
             None | Some(Decision::Wait) if awaits_root_block => return Decision::Defer,
             Some(decision) => return decision,
             None if inputs.is_revocation_witnessed(bundle) => return Decision::Wait,
+            // The cancellation is not admitted, for example because its proof needs a newer root head.
+            None if (inputs.has_cancellation)(command, get_command(bundle)) => return Decision::Wait,
             None => {}
         }
         let image = match order.action {
@@ -85,12 +87,27 @@ impl Gate {
         }
     }
 
-    /// Returns the time before which no boot can have started `command`, by its own times and its predecessor's.
+    /// Returns the time before which no boot can have started `command`, by its own times and those of all its predecessors.
     pub(super) fn get_runnable_time(&self, command: CommandId) -> MissionTime {
-        let record = &self.state.records[&command];
-        let predecessor = record.get_pending_bundle().and_then(|bundle| get_order(bundle).predecessor);
-        let predecessor = predecessor.and_then(|predecessor| self.state.records.get(&predecessor));
-        record.runnable_from.max(predecessor.unwrap_or(record).runnable_from)
+        let mut record = &self.state.records[&command];
+        let mut runnable_time = record.runnable_from;
+        while let Some(predecessor) = record.get_pending_bundle().and_then(|bundle| get_order(bundle).predecessor)
+            && let Some(predecessor_record) = self.state.records.get(&predecessor)
+        {
+            record = predecessor_record;
+            runnable_time = runnable_time.max(match record.stage {
+                // A wrong clock, or a record of an earlier release, can have a time after the run.
+                Stage::Finished { kind, time } if kind.is_success() => record.runnable_from.min(time),
+                _ => record.runnable_from,
+            });
+        }
+        runnable_time
+    }
+
+    /// A boot whose records are lost could have run or cancelled any command that existed.
+    fn has_existed_in_lost_boot(&self, command: CommandId, bundle: &CommandBundle) -> bool {
+        let complete_after = self.get_completeness_time().unwrap_or(self.clock.get_latest_boot_time());
+        get_creation_time(bundle) < complete_after || self.state.records[&command].runnable_from <= complete_after
     }
 
     fn check_boot_and_window(
@@ -102,10 +119,7 @@ impl Gate {
         let order = get_order(bundle);
         let bounds = self.clock.get_bounds();
         let is_overdue = self.get_runnable_time(command) < self.clock.get_resume_time();
-        // A boot whose records are lost could have run or cancelled any command that existed.
-        let complete_after = self.get_completeness_time().unwrap_or(self.clock.get_latest_boot_time());
-        let has_existed =
-            get_creation_time(bundle) < complete_after || self.state.records[&command].runnable_from <= complete_after;
+        let has_existed = self.has_existed_in_lost_boot(command, bundle);
         let needs_confirmation = self.holds.get(&command).map_or(has_existed, |hold| *hold == Hold::Reported);
         // In a one-way pass no peer can return outcomes.
         let expects_outcomes = !inputs.has_returned_outcomes && self.briefings.values().all(|(_, is_fresh)| *is_fresh);
@@ -135,20 +149,44 @@ impl Gate {
 
     /// Returns whether a quorum of peers has neither a root head nor a valid cancellation of `command` to deliver.
     fn has_caught_up(&self, inputs: &GateInputs, command: CommandId) -> bool {
-        let tag = Tag::from_command(self.config.satellite, command);
-        let void_copies = (inputs.list_void_copies)(command);
-        let briefings = self.briefings.iter().filter(|(_, (briefing, _))| {
-            briefing.head_position <= inputs.head_position && briefing.excludes_cancellation(tag, &void_copies)
-        });
-        is_peer_quorum(briefings.map(|(peer, _)| *peer))
+        let peers = self.list_peers_without_cancellation(inputs, command).into_iter();
+        is_peer_quorum(peers.filter(|peer| self.briefings[peer].0.head_position <= inputs.head_position))
     }
 
-    /// The satellite's clock alone never stops a recovery command, which may be the one that sets that clock.
-    fn check_recovery_window(&self, order: &CommandOrder) -> Option<Decision> {
-        let bounds = self.clock.has_peer_time().then(|| self.clock.get_bounds())?;
-        if bounds.earliest > order.not_after {
+    /// Lists the peers whose briefings exclude a valid cancellation of `command`.
+    fn list_peers_without_cancellation(&self, inputs: &GateInputs, command: CommandId) -> Vec<NodeId> {
+        let tag = Tag::from_command(self.config.satellite, command);
+        let void_copies = (inputs.list_void_copies)(command);
+        let briefings =
+            self.briefings.iter().filter(|(_, (briefing, _))| briefing.excludes_cancellation(tag, &void_copies));
+        briefings.map(|(peer, _)| *peer).collect()
+    }
+
+    /// A recovery command may be the one that sets the clock, so no clock that may be wrong stops it on arrival. One that is
+    /// restored from the disk has had to wait, and a restart must not end that.
+    fn check_recovery_command(
+        &self,
+        inputs: &GateInputs,
+        command: CommandId,
+        bundle: &CommandBundle,
+    ) -> Option<Decision> {
+        let order = get_order(bundle);
+        let bounds = self.clock.get_bounds();
+        let is_restored = self.restored_commands.contains(&command);
+        let is_late = bounds.earliest > order.not_after;
+        if is_late && self.clock.has_peer_time() {
             return Some(Decision::Refuse(OutcomeKind::Expired));
         }
-        (bounds.latest < order.not_before).then_some(Decision::Wait)
+        let is_early = bounds.latest < order.not_before;
+        if (is_early && self.clock.has_valid_bounds()) || (is_restored && (is_early || is_late)) {
+            return Some(Decision::Wait);
+        }
+        if !self.has_existed_in_lost_boot(command, bundle) {
+            return None;
+        }
+        // A lost boot may have cancelled it. Satellites forget that after two days, so only a gateway can exclude it.
+        let peers = self.list_peers_without_cancellation(inputs, command);
+        let may_be_cancelled = is_restored || peers.len() < self.briefings.len();
+        (may_be_cancelled && !peers.iter().any(|peer| peer.is_center())).then_some(Decision::Wait)
     }
 }

@@ -25,7 +25,7 @@ use decision::Decision;
 use disk::DiskStatus;
 use orbital_protocol::*;
 use state::{Category, Record, Stage, compute_runnable_time, get_creation_time, get_issue_time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Why a bundle was ignored. The gate signs nothing and remembers nothing about it.
@@ -74,6 +74,10 @@ pub struct GateInputs<'a> {
     pub read_image: &'a dyn Fn(BlobId) -> Option<Vec<u8>>,
     /// See [`crate::courier::Courier::list_void_copies`].
     pub list_void_copies: &'a dyn Fn(CommandId) -> Vec<Tag>,
+    /// See [`crate::courier::Courier::list_command_copies`].
+    pub list_command_copies: &'a dyn Fn(CommandId) -> Vec<SignedCommand>,
+    /// See [`crate::courier::Courier::has_cancellation`].
+    pub has_cancellation: &'a dyn Fn(CommandId, &SignedCommand) -> bool,
 }
 
 /// What this boot has decided about a pending command's need for a confirmation.
@@ -98,6 +102,8 @@ pub struct Gate {
     counter: Option<u64>,
     has_changed_records: bool,
     holds: BTreeMap<CommandId, Hold>,
+    /// The routine commands that this boot has found pending on its disk. Any of them may be a recovery command.
+    restored_commands: BTreeSet<CommandId>,
     /// The gate's time at which [`Self::poll_request`] has work without other input.
     poll_time: MissionTime,
     /// The command that an earlier boot left started, until the gate has asked for its result.
@@ -128,6 +134,7 @@ impl Gate {
             has_changed_records: true,
             interrupted_command: state.find_started_command(),
             holds: accepted_records.map(|(command, _)| (*command, Hold::Released)).collect(),
+            restored_commands: state.list_pending_routine_commands().collect(),
             state,
             poll_time: MissionTime::ZERO,
             registry_hash: None,
@@ -139,7 +146,10 @@ impl Gate {
 
     /// At the start: returns what the outcome chain reports about this boot and its disk.
     pub fn create_chain_config(&self) -> ChainConfig {
-        let disk_time = if self.interrupted_command.is_some() { MissionTime::ZERO } else { self.state.written_at };
+        let disk_time = match self.interrupted_command {
+            Some(_) => MissionTime::ZERO,
+            None => self.state.written_at.max(MissionTime(1)),
+        };
         ChainConfig { boot: self.config.boot, is_disk_current: self.disk_status != DiskStatus::Old, disk_time }
     }
 
@@ -193,7 +203,9 @@ impl Gate {
         if !self.is_new_copy(&command, signed) {
             return Ok(());
         }
-        if !root.registry.is_recovery_order(order) {
+        let is_recovery = root.registry.is_recovery_order(order);
+        let is_exempt = self.is_exempt_from_limits(inputs, bundle);
+        if !is_recovery && !is_exempt {
             let current_incarnation = root.get_incarnation(self.config.satellite);
             if order.incarnation > current_incarnation && order.compute_cancelled_id().is_none() {
                 return Err(GateError::FutureIncarnation { incarnation: order.incarnation, current_incarnation });
@@ -203,7 +215,7 @@ impl Gate {
                 return Err(GateError::TooEarly(order.not_before));
             }
         }
-        if order.not_after <= self.state.pruned_until {
+        if order.not_after <= self.state.pruned_until && !is_exempt {
             return Err(GateError::Forgotten(order.not_after));
         }
         let class = bundle.verify(inputs.verifier, root)?;
@@ -212,7 +224,7 @@ impl Gate {
         if self.check_authority(inputs, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {
             return Err(GateError::NoAuthority);
         }
-        let runnable_from = compute_runnable_time(bundle);
+        let runnable_from = compute_runnable_time(bundle, is_recovery);
         let record = Record {
             center: bundle.get_checkpoint().log.center,
             category: if order.action.is_control() { Category::Control } else { Category::Command(class) },
@@ -223,7 +235,7 @@ impl Gate {
         };
         // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
         let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
-        if known.is_none() && !self.state.reserve_capacity(agreed_time, &record) {
+        if known.is_none() && !is_exempt && !self.state.reserve_capacity(agreed_time, &record) {
             return Err(GateError::Full);
         }
         self.insert_record(command, record);
@@ -348,6 +360,9 @@ impl Gate {
                 Arc::make_mut(&mut self.state.records).remove(&command);
             } else if is_unauthorized {
                 self.refuse_command(command, OutcomeKind::Unauthorized);
+            } else if previous_hash != self.registry_hash && inputs.root.registry.is_recovery_order(get_order(bundle)) {
+                let runnable_from = compute_runnable_time(bundle, true).min(record.runnable_from);
+                Arc::make_mut(&mut self.state.records).insert(command, Record { runnable_from, ..record.clone() });
             }
         }
     }
@@ -397,7 +412,11 @@ impl Gate {
         self.insert_record(command, record);
     }
 
-    fn insert_record(&mut self, command: CommandId, record: Record) {
+    fn insert_record(&mut self, command: CommandId, mut record: Record) {
+        // Only the bundle names the predecessor, so a record without it keeps the time that it has inherited.
+        if record.get_pending_bundle().is_none() && self.state.get_pending_bundle(&command).is_some() {
+            record.runnable_from = self.get_runnable_time(command);
+        }
         if matches!(record.stage, Stage::Finished { .. }) {
             self.holds.remove(&command);
         }

@@ -74,7 +74,7 @@ impl GateStateV1 {
     pub fn migrate_state(self, now: MissionTime) -> GateState {
         let migrate_record = |(command, (center, category, operator, not_after, stage)): (CommandId, RecordV1)| {
             let runnable_from = match &stage {
-                Stage::Pending { bundle, .. } => compute_runnable_time(bundle),
+                Stage::Pending { bundle, .. } => compute_runnable_time(bundle, false),
                 Stage::Started | Stage::Finished { .. } => MissionTime::ZERO,
             };
             (command, Record { center, category, operator, not_after, stage, runnable_from })
@@ -161,6 +161,12 @@ impl GateState {
         pending.into_iter().map(|(command, _)| command).collect()
     }
 
+    pub(super) fn list_pending_routine_commands(&self) -> impl Iterator<Item = CommandId> {
+        let routine =
+            self.records.iter().filter(|(_, record)| record.category == Category::Command(CommandClass::Routine));
+        routine.filter(|(_, record)| record.get_pending_bundle().is_some()).map(|(command, _)| *command)
+    }
+
     pub(super) fn find_started_command(&self) -> Option<CommandId> {
         self.records.iter().find(|(_, record)| record.stage == Stage::Started).map(|(command, _)| *command)
     }
@@ -214,7 +220,12 @@ pub(super) fn get_creation_time(bundle: &CommandBundle) -> MissionTime {
     get_issue_time(bundle).min(bundle.leaf.time)
 }
 
-/// A command can run at its start time, but not within the millisecond of its issue.
-pub(super) fn compute_runnable_time(bundle: &CommandBundle) -> MissionTime {
-    get_order(bundle).get_start_time().max(get_issue_time(bundle).add_ms(1))
+/// A command can run at its start time, but not within the millisecond of its issue. A cancellation, a confirmation and a
+/// recovery command can act on arrival.
+pub(super) fn compute_runnable_time(bundle: &CommandBundle, is_recovery: bool) -> MissionTime {
+    let order = get_order(bundle);
+    if is_recovery || order.action.is_control() {
+        return get_creation_time(bundle).add_ms(1);
+    }
+    order.get_start_time().max(get_issue_time(bundle).add_ms(1))
 }

@@ -124,3 +124,18 @@ fn never_run_command_whose_cancellation_expired_by_a_wrong_clock() {
     let command = satellite.uplink_order(&order);
     assert_eq!((satellite.list_outcomes(command), satellite.executed.len()), (vec![Expired], 0));
 }
+
+#[test]
+fn apply_cancellation_with_receipt_of_ended_epoch() {
+    for status in [EpochStatus::Closed, EpochStatus::Forked { culprits: Vec::new() }] {
+        let mut satellite = create_satellite();
+        let order = create_timed_burn(1, from_hours(10), None);
+        let burn = satellite.uplink_order(&order);
+        let cancellation = satellite.ledger.log_order(&order.create_cancellation([0; 16]), &BOTH_OPERATORS[..1]);
+        satellite
+            .ledger
+            .change_state(|state| state.chain.logs.values_mut().for_each(|log| log.status = status.clone()));
+        satellite.uplink_bundle(&cancellation).unwrap();
+        assert_eq!(satellite.list_outcomes(burn), [Accepted, Cancelled]);
+    }
+}

@@ -15,7 +15,13 @@ pub fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Couri
     restore_courier(ledger, START, node, plan, CourierState::default())
 }
 
-fn restore_courier(ledger: &Ledger, now: MissionTime, node: NodeId, plan: ContactPlan, state: CourierState) -> Courier {
+pub fn restore_courier(
+    ledger: &Ledger,
+    now: MissionTime,
+    node: NodeId,
+    plan: ContactPlan,
+    state: CourierState,
+) -> Courier {
     Courier::new(now, create_config(ledger, node, plan), Arc::new(ledger.head.state.clone()), state, Vec::new())
 }
 
@@ -36,7 +42,7 @@ pub fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<Co
 }
 
 /// Lists the log indexes in each message that carries bundles.
-fn list_sent_indexes(messages: &[CourierMessage]) -> Vec<Vec<u64>> {
+pub fn list_sent_indexes(messages: &[CourierMessage]) -> Vec<Vec<u64>> {
     let batches = messages.iter().filter_map(|message| match message {
         CourierMessage::Bundles { leaves, .. } => Some(leaves.iter().map(|leaf| leaf.index).collect()),
         _ => None,
@@ -44,11 +50,11 @@ fn list_sent_indexes(messages: &[CourierMessage]) -> Vec<Vec<u64>> {
     batches.collect()
 }
 
-fn send_bundle(courier: &mut Courier, peer: NodeId, bundle: &CommandBundle) {
+pub fn send_bundle(courier: &mut Courier, peer: NodeId, bundle: &CommandBundle) {
     courier.handle_message(START, peer, CourierMessage::from_bundles([bundle]).unwrap(), true);
 }
 
-fn sign_outcome(ledger: &Ledger, signer: NodeId, satellite: NodeId, command: CommandId) -> Report {
+pub fn sign_outcome(ledger: &Ledger, signer: NodeId, satellite: NodeId, command: CommandId) -> Report {
     let outcome = Outcome { command, center: GATEWAY, satellite, kind: OutcomeKind::Executed, time: START };
     Report::Unchained(outcome.sign(&ledger.keys.context, &*ledger.keys.create_signer(KeyOwner::Satellite(signer))))
 }

@@ -398,3 +398,79 @@ fn execute_at_most_once_and_on_time_under_random_faults() {
     }
     assert!([Executed, Cancelled, Held, Missed, EffectUnknown].iter().all(|kind| kinds.contains(kind)), "{kinds:?}");
 }
+
+#[test]
+fn execute_chain_of_untimed_steps_after_restart_without_any_pass() {
+    let mut satellite = TestSatellite::new();
+    let mut commands = vec![satellite.uplink_order(&create_timed_burn(0, from_hours(10), None))];
+    for order in [create_burn(1), create_burn(2), create_burn(3), create_timed_burn(4, from_hours(11), None)] {
+        commands.push(satellite.uplink_order(&CommandOrder { predecessor: commands.last().copied(), ..order }));
+    }
+    satellite.run_gate_until(from_minutes(580));
+    satellite.has_returned_outcomes = false;
+    satellite.restart_gate_at(from_minutes(585));
+    satellite.run_gate_until(from_hours(12));
+    assert_eq!(satellite.executed, commands);
+}
+
+fn create_satellite_with_recovery_rule() -> TestSatellite {
+    let mut satellite = TestSatellite::new();
+    let rules = satellite.ledger.head.state.registry.hazard_table.routine.clone();
+    satellite.ledger.apply_governance(GovernanceAction::SetRecoveryRules { rules });
+    satellite
+}
+
+#[test]
+fn report_unknown_effect_of_lost_successor_whose_predecessor_ended_before_its_window() {
+    let future_order = CommandOrder { not_before: from_hours(20), ..create_routine(1) };
+    for predecessor in [future_order.create_cancellation([0; 16]), future_order] {
+        let mut satellite = create_satellite_with_recovery_rule();
+        // Without a plausible clock or a peer, a recovery command runs on arrival.
+        satellite.restart_gate_at(from_hours(2));
+        let order = CommandOrder { predecessor: Some(satellite.uplink_order(&predecessor)), ..create_burn(2) };
+        satellite.open_ground_pass();
+        let old_disk = satellite.disk.clone();
+        let burn = satellite.uplink_order(&order);
+        satellite.disk = old_disk;
+        satellite.restart_gate_at(from_hours(3));
+        satellite.open_ground_pass();
+        satellite.uplink_order(&order);
+        satellite.uplink_order(&order.create_cancellation([0; 16]));
+        assert_eq!(satellite.list_outcomes(burn), [Executed, Held, EffectUnknown], "{predecessor:?}");
+    }
+}
+
+#[test]
+fn start_stored_recovery_command_only_in_its_window_after_restart() {
+    for downtime_hours in [0, 3] {
+        let mut satellite = create_satellite_with_recovery_rule();
+        satellite.open_ground_pass();
+        let command = satellite.uplink_order(&CommandOrder { not_before: from_hours(10), ..create_routine(1) });
+        satellite.restart_gate_at(from_hours(downtime_hours));
+        satellite.run_gate_until(from_hours(11));
+        let outcome = satellite.outcomes.last().unwrap();
+        assert_eq!((outcome.command, outcome.kind, outcome.time), (command, Executed, from_hours(10)));
+    }
+}
+
+#[test]
+fn start_recovery_command_from_old_disk_only_once_peers_exclude_its_cancellation() {
+    let order = CommandOrder { not_before: from_hours(10), ..create_routine(1) };
+    for (is_stored, is_cancelled) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut satellite = create_satellite_with_recovery_rule();
+        satellite.open_ground_pass();
+        if is_stored {
+            satellite.uplink_order(&order);
+        }
+        satellite.counter = Some(100);
+        satellite.restart_gate_at(from_hours(11));
+        satellite.receive_briefing(NodeId(1), satellite.create_briefing(), true);
+        // The disk is current from here on.
+        satellite.restart_gate_at(from_minutes(670));
+        assert_eq!(satellite.executed, []);
+        let commands = CommandList::Cancelled(Vec::from_iter(is_cancelled.then(|| Tag::from_order(&order))));
+        satellite.receive_briefing(GATEWAY, Briefing { commands, ..satellite.create_briefing() }, true);
+        satellite.uplink_order(&order);
+        assert_eq!(satellite.executed.is_empty(), is_cancelled, "is_stored {is_stored}");
+    }
+}

@@ -186,6 +186,8 @@ impl TestSatellite {
             past_executions: &self.past_executions,
             read_image: &|_| self.image.clone(),
             list_void_copies: &|_| Vec::new(),
+            list_command_copies: &|_| Vec::new(),
+            has_cancellation: &|_, _| false,
         };
         call_method(&mut self.gate, &inputs)
     }

@@ -330,6 +330,8 @@ impl World {
                 past_executions: &BTreeMap::new(),
                 read_image: &|_| None,
                 list_void_copies: &|_| Vec::from_iter(has_void_copy.then_some(Tag(Signer::Unrelated as u64))),
+                list_command_copies: &|_| Vec::new(),
+                has_cancellation: &|_, _| false,
             };
             for name in &self.inbox {
                 let _ignored = gate.handle_bundle(&inputs, &fixture.bundles[name]);

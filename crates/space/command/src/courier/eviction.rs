@@ -1,0 +1,86 @@
+//! Selects what a full store of bundles drops.
+
+use super::bundles::{BundleKey, HeldBundle};
+use super::{Courier, Tag};
+use crate::gate::get_command;
+use orbital_protocol::*;
+use std::collections::BTreeMap;
+
+impl Courier {
+    /// Evicts bundles until the store is within its limits. Returns whether the bundle with `new_key` remains.
+    pub(super) fn enforce_store_limits(&mut self, now: MissionTime, new_key: BundleKey) -> bool {
+        let mut is_stored = true;
+        let mut has_overflowed = false;
+        while is_stored && let Some(candidates) = self.bundles.list_overflowing_group(new_key) {
+            let (command, copy_tag) = self.select_eviction(now, candidates, new_key);
+            let evicted = self.bundles.remove_bundle(command, copy_tag).expect("the key names a held bundle");
+            self.record_unstored_cancellation(get_command(&evicted.bundle));
+            self.is_dirty |= (command, copy_tag) != new_key;
+            is_stored = (command, copy_tag) != new_key;
+            has_overflowed = true;
+        }
+        if has_overflowed {
+            self.commands_at_overflow = Some(self.bundles.list_entries().map(|(command, _)| *command).collect());
+        }
+        is_stored
+    }
+
+    /// Selects, of the target that has the most bytes in `candidates`, the bundle that it needs last.
+    fn select_eviction(
+        &self,
+        now: MissionTime,
+        mut candidates: Vec<(CommandId, &HeldBundle)>,
+        new_key: BundleKey,
+    ) -> (CommandId, Tag) {
+        // A software load entitles the node to its image, and a command keeps its attached orders outside the quota.
+        candidates.retain(|(command, held)| {
+            let has_attachment = self.bundles.list_control_orders(*command).any(|(_, control)| control.is_attached);
+            let is_pinned = has_attachment
+                || held.get_image().is_some()
+                || (held.get_order().satellite == self.config.node && self.is_accepted(self.config.node, *command));
+            !is_pinned || (*command, held.copy_tag) == new_key
+        });
+        let mut sizes = BTreeMap::<NodeId, usize>::new();
+        candidates.iter().for_each(|(_, held)| *sizes.entry(held.get_order().satellite).or_default() += held.size);
+        let Some((target, _)) = sizes.into_iter().max_by_key(|(_, size)| *size) else { return new_key };
+        candidates.retain(|(_, held)| held.get_order().satellite == target);
+        candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
+
+        let mut due_times = BTreeMap::new();
+        let ranked = candidates.into_iter().enumerate().map(|(position, (command, held))| {
+            let order = held.get_order();
+            let due_time = self.compute_due_time(command, held, &mut due_times);
+            let is_recovery = self.root.registry.is_recovery_order(order);
+            ((now > order.get_start_deadline(), !is_recovery, due_time, position), (command, held.copy_tag))
+        });
+        ranked.max().map_or(new_key, |(_, key)| key)
+    }
+
+    /// Returns the latest start time of `held` and its predecessors, so that no successor displaces its predecessor. It is
+    /// [`MissionTime::MAX`] if one of them is neither here nor on board. `due_times` caches the results.
+    fn compute_due_time(
+        &self,
+        command: CommandId,
+        held: &HeldBundle,
+        due_times: &mut BTreeMap<CommandId, MissionTime>,
+    ) -> MissionTime {
+        let mut due_time = held.get_order().get_start_time();
+        let mut order = held.get_order();
+        while let Some(predecessor) = order.predecessor {
+            if let Some(known_time) = due_times.get(&predecessor) {
+                due_time = due_time.max(*known_time);
+                break;
+            }
+            let Some(held) = self.bundles.find_bundle(predecessor) else {
+                if self.find_kind(order.satellite, predecessor).is_none() {
+                    due_time = MissionTime::MAX;
+                }
+                break;
+            };
+            order = held.get_order();
+            due_time = due_time.max(order.get_start_time());
+        }
+        due_times.insert(command, due_time);
+        due_time
+    }
+}

@@ -1,0 +1,66 @@
+//! A command that is on board does not start once its cancellation has reached the satellite.
+
+use crate::{fleet::*, ground::Ground};
+use orbital_fixtures::TestFleet;
+use orbital_protocol::{OutcomeKind::*, *};
+
+const TARGET: NodeId = NodeId(3);
+const OWNER: PrincipalId = BOTH_OPERATORS[0];
+const THIRD_OPERATOR: PrincipalId = PrincipalId(900);
+
+fn schedule_burn(fleet: &mut VirtualFleet, hour_count: u64) -> CommandOrder {
+    let execute_at = Some(fleet.now.add_ms(hour_count * HOUR_MS));
+    let order = CommandOrder { execute_at, ..fleet.create_order(TARGET, BURN_APID) };
+    let burn = fleet.submit_order(&order);
+    fleet.wait_for_outcome(TARGET, burn, Accepted);
+    order
+}
+
+fn submit_cancellation(fleet: &mut VirtualFleet, order: &CommandOrder, signer: PrincipalId) {
+    let bundle = fleet.log_order(&order.create_cancellation([0; 16]), &[signer]);
+    fleet.ground.release_bundle(bundle);
+}
+
+#[test]
+fn cancel_burn_for_signer_of_its_second_copy() {
+    let mut fleet = VirtualFleet::start();
+    let key = fleet.keys.create_signer(KeyOwner::Principal(THIRD_OPERATOR)).get_ed25519_key();
+    let principal = Principal { name: "operator-3".into(), key, roles: vec![Role::Operator, Role::Approver] };
+    fleet.apply_governance(vec![GovernanceAction::SetPrincipal { id: THIRD_OPERATOR, principal }]);
+    let order = schedule_burn(&mut fleet, 20);
+    fleet.log_order(&order, &[OWNER, THIRD_OPERATOR]);
+    submit_cancellation(&mut fleet, &order, THIRD_OPERATOR);
+    fleet.run_for(22 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, order.compute_id()), [Accepted, Cancelled]);
+}
+
+/// The satellite is given the cancellation directly, since the gateways of this fleet could not verify it either.
+#[test]
+fn start_no_command_whose_cancellation_needs_a_newer_root_head() {
+    let mut fleet = VirtualFleet::start();
+    let order = schedule_burn(&mut fleet, 8);
+    let entry = Entry::Command(Box::new(fleet.keys.sign_command(order.create_cancellation([0; 16]), &[OWNER])));
+    let mut bundle = Ground::new(&fleet.keys).log_entry(fleet.now, CENTERS[0], entry);
+    let checkpoint = Checkpoint { log: LogId { epoch: 1, ..TestFleet::LOG }, ..*bundle.get_checkpoint() };
+    let CommandFinality::GroundFinal(receipt) = &mut bundle.finality else { unreachable!() };
+    receipt.checkpoint = checkpoint;
+    fleet.send_bundle(CENTERS[0], TARGET, &bundle);
+    fleet.run_for(10 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, order.compute_id()), [Accepted, Missed]);
+}
+
+#[test]
+fn keep_cancellation_across_restart_of_gateway_without_validators() {
+    let mut fleet = VirtualFleet::start();
+    (1..=SATELLITE_COUNT).for_each(|number| fleet.stop_node(NodeId(number)));
+    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    let command = fleet.submit_order(&order);
+    fleet.run_for(HOUR_MS + 1000);
+    submit_cancellation(&mut fleet, &order, OWNER);
+    fleet.run_for(1000);
+    fleet.ground.messages.clear();
+    CENTERS.into_iter().for_each(|center| fleet.stop_node(center));
+    CENTERS.into_iter().chain([TARGET]).for_each(|node| fleet.start_node(node));
+    fleet.run_for(3 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, command), [Cancelled]);
+}
