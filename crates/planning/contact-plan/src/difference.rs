@@ -24,7 +24,7 @@ type EncodedDifference = (u8, u64, u64, Vec<EncodedPass>, Vec<EncodedPass>);
 /// The three steps apply in the order of the fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PlanDifference {
-    /// Every contact that starts in this range is removed.
+    /// Every contact that starts in this range is removed. Only releases up to 59c83e23 draft such a range.
     pub cleared_starts: Range<MissionTime>,
     pub removed: ContactPlan,
     pub added: ContactPlan,
@@ -85,10 +85,12 @@ fn decode_passes(passes: Vec<EncodedPass>) -> ContactPlan {
 impl ContactPlan {
     /// Returns the plan that nodes use, given this base plan.
     pub fn apply_changes(&self, changes: &PlanChangeSet) -> Self {
-        self.apply_differences(changes.list_changes().map(|(_, signed)| &signed.change.difference[..]))
+        self.apply_differences(changes).remove_excess_contacts(self)
     }
 
-    pub(crate) fn apply_differences<'a>(&self, encodings: impl Iterator<Item = &'a [u8]>) -> Self {
+    /// Returns the plan before [`MAX_ADDED_CONTACTS_PER_HOUR`] applies.
+    pub(crate) fn apply_differences(&self, changes: &PlanChangeSet) -> Self {
+        let encodings = changes.list_changes().map(|(_, signed)| &signed.change.difference[..]);
         let mut contacts = BTreeSet::from_iter(self.get_contacts().iter().copied());
         let create_bound =
             |start| Contact { start, end: start, sender: NodeId(0), receiver: NodeId(0), bytes_per_s: 0 };
@@ -101,8 +103,11 @@ impl ContactPlan {
             }
             contacts.extend(added.get_contacts());
         }
-        let plan = Self::new(contacts);
-        plan.subtract_plan(&plan.subtract_plan(self).select_excess_contacts())
+        Self::new(contacts)
+    }
+
+    pub(crate) fn remove_excess_contacts(&self, base: &Self) -> Self {
+        self.subtract_plan(&self.subtract_plan(base).select_excess_contacts())
     }
 
     /// Returns the contacts beyond [`MAX_ADDED_CONTACTS_PER_HOUR`].

@@ -1,11 +1,12 @@
 //! Computes the changes that turn the fleet's plan into another.
 
+use crate::edits::{Edits, split_edits};
 use crate::notice::is_notice;
 use crate::{
-    Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, MissionTime, NodeId, Notice,
-    NoticeError, PlanDifference,
+    Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, PlanDifference,
 };
-use orbital_protocol::{Hash, MAX_PLAN_DIFFERENCE_BYTES, PlanChange, PlanChangeSet, PrincipalId};
+use orbital_protocol::{Hash, PlanChange, PlanChangeSet, PrincipalId};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// A change outlives its last contact by this long, because a deadline counts from a time in the past.
@@ -76,7 +77,8 @@ impl FleetPlan {
         self.changes.get_share() / 4
     }
 
-    /// Returns the changes after which the contacts that end after `now` are those of `target`.
+    /// Returns the changes after which the contacts that end after `now` are those of `target`, in the order
+    /// of logging. Any prefix of them changes only contacts in which the two plans differ.
     pub fn draft_changes(
         &self,
         target: &ContactPlan,
@@ -91,26 +93,49 @@ impl FleetPlan {
         {
             return Err(DraftError::TooDense { sender, start });
         }
-        let removed = self.current.subtract_plan(&target);
-        let added = target.subtract_plan(&self.current);
-        let incremental =
-            Splitter { target: &target, edits: Some([&removed, &added]) }.split_changes(&removed.merge_plan(&added));
-        let changes = self.wrap_differences(incremental, planner, now)?;
-        if self.predict_plan(&changes, planner).select_unfinished_contacts(now) == future {
-            return Ok(changes);
+        let mut requested =
+            Edits { removed: self.current.subtract_plan(&target), added: target.subtract_plan(&self.current) };
+        // Contacts that nodes ignore as too dense must not take the place of removed ones, or displace added ones.
+        let unlimited = self.base.0.apply_differences(&self.changes);
+        let edited = unlimited.subtract_plan(&requested.removed).merge_plan(&requested.added);
+        if edited.remove_excess_contacts(&self.base.0) != target {
+            requested.removed = unlimited.subtract_plan(&target);
         }
-        // The new changes would evict some that still matter, so they restate the whole future instead.
-        let retained = target.select_unfinished_contacts(MissionTime(now.0.saturating_sub(RETENTION_MS / 2)));
-        let mut restatement = Splitter { target: &retained, edits: None }.split_changes(&retained);
-        restatement
-            .push(PlanDifference { cleared_starts: MissionTime::ZERO..MissionTime::MAX, ..PlanDifference::default() });
-        let changes = self.wrap_differences(restatement, planner, now)?;
-        let is_complete = self.predict_plan(&changes, planner).select_unfinished_contacts(now) == future;
-        if is_complete {
-            Ok(changes)
-        } else {
-            Err(DraftError::TooLarge(self.changes.get_share() - self.get_notice_reserve()))
+        let capacity = self.changes.get_share() - self.get_notice_reserve();
+        let held = self.list_needed_edits(&target, planner, MissionTime(now.0.saturating_sub(RETENTION_MS / 2)));
+        let differences = split_edits(&requested, held, capacity).ok_or(DraftError::TooLarge(capacity))?;
+        self.wrap_differences(differences, planner, now)
+    }
+
+    /// Lists for each difference of `planner`, oldest first, the edits that `target` needs and that no later one repeats.
+    /// Contacts that end by `min_end` are no longer needed.
+    fn list_needed_edits(&self, target: &ContactPlan, planner: PrincipalId, min_end: MissionTime) -> Vec<Edits> {
+        let known = self.collect_known_contacts();
+        let mut own_edits = Vec::new();
+        let mut foreign_contacts = BTreeSet::<Contact>::new();
+        for change in self.list_differences() {
+            let difference = PlanDifference::decode(&change.difference).unwrap_or_default();
+            let cleared = select_starts(&known, &difference.cleared_starts);
+            let removed = ContactPlan::new([cleared, difference.removed.get_contacts()].concat());
+            if change.planner == planner {
+                own_edits.push(Edits { removed: removed.subtract_plan(&difference.added), added: difference.added });
+            } else {
+                foreign_contacts.extend(removed.get_contacts().iter().chain(difference.added.get_contacts()));
+            }
         }
+        let is_in_plan = |plan: &ContactPlan, contact: &Contact| plan.get_contacts().binary_search(contact).is_ok();
+        let mut later_contacts = BTreeSet::new();
+        for Edits { removed, added } in own_edits.iter_mut().rev() {
+            for (contacts, is_addition) in [(removed, false), (added, true)] {
+                *contacts = ContactPlan::new(contacts.get_contacts().iter().copied().filter(|contact| {
+                    contact.end > min_end
+                        && later_contacts.insert(*contact)
+                        && [&self.current, target].iter().all(|plan| is_in_plan(plan, contact) == is_addition)
+                        && (is_in_plan(&self.base.0, contact) != is_addition || foreign_contacts.contains(contact))
+                }));
+            }
+        }
+        own_edits
     }
 
     /// Returns what `target` would revert of the changes to contacts that end after `now`.
@@ -132,7 +157,7 @@ impl FleetPlan {
         self.base.0.merge_plan(&added)
     }
 
-    /// The first difference gets the greatest sequence number, so nodes send it first and apply it last.
+    /// The last difference has the earliest contacts and gets the greatest sequence number, so nodes send it first.
     fn wrap_differences(
         &self,
         differences: Vec<PlanDifference>,
@@ -141,11 +166,8 @@ impl FleetPlan {
     ) -> Result<Vec<PlanChange>, DraftError> {
         let newest = self.list_differences().next_back();
         let (last_sequence, last_planner) = newest.map_or((0, planner), |change| (change.sequence, change.planner));
-        // A difference must outlive every contact that it clears, even one that an evictable change has removed.
-        let known = self.collect_known_contacts();
         let wrap_difference = |(difference, offset): (PlanDifference, u64)| {
-            let cleared = select_starts(&known, &difference.cleared_starts);
-            let contacts = [cleared, difference.removed.get_contacts(), difference.added.get_contacts()];
+            let contacts = [difference.removed.get_contacts(), difference.added.get_contacts()];
             let last_end = contacts.into_iter().flatten().map(|contact| contact.end).fold(now, MissionTime::max);
             Ok(PlanChange {
                 planner,
@@ -155,57 +177,7 @@ impl FleetPlan {
                 difference: difference.encode(),
             })
         };
-        differences.into_iter().rev().zip(1..).map(wrap_difference).collect()
-    }
-
-    /// Returns the plan of a node that has received `new_changes` of `planner`, and as many notices as it may log.
-    fn predict_plan(&self, new_changes: &[PlanChange], planner: PrincipalId) -> ContactPlan {
-        let mut changes = Vec::from_iter(self.list_differences().chain(new_changes));
-        let own_count = changes.iter().filter(|change| change.planner == planner).count();
-        let evicted_count = own_count.saturating_sub(self.changes.get_share() - self.get_notice_reserve());
-        changes.extract_if(.., |change| change.planner == planner).take(evicted_count).for_each(drop);
-        self.base.0.apply_differences(changes.into_iter().map(|change| &change.difference[..]))
-    }
-}
-
-/// Divides a change by start time into differences that are within the limits, and apply in any order.
-struct Splitter<'a> {
-    target: &'a ContactPlan,
-    /// The removed and the added contacts. `None`: every difference must clear and restate its range.
-    edits: Option<[&'a ContactPlan; 2]>,
-}
-
-impl Splitter<'_> {
-    /// Returns differences, earliest first, that cover the starts of the contacts in `changed`.
-    fn split_changes(&self, changed: &ContactPlan) -> Vec<PlanDifference> {
-        let mut starts: Vec<MissionTime> = changed.get_contacts().iter().map(|contact| contact.start).collect();
-        starts.dedup();
-        let mut differences = Vec::new();
-        let mut remaining = &starts[..];
-        while let Some(&first_start) = remaining.first() {
-            let create_difference = |last_start: MissionTime| self.create_difference(first_start..last_start.add_ms(1));
-            let candidates = &remaining[..remaining.len().min(MAX_DIFFERENCE_CONTACT_COUNT)];
-            let start_count = candidates.partition_point(|&start| create_difference(start).is_some()).max(1);
-            // If even one start has too many contacts, the caller finds that the result differs from the target.
-            differences.extend(create_difference(remaining[start_count - 1]));
-            remaining = &remaining[start_count..];
-        }
-        differences
-    }
-
-    /// Returns the smaller of the edits and the restatement of `starts`, or `None` if both exceed a limit.
-    fn create_difference(&self, starts: Range<MissionTime>) -> Option<PlanDifference> {
-        let select_part = |plan: &ContactPlan| ContactPlan::new(select_starts(plan, &starts).iter().copied());
-        let edits = self.edits.map(|plans| plans.map(select_part));
-        let edits = edits.map(|[removed, added]| PlanDifference { removed, added, ..PlanDifference::default() });
-        let restatement =
-            PlanDifference { added: select_part(self.target), cleared_starts: starts, ..PlanDifference::default() };
-        (edits.into_iter().chain([restatement]))
-            .filter(|difference| difference.count_contacts() <= MAX_DIFFERENCE_CONTACT_COUNT)
-            .map(|difference| (difference.encode().len(), difference))
-            .filter(|(size, _)| *size <= MAX_PLAN_DIFFERENCE_BYTES)
-            .min_by_key(|(size, _)| *size)
-            .map(|(_, difference)| difference)
+        differences.into_iter().zip(1..).map(wrap_difference).collect()
     }
 }
 

@@ -10,6 +10,7 @@ mod booking;
 mod difference;
 mod draft;
 mod duration;
+mod edits;
 mod estimate;
 mod file;
 mod ground_passes;

@@ -50,10 +50,16 @@ impl Fixture {
     ) -> Result<Vec<usize>, DraftError> {
         self.changes.remove_expired_changes(now);
         let mut sizes = Vec::new();
+        let previous = self.get_plan().current.select_unfinished_contacts(now);
+        let unchanged = previous.subtract_plan(&previous.subtract_plan(target));
         for change in self.get_plan().draft_changes(target, planner, now)? {
             assert!(change.expires_at > now);
             sizes.push(change.difference.len());
             assert_eq!(self.insert_signed_change(change, planner), Ok(true));
+            // The update can be interrupted here.
+            let current = self.get_plan().current.select_unfinished_contacts(now);
+            assert_eq!(unchanged.subtract_plan(&current).get_contacts().len(), 0, "contacts were lost");
+            assert_eq!(current.subtract_plan(&previous).subtract_plan(target), ContactPlan::default());
         }
         assert_eq!(self.get_plan().current.select_unfinished_contacts(now), target.select_unfinished_contacts(now));
         Ok(sizes)
@@ -96,15 +102,15 @@ fn encode_difference_canonically() {
 fn send_only_the_cancelled_pass() {
     let mut fixture = Fixture::new(create_plan(20_000, 300, 0), 1);
     let target = fixture.base.subtract_plan(&ContactPlan::new(create_pass(1_200_000, 1)));
-    assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO), Ok(vec![13]));
+    assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO), Ok(vec![19]));
     assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO), Ok(vec![]));
 }
 
 #[test]
-fn send_shifted_passes_once() {
+fn send_shifted_pass_as_one_removal_and_one_addition() {
     let mut fixture = Fixture::new(create_plan(5000, 300, 0), 1);
     let sizes = fixture.update_plan(&create_plan(5000, 300, 2), PLANNERS[0], MissionTime::ZERO).unwrap();
-    assert!(sizes.len() == 5 && sizes.iter().sum::<usize>() < 13 * 5000, "{sizes:?}");
+    assert!(sizes.len() == 10 && sizes.iter().sum::<usize>() < 2 * 13 * 5000, "{sizes:?}");
 }
 
 #[test]
@@ -209,7 +215,7 @@ fn generate_plan() -> impl Strategy<Value = ContactPlan> {
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
-    /// With 170 planners each keeps 3 changes, so drafts also evict and restate.
+    /// With 170 planners each keeps 3 changes, so drafts also evict and repeat earlier edits.
     #[test]
     fn keep_each_target_until_the_next_update(
         base in generate_plan(),
@@ -308,4 +314,83 @@ fn keep_notices_and_plan_when_share_is_full() {
         fixture.changes = changes;
     }
     assert_eq!(fixture.get_plan().check_notice_count(PLANNERS[0], 2), Err(NoticeError::TooMany(2)));
+}
+
+#[test]
+fn keep_plan_after_each_change_of_update_with_full_share() {
+    let mut fixture = Fixture::new(create_plan(3000, 600, 0), 64);
+    let mut target = fixture.base.clone();
+    for index in 0..20 {
+        target = target.merge_plan(&ContactPlan::new(create_pass(300 + 600 * index, 1)));
+        assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap().len(), 1);
+    }
+    target = target.merge_plan(&create_plan(2500, 600, 100_000));
+    assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap().len(), 3);
+    for index in 20..40 {
+        target = target.merge_plan(&ContactPlan::new(create_pass(300 + 600 * index, 1)));
+        fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+}
+
+#[test]
+fn keep_effect_of_cleared_range_of_earlier_release_beyond_its_eviction() {
+    let mut fixture = Fixture::new(create_plan(40, 600, 0), 128);
+    let mut target = create_plan(10, 600, 5);
+    let cleared_starts = MissionTime::ZERO..MissionTime::MAX;
+    let restatement = PlanDifference { cleared_starts, added: target.clone(), ..PlanDifference::default() };
+    fixture.insert_difference(PLANNERS[0], 1, restatement.encode());
+    for index in 0..10 {
+        target = target.merge_plan(&ContactPlan::new(create_pass(100_000 + 600 * index, 1)));
+        fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+}
+
+#[test]
+fn apply_concurrent_addition_among_cancelled_passes() {
+    for addition_start_s in 700..720 {
+        let mut fixture = Fixture::new(create_plan(8, 600, 0), 2);
+        let addition = ContactPlan::new(create_pass(addition_start_s, 1));
+        let remaining = fixture.base.subtract_plan(&create_plan(4, 600, 0));
+        let plan = fixture.get_plan();
+        for (planner, target) in PLANNERS.into_iter().zip([&remaining, &fixture.base.merge_plan(&addition)]) {
+            for change in plan.draft_changes(target, planner, MissionTime::ZERO).unwrap() {
+                fixture.insert_signed_change(change, planner).unwrap();
+            }
+        }
+        assert_eq!(fixture.get_plan().current, remaining.merge_plan(&addition));
+    }
+}
+
+#[test]
+fn void_pass_of_revoked_planner_among_edits_of_another() {
+    let mut fixture = Fixture::new(create_plan(30, 600, 0), 128);
+    let addition = ContactPlan::new(create_pass(700, 1));
+    fixture.update_plan(&fixture.base.merge_plan(&addition), PLANNERS[1], MissionTime::ZERO).unwrap();
+    let mut remaining = ContactPlan::default();
+    for cancelled_count in 4..20 {
+        remaining = fixture.base.subtract_plan(&create_plan(cancelled_count, 600, 0));
+        fixture.update_plan(&remaining.merge_plan(&addition), PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+    let mut registry = (*fixture.keys.genesis.registry).clone();
+    registry.principals.remove(&PLANNERS[1]);
+    fixture.changes.set_registry(&registry);
+    assert_eq!(fixture.get_plan().current, remaining);
+}
+
+#[test]
+fn keep_edits_that_two_processes_with_one_key_evict_together() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 32);
+    let mut expected = ContactPlan::default();
+    for round in 0..30 {
+        let plan = fixture.get_plan();
+        for satellite in [1, 2] {
+            let addition = ContactPlan::new(create_pass(3600 * round + 600 * u64::from(satellite), satellite));
+            expected = expected.merge_plan(&addition);
+            let target = plan.current.merge_plan(&addition);
+            for change in plan.draft_changes(&target, PLANNERS[0], MissionTime::ZERO).unwrap() {
+                fixture.insert_signed_change(change, PLANNERS[0]).unwrap();
+            }
+        }
+        assert_eq!(fixture.get_plan().current, expected);
+    }
 }
