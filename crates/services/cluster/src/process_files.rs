@@ -59,6 +59,12 @@ impl ProcessWriter<'_> {
             ProcessId::Satellite(satellite) => {
                 SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
                     .write_file(&path)?;
+                // A node that was removed keeps its votes and its counter.
+                if orbital_satellite::is_provisioned(&data_directory)
+                    .map_err(ClusterError::from_io("read", &data_directory))?
+                {
+                    return Ok(());
+                }
                 let config = SatelliteConfig::read_file(&path)?;
                 // A file stands in for the counter's medium, except in a fleet whose nodes hold their own keys.
                 if self.has_secret_keys {

@@ -119,3 +119,16 @@ fn report_log_of_process_that_exits() {
     let message = supervisor.wait_until_listening(TIMEOUT).unwrap_err().to_string();
     assert!(message.contains("validator-1002-3 exited") && message.contains("disk is full"), "{message}");
 }
+
+#[test]
+fn keep_counter_of_satellite_that_is_added_again() {
+    let (directory, mut cluster) = create_temporary_cluster(&create_options(true));
+    let read_counter = || std::fs::read(directory.get_path().join("counters/satellite-4")).unwrap();
+    let expected = read_counter();
+    cluster.remove_node(NodeId(4)).unwrap();
+    let placement =
+        orbital_cluster::Placement { hosts: vec![[127, 0, 0, 1].into()], placements: Vec::new(), first_port: None };
+    cluster.add_node(NodeId(4), &[ProcessId::Satellite(NodeId(4))], &placement, true).unwrap();
+    assert!(!expected.is_empty());
+    assert_eq!(read_counter(), expected);
+}

@@ -7,14 +7,22 @@ use orbital_config::SatelliteConfig;
 use orbital_relay::driver::RecordDirectory;
 use orbital_storage::{Directory, DirectoryLock};
 
+/// Tests whether `data_directory` holds anything but its lock file.
+pub fn is_provisioned(data_directory: &std::path::Path) -> std::io::Result<bool> {
+    Ok(std::fs::read_dir(data_directory)?.count() > 1)
+}
+
 /// Marks an empty data directory as that of a satellite that has never signed anything, and initializes the counter.
 ///
 /// Never do this twice for one key: the satellite would vote and run commands without remembering earlier ones.
 pub fn provision_satellite(config: &SatelliteConfig) -> anyhow::Result<()> {
     let data_directory = &config.node.data_directory;
     let _lock = DirectoryLock::acquire(data_directory)?;
-    let files = std::fs::read_dir(data_directory)?;
-    ensure!(files.count() == 1, "cannot provision {}: it is not empty", data_directory.display());
+    ensure!(
+        !is_provisioned(data_directory)?,
+        "cannot provision {}: it is not empty; to initialize only the counter, pass --initialize-counter",
+        data_directory.display()
+    );
     let counter_config = config.get_counter();
     let counter = if counter_config.path.try_exists()? {
         Some(CounterDevice::initialize(&counter_config)?.get_value())

@@ -14,7 +14,7 @@ mod reporter;
 mod udp_forwarder;
 
 pub use execution_log::{ExecutionLog, ExecutionRecord, read_executions};
-pub use installation::{initialize_counter, provision_satellite};
+pub use installation::{initialize_counter, is_provisioned, provision_satellite};
 pub use node::{
     SatelliteEffects, SatelliteMachine, SatelliteNode, VoteRecord, create_provisioning_write, take_vote_record,
 };
