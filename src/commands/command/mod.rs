@@ -45,10 +45,12 @@ enum Action {
     ///
     /// A hazardous command needs two people who each run this.
     Confirm(TrackArguments),
-    /// Upload the image of a software load again, after the gateways have lost it. The load then continues.
+    /// Upload a software load's image, or the fleet's plan or dictionary, after the gateways have lost it.
     Upload {
-        /// The file that was given to `issue --image`.
+        /// The file that was given to `issue --image`, `set-contact-plan` or `set-dictionary`.
         image: std::path::PathBuf,
+        #[command(flatten)]
+        name_options: crate::commands::plan::loader::NameOptions,
     },
     /// Show how far each satellite's clock was ahead of each gateway's in their last two-way pass.
     Clocks,
@@ -82,7 +84,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         }
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
-        Action::Upload { image } => upload::upload_file(session, &image).await,
+        Action::Upload { image, name_options } => upload::upload_file(session, &image, &name_options).await,
         Action::Clocks => clocks::print_clock_offsets(session).await,
         Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,
         Action::Status(arguments) => report_command(session, arguments).await,

@@ -1,13 +1,33 @@
-//! `orbital command upload`: gives the gateways a software image that they have lost.
+//! `orbital command upload`: gives the gateways a software image, contact plan or dictionary that they have lost.
 
 use crate::commands::client_session::ClientSession;
-use crate::commands::input::read_image;
+use crate::commands::input::{join_dictionary_files, read_image};
+use crate::commands::plan::loader::NameOptions;
+use orbital_protocol::BlobId;
 use std::path::Path;
 
-pub async fn upload_file(session: &ClientSession, path: &Path) -> anyhow::Result<()> {
-    let (_, bytes) = read_image(path)?;
+pub async fn upload_file(session: &ClientSession, path: &Path, name_options: &NameOptions) -> anyhow::Result<()> {
+    let (kind, bytes) = read_blob(session, path, name_options)?;
     let (image, centers) = session.client.upload_blob(bytes).await?;
     let gateways = Vec::from_iter(centers.iter().map(ToString::to_string)).join(", ");
-    let text = format!("uploaded image {} to gateways {gateways}", image.digest);
+    let text = format!("uploaded {kind} {} to gateways {gateways}", image.digest);
     session.print_result(&serde_json::json!({ "image": image, "centers": centers }), text)
+}
+
+/// The registry names a plan or a dictionary by the digest of its encoding, which differs from the file's bytes.
+fn read_blob(
+    session: &ClientSession,
+    path: &Path,
+    name_options: &NameOptions,
+) -> anyhow::Result<(&'static str, Vec<u8>)> {
+    let registry = &session.client.get_session().get_head().state.registry;
+    let plan = name_options.create_fleet_loader(session.utc)?.read_plan(path).map(|plan| plan.encode_compact());
+    if let Some(bytes) = plan.ok().filter(|bytes| BlobId::from_bytes(bytes) == Some(registry.contact_plan)) {
+        return Ok(("contact plan", bytes));
+    }
+    let dictionary = join_dictionary_files(&[path.to_owned()]).ok();
+    match dictionary.filter(|(id, _)| registry.extensions.dictionaries.contains(id)) {
+        Some((_, text)) => Ok(("dictionary", text.into())),
+        None => Ok(("image", read_image(path)?.1)),
+    }
 }
