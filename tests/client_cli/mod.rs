@@ -7,6 +7,7 @@ mod entries;
 mod explanations;
 mod forwarding;
 mod governance;
+mod governance_preconditions;
 mod history;
 mod history_timing;
 mod mission_gate;

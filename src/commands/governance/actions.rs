@@ -36,6 +36,8 @@ pub enum ActionArguments {
         validator_keys: Vec<PathBuf>,
     },
     /// Let a center's validators close its log, and take its gateway out of the fleet. The log stays provable.
+    ///
+    /// The operation applies only if no other one takes effect between this draft and its own.
     RetireCenter { id: NodeId },
     /// Open a center's next epoch under the given validators, in order of their numbers.
     ReplaceValidators {
@@ -116,12 +118,12 @@ impl ActionArguments {
                 gateway: read_public_keys(gateway_key)?,
                 validators: read_validators(validator_keys)?,
             },
-            Self::RetireCenter { id } => return create_retirement_actions(session, registry, id).await,
+            Self::RetireCenter { id } => return create_retirement_actions(session, registry, id),
             Self::ReplaceValidators { id, ref validator_keys } => {
                 GovernanceAction::ReplaceValidators { center: id, validators: read_validators(validator_keys)? }
             }
             Self::CloseEpoch { id, epoch } => GovernanceAction::CloseEpoch { log: LogId { center: id, epoch } },
-            Self::SetHazardTable { ref file } => return super::hazard_file::read_hazard_actions(file, registry),
+            Self::SetHazardTable { ref file } => return super::hazard_file::read_hazard_actions(file),
             Self::SetContactPlan { ref file, ref name_options } => {
                 let mut loader = name_options.create_fleet_loader(session.utc)?;
                 upload_plan(session, registry, &loader.read_plan(file)?).await?
@@ -153,7 +155,7 @@ impl ActionArguments {
 }
 
 /// Without a WAN only the center's own gateway can carry its closing anchor, so retirement takes two operations.
-async fn create_retirement_actions(
+fn create_retirement_actions(
     session: &ClientSession,
     registry: &Registry,
     center: NodeId,
@@ -170,10 +172,6 @@ async fn create_retirement_actions(
         eprintln!("The fleet has no WAN, so {instruction}.");
         return Ok(actions);
     }
-    anyhow::ensure!(
-        session.client.get_pending_state(None).await.registry.contact_plan == state.registry.contact_plan,
-        "a set-contact-plan is pending, which this operation would override; draft again once it is in effect"
-    );
     actions.extend(registry.create_retirement_actions(&*session.client.get_session().get_context().scheme, center)?);
     Ok(actions)
 }

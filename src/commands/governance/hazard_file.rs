@@ -12,13 +12,12 @@ struct HazardFile {
     recovery: Vec<RoutineRule>,
 }
 
-/// Returns the actions that replace the routine and recovery rules of `registry` with those of the file.
-pub fn read_hazard_actions(path: &Path, registry: &Registry) -> anyhow::Result<Vec<GovernanceAction>> {
-    create_actions(orbital_config::read_toml(path)?, &registry.extensions.recovery_rules)
-        .with_context(|| format!("invalid hazard table {}", path.display()))
+/// Returns the actions that replace the routine and recovery rules with those of the file.
+pub fn read_hazard_actions(path: &Path) -> anyhow::Result<Vec<GovernanceAction>> {
+    create_actions(orbital_config::read_toml(path)?).with_context(|| format!("invalid hazard table {}", path.display()))
 }
 
-fn create_actions(file: HazardFile, current_recovery_rules: &[RoutineRule]) -> anyhow::Result<Vec<GovernanceAction>> {
+fn create_actions(file: HazardFile) -> anyhow::Result<Vec<GovernanceAction>> {
     let HazardFile { routine, recovery } = file;
     ensure!(
         routine.is_some() || !recovery.is_empty(),
@@ -27,11 +26,10 @@ fn create_actions(file: HazardFile, current_recovery_rules: &[RoutineRule]) -> a
     // Every recovery command is also routine.
     let routine = [routine.unwrap_or_default(), recovery.clone()].concat();
     routine.iter().try_for_each(check_rule)?;
-    let mut actions = vec![GovernanceAction::SetHazardTable { table: HazardTable { routine } }];
-    if recovery != current_recovery_rules {
-        actions.push(GovernanceAction::SetRecoveryRules { rules: recovery });
-    }
-    Ok(actions)
+    Ok(vec![
+        GovernanceAction::SetHazardTable { table: HazardTable { routine } },
+        GovernanceAction::SetRecoveryRules { rules: recovery },
+    ])
 }
 
 fn check_rule(RoutineRule { apid, offset, pattern }: &RoutineRule) -> anyhow::Result<()> {
@@ -52,8 +50,8 @@ fn check_rule(RoutineRule { apid, offset, pattern }: &RoutineRule) -> anyhow::Re
 mod tests {
     use super::*;
 
-    fn parse_actions(text: &str, current_recovery_rules: &[RoutineRule]) -> anyhow::Result<Vec<GovernanceAction>> {
-        create_actions(toml::from_str(text)?, current_recovery_rules)
+    fn parse_actions(text: &str) -> anyhow::Result<Vec<GovernanceAction>> {
+        create_actions(toml::from_str(text)?)
     }
 
     #[test]
@@ -63,9 +61,15 @@ mod tests {
             let table = HazardTable { routine: rules.into() };
             [GovernanceAction::SetHazardTable { table }, GovernanceAction::SetRecoveryRules { rules: rules.into() }]
         };
-        let actions = parse_actions("recovery = [{ apid = 5, offset = 1, pattern_hex = '02' }]", &[]).unwrap();
+        let actions = parse_actions("recovery = [{ apid = 5, offset = 1, pattern_hex = '02' }]").unwrap();
         assert_eq!(actions, create_expected(&rules));
-        assert_eq!(parse_actions("routine = []", &rules).unwrap(), create_expected(&[]));
+        assert_eq!(parse_actions("routine = []").unwrap(), create_expected(&[]));
+    }
+
+    #[test]
+    fn replace_recovery_rules_of_pending_table() {
+        let actions = parse_actions("routine = [{ apid = 5, offset = 1, pattern_hex = '02' }]").unwrap();
+        assert!(actions.contains(&GovernanceAction::SetRecoveryRules { rules: Vec::new() }), "{actions:?}");
     }
 
     #[test]
@@ -75,7 +79,7 @@ mod tests {
             ("routine = [{ apid = 0x1806, offset = 0, pattern_hex = '' }]", "its APID is 0x6"),
             ("recovery = [{ apid = 6, offset = 4090, pattern_hex = '00' }]", "needs 4097 bytes"),
         ] {
-            let message = parse_actions(text, &[]).unwrap_err().to_string();
+            let message = parse_actions(text).unwrap_err().to_string();
             assert!(message.contains(expected), "{message}");
         }
     }

@@ -3,6 +3,7 @@
 mod actions;
 mod hazard_file;
 mod open_commands;
+mod preconditions;
 mod readmission;
 mod submit;
 mod versions;
@@ -61,7 +62,8 @@ enum Step {
         #[arg(long)]
         void_commands: bool,
     },
-    /// Log a signed operation. It takes effect once the root has finalized it. Any number may be pending.
+    /// Log a signed operation. It takes effect once the root has finalized it. Any number may be pending, except
+    /// beside the retirement of a center.
     Submit {
         file: PathBuf,
         /// Wait until it has taken effect, which takes hours of mission time.
@@ -113,24 +115,38 @@ async fn draft_action(
     let head = session.client.get_session().get_head();
     let mut earlier_actions = Vec::new();
     let mut keeps_commands = consent.keep_commands;
+    let mut sequence = head.state.registry.governance_sequence;
+    // The actions of a retirement are derived from the registry, so they must not apply to a later one.
+    let mut is_queued = !matches!(action, actions::ActionArguments::RetireCenter { .. });
     if path.exists() {
         let OperationFile { governance, open_commands, .. } = read_operation(path, context)?;
         keeps_commands = consent.keeps_commands(&open_commands);
         ensure!(governance.signatures.is_empty(), "{} is already signed; draft into a new file", path.display());
+        if !governance.operation.is_queued() {
+            is_queued = false;
+            sequence = governance.operation.sequence;
+        }
         earlier_actions = governance.operation.actions;
+        earlier_actions.retain(|action| !matches!(action, GovernanceAction::Queue { .. }));
     }
-    let sequence = head.state.registry.governance_sequence;
     let drafted_unix_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
+    let create_operation = |actions| match is_queued {
+        true => GovernanceOperation::create_queued(sequence, drafted_unix_ms, actions),
+        false => GovernanceOperation { sequence, actions },
+    };
+    let pending_state = session.client.get_pending_state(None).await;
+    if !is_queued {
+        preconditions::check_exclusive_sequence(sequence, &head.state.registry, &pending_state.registry)?;
+    }
     let extend_operation = async |state: &RootState| {
-        let mut operation = GovernanceOperation::create_queued(sequence, drafted_unix_ms, earlier_actions.clone());
+        let mut operation = create_operation(earlier_actions.clone());
         let registry =
             predict_state(context, &operation, state).context("the earlier actions no longer apply")?.registry;
         operation.actions.extend(action.create_actions(session, &registry).await?);
-        let operation = GovernanceOperation::create_queued(sequence, drafted_unix_ms, operation.actions);
+        let operation = create_operation(operation.actions);
         predict_state(context, &operation, state).context("the action does not apply")?;
         anyhow::Ok(operation)
     };
-    let pending_state = session.client.get_pending_state(None).await;
     let operation = match extend_operation(&head.state).await {
         Err(_) if pending_state.registry != head.state.registry => extend_operation(&pending_state).await?,
         result => result?,
@@ -140,6 +156,13 @@ async fn draft_action(
         Ok(after) => (&pending_state, after),
         Err(_) => (&head.state, operation.compute_next_state(&*context.scheme, &head.state)?),
     };
+    preconditions::check_urgent_actions(&operation)?;
+    preconditions::check_transition(&operation, before, &after)?;
+    preconditions::check_remaining_principals(&operation, &head.state.registry, &pending_state.registry)?;
+    // A further action of the same file can still open an epoch.
+    if let Err(error) = preconditions::check_open_epochs(before, &after) {
+        eprintln!("warning: `submit` will refuse this file as it is: {error}");
+    }
     versions::check_versions(session, before, &after).await?;
     let open_commands = CommandScanner::new(session, before, &after).list_open_commands(keeps_commands).await?;
     open_commands.require_consent(consent.void_commands)?;
@@ -196,12 +219,12 @@ fn cover_key_replacement(
         implied_actions.push(GovernanceAction::RequireSigners { key_sets });
     }
     if operation.replaces_governance_keys() {
-        for (id, &Principal { key, .. }) in &current.principals {
-            let is_revoked =
-                !pending.principals.contains_key(id) && pending.principals.values().all(|other| other.key != key);
+        for key in pending.extensions.governance.list_keys_revoked_since(current.governance_sequence) {
             let action = GovernanceAction::RevokeKey { key };
-            if is_revoked && !operation.actions.contains(&action) {
-                eprintln!("The operation repeats the pending revocation of principal {id}.");
+            if !operation.actions.contains(&action) {
+                let owner = current.principals.iter().find(|(_, principal)| principal.key == key);
+                let subject = owner.map_or(format!("key {key}"), |(id, _)| format!("principal {id}"));
+                eprintln!("The operation repeats the pending revocation of {subject}.");
                 implied_actions.push(action);
             }
         }

@@ -1,13 +1,24 @@
 //! `orbital governance submit`.
 
 use super::open_commands::{CommandScanner, ConsentArguments};
-use super::{OperationFile, predict_state, read_operation};
+use super::{OperationFile, preconditions, predict_state, read_operation};
 use crate::commands::{client_session::ClientSession, progress::start_spinner, relog::relog_orphaned_entries};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
 use std::{path::Path, time::Duration};
 
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What an operation would do.
+struct Prediction {
+    /// The state after the other pending operations.
+    pending_state: RootState,
+    /// The state after this operation alone.
+    expected_state: RootState,
+    /// `pending_state` if the operation applies to it, and otherwise that of the head.
+    before: RootState,
+    after: RootState,
+}
 
 pub async fn submit_operation(
     session: &ClientSession,
@@ -17,35 +28,19 @@ pub async fn submit_operation(
 ) -> anyhow::Result<()> {
     let client = &session.client;
     let context = client.get_session().get_context();
-    let head = client.get_session().get_head();
     let OperationFile { governance, open_commands: drafted_commands, .. } = read_operation(path, context)?;
-    let mut expected_state = head.state.clone();
-    expected_state.apply_governance(context, &governance).context("the root would refuse this operation")?;
     let operation = &governance.operation;
-    let pending_state = client.get_pending_state(Some(operation)).await;
-    if let Err(error) = predict_state(context, operation, &head.state)
-        && predict_state(context, operation, &pending_state).is_err()
-    {
-        if !operation.has_revocation() {
-            return Err(error.context("the root would refuse this operation"));
-        }
-        eprintln!("warning: only a part of this operation will take effect: {error:#}");
-    }
-    ensure!(
-        !should_wait || expected_state.registry.get_client(client.get_principal()?).is_some(),
-        "this operation revokes the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
-    );
-    super::versions::check_versions(session, &head.state, &expected_state).await?;
-    let mut next_state = pending_state.clone();
-    let scanner = match next_state.apply_governance(context, &governance) {
-        Ok(_) => CommandScanner::new(session, &pending_state, &next_state),
-        Err(_) => CommandScanner::new(session, &head.state, &expected_state),
-    };
+    let mut prediction = check_operation(session, &governance, should_wait).await?;
+    let scanner = CommandScanner::new(session, &prediction.before, &prediction.after);
     let open_commands = scanner.list_open_commands(consent.keeps_commands(&drafted_commands)).await?;
     open_commands.require_consent(consent.void_commands)?;
     if open_commands.are_kept {
         scanner.wait_for_commands().await?;
+        // The wait can last for days, in which others draft and submit too.
+        client.refresh_head(session.center).await?;
+        prediction = check_operation(session, &governance, should_wait).await?;
     }
+    let Prediction { pending_state, expected_state, .. } = prediction;
     let submitter = client.open_submitter(session.center);
     let entry = Entry::Governance(Box::new(governance.clone()));
     let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
@@ -68,6 +63,46 @@ pub async fn submit_operation(
         (false, false) => "It takes effect once it is root-final.",
     };
     session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
+}
+
+/// Checks `governance` against the session's head and the pending operations.
+async fn check_operation(
+    session: &ClientSession,
+    governance: &SignedGovernance,
+    should_wait: bool,
+) -> anyhow::Result<Prediction> {
+    let client = &session.client;
+    let context = client.get_session().get_context();
+    let head = client.get_session().get_head();
+    let operation = &governance.operation;
+    let pending_state = client.get_pending_state(Some(operation)).await;
+    if !operation.is_queued() && head.state.registry.find_operation_record(operation.compute_id().hash).is_none() {
+        preconditions::check_exclusive_sequence(operation.sequence, &head.state.registry, &pending_state.registry)?;
+    }
+    let mut expected_state = head.state.clone();
+    expected_state.apply_governance(context, governance).context("the root would refuse this operation")?;
+    if let Err(error) = predict_state(context, operation, &head.state)
+        && predict_state(context, operation, &pending_state).is_err()
+    {
+        if !operation.has_revocation() {
+            return Err(error.context("the root would refuse this operation"));
+        }
+        eprintln!("warning: only a part of this operation will take effect: {error:#}");
+    }
+    ensure!(
+        !should_wait || expected_state.registry.get_client(client.get_principal()?).is_some(),
+        "this operation revokes the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
+    );
+    super::versions::check_versions(session, &head.state, &expected_state).await?;
+    let mut next_state = pending_state.clone();
+    let (before, after) = match next_state.apply_governance(context, governance) {
+        Ok(_) => (pending_state.clone(), next_state),
+        Err(_) => (head.state.clone(), expected_state.clone()),
+    };
+    preconditions::check_transition(operation, &before, &after)?;
+    preconditions::check_open_epochs(&before, &after)?;
+    preconditions::check_remaining_principals(operation, &head.state.registry, &pending_state.registry)?;
+    Ok(Prediction { pending_state, expected_state, before, after })
 }
 
 /// Logs what closing an epoch has orphaned again. A failure is only a warning, because the operation is in effect.
@@ -109,6 +144,11 @@ async fn wait_for_effect(
             ),
             None if state.registry == *expected_registry => return Ok(()),
             None if id.is_expired(&state.registry) => bail!(orbital_protocol::GovernanceError::Expired),
+            None if !governance.operation.is_queued()
+                && state.registry.get_operation_record(id.order.sequence).is_some() =>
+            {
+                bail!("another operation took effect first, so this one never will; draft it again, into a new file")
+            }
             None if id.is_superseded(&state.registry) => {
                 bail!("another operation has changed the registry; compare with `orbital governance registry`")
             }

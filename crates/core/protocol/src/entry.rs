@@ -219,7 +219,13 @@ impl SignedSubmission {
         let (key, client_roles) = registry.get_client(client).ok_or(SubmissionError::UnknownClient(client))?;
         for (position, entry) in self.submission.entries.iter().enumerate() {
             let roles = entry.get_permitted_roles();
-            if !roles.iter().any(|role| client_roles.contains(role)) {
+            let has_role = |held_roles: &[Role]| roles.iter().any(|role| held_roles.contains(role));
+            // Otherwise, revoking the last holder of these roles would leave the governance keys without effect.
+            let is_open_to_all = || {
+                matches!(entry, Entry::Governance(_))
+                    && !registry.principals.values().any(|principal| has_role(&principal.roles))
+            };
+            if !has_role(client_roles) && !is_open_to_all() {
                 return Err(SubmissionError::MissingRole { client, position, roles });
             }
         }

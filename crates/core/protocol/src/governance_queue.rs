@@ -114,6 +114,11 @@ impl OperationId {
 }
 
 impl GovernanceHistory {
+    /// Lists the keys that an operation has revoked since the registry had `governance_sequence`.
+    pub fn list_keys_revoked_since(&self, governance_sequence: u64) -> impl Iterator<Item = Ed25519PublicKey> {
+        self.revoked_keys.iter().filter(move |(_, sequence)| **sequence > governance_sequence).map(|(key, _)| *key)
+    }
+
     fn add_record(&mut self, record: OperationRecord) {
         if self.operations.len() >= MAX_OPERATION_RECORD_COUNT {
             self.fingerprints.push(OperationFingerprint::new(&self.operations.remove(0)));

@@ -1,0 +1,83 @@
+//! The conditions under which an operation may be drafted and logged, beyond those that the root checks.
+//!
+//! Satellites of every release must compute the same registry, so the root's rules cannot become stricter.
+
+use anyhow::{bail, ensure};
+use orbital_protocol::*;
+
+/// Checks the `sequence` of an operation that is not queued, and so applies only to the registry from which it was drafted.
+pub fn check_exclusive_sequence(sequence: u64, head: &Registry, pending: &Registry) -> anyhow::Result<()> {
+    ensure!(
+        sequence >= head.governance_sequence,
+        "another operation has changed the registry since this one was drafted; draft it again, into a new file"
+    );
+    ensure!(
+        pending.governance_sequence == head.governance_sequence,
+        "a retirement of a center applies only to the registry from which it was drafted, and pending_operation_count \
+         is {}; draft it into a new file once those are in effect",
+        pending.governance_sequence - head.governance_sequence
+    );
+    Ok(())
+}
+
+/// Checks that an operation which another one can displace holds nothing that must never be lost.
+pub fn check_urgent_actions(operation: &GovernanceOperation) -> anyhow::Result<()> {
+    ensure!(
+        operation.is_queued() || !operation.is_urgent(),
+        "a revocation or a readmission must apply whatever else is pending, so it cannot share an operation with the \
+         retirement of a center; draft it into a file of its own, and retire the center afterwards"
+    );
+    Ok(())
+}
+
+/// Checks the change from `before` to `after` that `operation` makes.
+pub fn check_transition(operation: &GovernanceOperation, before: &RootState, after: &RootState) -> anyhow::Result<()> {
+    for (&id, center) in &after.registry.centers {
+        let Some(previous) = before.registry.centers.get(&id) else { continue };
+        let is_new_proposer = after.registry.proposers.contains(&id) && !before.registry.proposers.contains(&id);
+        if previous.is_retired() && (center != previous || is_new_proposer) {
+            bail!(
+                "center {id} is retired, or its retirement is pending; draft the operation again, without that center"
+            );
+        }
+        let opens_closed_epoch = center.epochs.len() > previous.epochs.len() && !has_open_epoch(after, id);
+        ensure!(
+            !operation.is_queued() || !(opens_closed_epoch || center.is_retired() != previous.is_retired()),
+            "the operation ends center {id} whatever the registry is by then; draft `retire-center {id}` into a new file"
+        );
+    }
+    Ok(())
+}
+
+/// Checks that a log remains to take the next operation.
+pub fn check_open_epochs(before: &RootState, after: &RootState) -> anyhow::Result<()> {
+    let has_open_center = |state: &RootState| state.registry.list_active_centers().any(|id| has_open_epoch(state, id));
+    ensure!(
+        has_open_center(after) || !has_open_center(before),
+        "no center would have an open epoch, so no further operation could be logged; the operation also \
+         needs `replace-validators` for one center"
+    );
+    Ok(())
+}
+
+/// Checks that a principal remains who can log the next operation, even if the root takes only the revocations of
+/// `operation` and refuses every pending registration.
+pub fn check_remaining_principals(
+    operation: &GovernanceOperation,
+    head: &Registry,
+    pending: &Registry,
+) -> anyhow::Result<()> {
+    let mut remaining = head.clone();
+    remaining.principals.retain(|id, _| pending.principals.contains_key(id));
+    remaining.remove_revoked_principals(operation);
+    ensure!(
+        !operation.has_revocation() || !remaining.principals.is_empty(),
+        "no principal would remain to log a further operation; keep one of any role until a new one is in effect"
+    );
+    Ok(())
+}
+
+fn has_open_epoch(state: &RootState, center: NodeId) -> bool {
+    let log = state.registry.get_current_log(center);
+    log.and_then(|log| state.chain.logs.get(&log)).is_some_and(|log| log.status == EpochStatus::Open)
+}

@@ -1,0 +1,134 @@
+//! Operations that overlap, or that would leave the fleet without governance.
+
+use super::{ALL_NODES, TestCluster, get_error, get_stdout};
+use std::process::Output;
+
+impl TestCluster {
+    fn start_with_passes(center_count: u16, selectors: &str) -> Self {
+        let cluster = Self::create_with_passes(center_count);
+        get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
+        cluster
+    }
+
+    fn draft_and_sign(&self, file: &str, actions: &[&str]) {
+        for action in actions {
+            get_stdout(self.run_client(&format!("governance draft {file} {action} --as auditor")));
+        }
+        for number in 1..=2 {
+            let key = format!("cluster/governance/governor-{number}.key");
+            get_stdout(self.run_orbital(&format!("governance sign {file} --key {key} --genesis cluster/genesis.json")));
+        }
+    }
+
+    /// Logs an operation, and waits until a gateway holds it. No satellite runs, so it stays pending.
+    fn submit_pending_operation(&self, file: &str) {
+        get_stdout(self.run_client(&format!("governance submit {file}")));
+        let is_pending = || {
+            let path = self.directory.path().join("probe.json");
+            let _absent = std::fs::remove_file(path);
+            let output = self.run_client("governance draft probe.json retire-center 1001 --as auditor");
+            String::from_utf8_lossy(&output.stderr).contains("pending_operation_count is 1")
+        };
+        assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(60), is_pending));
+    }
+
+    fn format_replacement(center: u16) -> String {
+        let keys = (1..=7).map(|number| format!(" cluster/validator-{center}-{number}/secret.key.pub"));
+        format!("replace-validators {center}{}", String::from_iter(keys))
+    }
+
+    fn export_validator_keys(&self, center: u16) {
+        for number in 1..=7 {
+            let path = format!("cluster/validator-{center}-{number}/secret.key");
+            self.write_file(&format!("{path}.pub"), get_stdout(self.run_orbital(&format!("key show {path}"))));
+        }
+    }
+}
+
+#[track_caller]
+fn assert_refusal(output: Output, expected: &str) {
+    let error = get_error(output);
+    assert!(error.contains(expected), "{error}");
+}
+
+#[test]
+fn refuse_operations_that_were_drafted_beside_a_pending_retirement() {
+    let cluster = TestCluster::start_with_passes(3, "validator,gateway");
+    cluster.export_validator_keys(1003);
+    cluster.draft_and_sign("first.json", &["retire-center 1003"]);
+    cluster.draft_and_sign("second.json", &["retire-center 1002"]);
+    cluster.draft_and_sign("reopen.json", &[&TestCluster::format_replacement(1003)]);
+    get_stdout(cluster.run_client("governance draft urgent.json revoke-principal 2"));
+    assert_refusal(cluster.run_client("governance draft urgent.json retire-center 1003"), "a file of its own");
+
+    cluster.submit_pending_operation("first.json");
+    assert_refusal(cluster.run_client("governance submit second.json"), "pending_operation_count is 1");
+    assert_refusal(cluster.run_client("governance submit reopen.json"), "center 1003 is retired");
+}
+
+#[test]
+fn apply_retirement_only_to_the_registry_of_its_draft() {
+    let cluster = TestCluster::start_with_passes(3, ALL_NODES);
+    cluster.export_validator_keys(1003);
+    cluster.draft_and_sign("outdated.json", &["retire-center 1003"]);
+    cluster.draft_and_sign("rotation.json", &[&TestCluster::format_replacement(1003)]);
+    get_stdout(cluster.run_client("governance submit rotation.json --wait"));
+    assert_refusal(cluster.run_client("governance submit outdated.json"), "has changed the registry");
+
+    cluster.draft_and_sign("current.json", &["retire-center 1003"]);
+    get_stdout(cluster.run_client("governance submit current.json --wait"));
+    assert_eq!(cluster.run_json("governance registry")["centers"]["1003"]["epochs"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn register_operator_after_revocation_of_the_last_one() {
+    let cluster = TestCluster::start_with_passes(1, ALL_NODES);
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    cluster.draft_and_sign("register.json", &["set-principal 20 new.key.pub --name new --roles operator,approver"]);
+    assert_refusal(cluster.run_client("governance submit register.json --as auditor"), "none of the roles");
+
+    cluster.draft_and_sign("revoke.json", &["revoke-principal 1", "revoke-principal 2"]);
+    get_stdout(cluster.run_client("governance submit revoke.json"));
+    let is_registered = || cluster.run_client("governance submit register.json --as auditor --wait").status.success();
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(240), is_registered));
+    assert_eq!(cluster.run_json("governance registry --as auditor")["principals"]["20"]["name"], "new");
+}
+
+#[test]
+fn keep_an_open_epoch_and_a_principal_under_overlapping_drafts() {
+    let cluster = TestCluster::start_with_passes(2, "validator,gateway");
+    let principals = cluster.run_json("governance registry")["principals"].take();
+    let others = principals.as_object().unwrap().keys().filter(|id| *id != "4");
+    let revocations = Vec::from_iter(others.map(|id| format!("revoke-principal {id}")));
+    cluster.draft_and_sign("others.json", &Vec::from_iter(revocations.iter().map(String::as_str)));
+    cluster.draft_and_sign("first.json", &["close-epoch 1002 0", "revoke-principal 4"]);
+    cluster.draft_and_sign("second.json", &["close-epoch 1001 0"]);
+
+    cluster.submit_pending_operation("first.json");
+    assert_refusal(cluster.run_client("governance submit second.json"), "no center would have an open epoch");
+    assert_refusal(cluster.run_client("governance submit others.json"), "no principal would remain");
+}
+
+#[test]
+fn repeat_pending_revocation_of_principal_that_has_a_new_key() {
+    let cluster = TestCluster::start_with_passes(1, "validator,gateway");
+    let revoked_key = cluster.run_json("governance registry")["principals"]["2"]["key"].take();
+    for name in ["principal", "governor"] {
+        get_stdout(cluster.run_orbital(&format!("key generate {name}.key")));
+    }
+    let registration = "set-principal 2 principal.key.pub --name operator-2 --roles operator";
+    cluster.draft_and_sign("revoke.json", &["revoke-principal 2", registration]);
+    cluster.submit_pending_operation("revoke.json");
+    let draft = cluster.run_json("governance draft keys.json set-governance-keys --threshold 1 governor.key.pub");
+    assert_eq!(draft["operation"]["actions"][0], serde_json::json!({"action": "revoke-key", "key": revoked_key}));
+}
+
+#[test]
+fn upload_plan_in_the_encoding_that_the_registry_names() {
+    let cluster = TestCluster::start_with_passes(1, ALL_NODES);
+    get_stdout(cluster.run_client("governance draft plan.json set-contact-plan plan.ionrc"));
+    cluster.draft_and_sign("plan.json", &[]);
+    get_stdout(cluster.run_client("governance submit plan.json --wait"));
+    let expected = cluster.run_json("governance registry")["contact_plan"].take();
+    assert_eq!(cluster.run_json("command upload plan.ionrc")["image"], expected);
+}
