@@ -90,6 +90,10 @@ fn format_event(event: &GateEvent) -> String {
         GateEvent::Submitter(event @ DurableEvent::EntriesLost { .. }) => format!("LOST: {event}"),
         GateEvent::Submitter(event) => format!("WARNING: {event}"),
         GateEvent::ConnectionLost { peer, reason } => format!("LOST: the connection with {peer}: {reason}"),
+        GateEvent::QueueUnclaimed { path, center, command_count, entry_count } => format!(
+            "WARNING: another gate has left {command_count} telecommands and {entry_count} digests and events without a \
+             receipt in {path}; the next gate that starts for center {center} resumes it"
+        ),
         GateEvent::QueueRecovered { command_count, entry_count, has_crashed, is_damaged } => format!(
             "RECOVERED: {command_count} telecommands, which must not be sent again, and {entry_count} digests and events{}{}",
             if *has_crashed { "; the gate crashed, so its last packets may be missing" } else { "" },

@@ -4,7 +4,7 @@ use super::{TestCluster, create_command, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
 use orbital_mission_gate::{Endpoint, GateConfig};
 use orbital_protocol::{BURN_APID, HOUSEKEEPING_APID, Hash, create_telecommand_packet};
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
@@ -36,7 +36,14 @@ fn create_packet(tag: u32) -> Vec<u8> {
 fn spawn_gate(cluster: &TestCluster, timeout: &str) -> (ChildProcess, PathBuf) {
     let output_path = cluster.directory.path().join("gate.jsonl");
     let arguments = format!("mission-gate --config gate.toml --json --timeout {timeout}");
-    let mut command = create_command(cluster.directory.path(), &arguments);
+    let gate_command = create_command(cluster.directory.path(), &arguments);
+    // With SIGXFSZ ignored, a write beyond `RLIMIT_FSIZE` fails instead of killing the gate.
+    let mut command = std::process::Command::new("sh");
+    command
+        .args(["-c", r#"trap '' XFSZ; exec "$@""#, "sh"])
+        .arg(gate_command.get_program())
+        .args(gate_command.get_args());
+    command.current_dir(cluster.directory.path()).env_remove("ORBITAL_PROFILE").env_remove("ORBITAL_CLUSTER");
     command.stdout(std::fs::File::create(&output_path).unwrap());
     let process = ChildProcess::spawn_command(command).unwrap();
     assert!(wait_until(TIMEOUT, || !read_events(&output_path).is_empty()));
@@ -81,6 +88,23 @@ impl TestGate {
 
     fn wait_for_event(&self, kind: &str) {
         assert!(wait_until(TIMEOUT, || read_events(&self.output_path).iter().any(|event| event["event"] == kind)));
+    }
+
+    /// Makes every further write of the queue fail, and sends a telecommand and `packet_count` telemetry packets. Returns
+    /// the events after the start, once the gate has exited.
+    fn fail_queue_with_input(&self, packet_count: u32) -> Vec<Value> {
+        self.process.send_signal(Signal::STOP);
+        // The limit exceeds the gate's output, and is within the first commit of its queue.
+        let limit = Rlimit { current: Some(4096), maximum: Some(4096) };
+        prlimit(Pid::from_raw(self.process.get_pid() as i32), Resource::Fsize, limit).unwrap();
+        self.send_command(0);
+        for tag in 1..=packet_count {
+            self.socket.send_to(&create_packet(tag), self.telemetry_address).unwrap();
+        }
+        self.process.send_signal(Signal::CONT);
+        assert!(wait_until(TIMEOUT, || self.process.get_exit_status().is_some()));
+        assert_eq!(self.process.get_exit_status().unwrap().code(), Some(1));
+        read_events(&self.output_path).split_off(1)
     }
 
     /// Returns the events after the start.
@@ -268,4 +292,58 @@ fn log_and_pass_on_whole_tcp_stream_that_is_sent_before_stop() {
     assert_eq!(sum_field(&events, "byte_count"), 3);
     events.retain(|event| event["event"] == "telemetry-undelivered" && event["satellite"] == 2);
     assert_eq!(sum_field(&events, "packet_count"), 1);
+}
+
+fn select_events(events: &[Value], kind: &str) -> Vec<Value> {
+    events.iter().filter(|event| event["event"] == kind).cloned().collect()
+}
+
+#[test]
+fn log_digests_and_report_telecommand_when_queue_cannot_be_written() {
+    let cluster = TestCluster::start_cluster("validator");
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_command(100);
+    gate.wait_for_event("command-logged");
+    let events = gate.fail_queue_with_input(50);
+    let digests = Vec::from_iter((1..=50).map(|tag| Hash::compute(&create_packet(tag)).to_string()));
+    assert_eq!(list_logged_values(&cluster, "/digest"), digests);
+    let failures = select_events(&events, "command-failed");
+    assert_eq!((failures.len(), &failures), (1, &select_events(&list_logged_events(&cluster), "command-failed")));
+    gate.socket.set_nonblocking(true).unwrap();
+    let received_count = std::iter::from_fn(|| gate.socket.recv(&mut [0; 64]).ok()).count() as u64;
+    assert_eq!(received_count + sum_field(&select_events(&events, "telemetry-undelivered"), "packet_count"), 50);
+}
+
+#[test]
+fn count_lost_digests_when_queue_and_center_fail() {
+    let cluster = TestCluster::create_cluster();
+    let gate = TestGate::start_gate_with(&cluster, "", "1s");
+    gate.exchange_telemetry(0);
+    let events = gate.fail_queue_with_input(50);
+    assert!(sum_field(&select_events(&events, "entries-lost"), "entry_count") > 50, "{events:?}");
+    assert_eq!(select_events(&events, "command-failed").len(), 1);
+}
+
+#[test]
+fn count_padded_datagram_that_tcp_output_cannot_carry() {
+    let cluster = TestCluster::start_cluster("validator");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let output = listener.local_addr().unwrap();
+    let table = format!(r#"{{satellite = 1, input.udp = "127.0.0.1:0", output.tcp_client = "{output}"}}"#);
+    cluster.write_file("gate.toml", format!("version = 1\ntelemetry = [{table}]"));
+    let (process, output_path) = spawn_gate(&cluster, "2min");
+    let config: GateConfig = serde_json::from_value(read_events(&output_path)[0]["ports"].take()).unwrap();
+    let Endpoint::Udp(input) = config.telemetry_ports[0].input else { panic!("expected a UDP port") };
+    let mut consumer = listener.accept().unwrap().0;
+    let antenna = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for padding_bytes in [0, 2, 0, 2] {
+        antenna.send_to(&[create_packet(1), vec![0; padding_bytes]].concat(), input).unwrap();
+    }
+    assert!(wait_until(TIMEOUT, || list_logged_values(&cluster, "/digest").len() == 4));
+    process.send_signal(Signal::TERM);
+    let mut forwarded = Vec::new();
+    consumer.read_to_end(&mut forwarded).unwrap();
+    assert!(wait_until(TIMEOUT, || process.get_exit_status().is_some()));
+    let undelivered_count = sum_field(&read_events(&output_path), "packet_count");
+    assert_eq!((forwarded.len() / create_packet(1).len()) as u64 + undelivered_count, 4);
 }

@@ -48,6 +48,11 @@ impl<T> PacketReceiver<T> {
         self.0.try_recv().ok().map(|(message, _)| message)
     }
 
+    /// Returns whether the sender is gone.
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+
     pub fn count_messages(&self) -> usize {
         self.0.len()
     }

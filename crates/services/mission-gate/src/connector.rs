@@ -22,6 +22,8 @@ pub(crate) const IN_FLIGHT_TIMEOUT: Duration = Duration::from_millis(250);
 /// A silent peer is probed at this interval, and counts as dead after `KEEPALIVE_PROBE_COUNT` unanswered probes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 4;
+/// The silence after which a peer counts as dead.
+pub(crate) const PEER_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(KEEPALIVE_PROBE_COUNT + 1);
 
 pub(crate) enum Connector {
     Server { listener: Cell<Option<TcpListener>>, address: SocketAddr, allowed_hosts: Vec<IpAddr> },
@@ -137,8 +139,7 @@ fn enable_keepalive(stream: &TcpStream) -> io::Result<()> {
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_keepcnt(stream, KEEPALIVE_PROBE_COUNT)?;
     // Linux sends no probes while data is unacknowledged.
-    let user_timeout = KEEPALIVE_INTERVAL * (KEEPALIVE_PROBE_COUNT + 1);
-    Ok(sockopt::set_tcp_user_timeout(stream, user_timeout.as_millis() as u32)?)
+    Ok(sockopt::set_tcp_user_timeout(stream, PEER_TIMEOUT.as_millis() as u32)?)
 }
 
 #[cfg(test)]

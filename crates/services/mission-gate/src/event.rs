@@ -27,7 +27,8 @@ pub enum GateEvent {
     TelemetryDropped { packet_count: u64 },
     /// The kernel dropped datagrams at the UDP port `input`, so their packets were neither logged nor passed on.
     DatagramsLost { satellite: NodeId, input: Endpoint, datagram_count: u64 },
-    /// Telemetry packets have their digests, but `output` had no consumer or failed.
+    /// Telemetry packets have their digests, but `output` had no consumer or failed, they were not whole packets for
+    /// a TCP `output`, or the queue had failed.
     TelemetryUndelivered { satellite: NodeId, output: Endpoint, packet_count: u64 },
     /// Bytes of a TCP stream were not whole packets. They were neither issued as commands nor passed on.
     InputRejected { satellite: NodeId, source: SocketAddr, byte_count: usize, digest: Hash, reason: String },
@@ -43,6 +44,14 @@ pub enum GateEvent {
         /// The disk has damaged a synced record. If it damaged both copies of one, packets are missing or digests may be
         /// logged twice.
         is_damaged: bool,
+    },
+    /// Another gate has left the queue at `path` unfinished. The next gate that starts for `center` resumes it.
+    QueueUnclaimed {
+        path: String,
+        center: NodeId,
+        command_count: usize,
+        /// Telemetry digests and events that have no receipt.
+        entry_count: u64,
     },
     #[serde(untagged)]
     Submitter(DurableEvent),

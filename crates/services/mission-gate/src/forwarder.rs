@@ -1,20 +1,16 @@
 //! Passes telemetry on to the mission control system, whether or not the ledger is available.
 
-use crate::channel::{CAPACITY_BYTES, PacketReceiver, PacketSender, create_channel};
+use crate::channel::{PacketSender, create_channel};
 use crate::connector::Connector;
+use crate::consumer::Consumer;
 use crate::failures::FailureCounter;
 use crate::{Endpoint, GateEvent};
 use anyhow::Context;
 use bytes::Bytes;
 use std::cell::{Cell, RefCell};
-use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, UdpSocket};
+use tokio::net::UdpSocket;
 use tokio_util::sync::CancellationToken;
-
-/// Queued packets are joined into writes of about this size.
-const WRITE_BYTES: usize = 64 << 10;
 
 pub(crate) struct Forwarder {
     output: Output,
@@ -25,14 +21,6 @@ pub(crate) struct Forwarder {
 enum Output {
     Udp { socket: UdpSocket, target: SocketAddr, failures: RefCell<FailureCounter> },
     Tcp { connector: Connector, consumers: RefCell<Vec<PacketSender<Bytes>>> },
-}
-
-/// The packets for one TCP consumer. Dropping it counts those that were not written.
-struct ConsumerQueue<'a> {
-    packets: PacketReceiver<Bytes>,
-    /// The packets of the write in progress.
-    unwritten_count: usize,
-    undelivered_count: &'a Cell<u64>,
 }
 
 impl Forwarder {
@@ -59,7 +47,7 @@ impl Forwarder {
         }
     }
 
-    /// Returns how many packets had no consumer, could not be sent, or were queued for a consumer that disconnected.
+    /// Returns how many packets had no consumer, could not be sent, or were not acknowledged by a consumer that is gone.
     pub fn get_undelivered_count(&self) -> u64 {
         self.undelivered_count.get()
     }
@@ -80,8 +68,12 @@ impl Forwarder {
             }
         };
         if !is_delivered {
-            self.undelivered_count.update(|count| count + 1);
+            self.count_undelivered_packet();
         }
+    }
+
+    pub fn count_undelivered_packet(&self) {
+        self.undelivered_count.update(|count| count + 1);
     }
 
     /// Declares that no further packet follows.
@@ -90,66 +82,77 @@ impl Forwarder {
     }
 
     /// Gives each TCP consumer the packets that arrive while it is connected. Returns once the output is closed and
-    /// they are all written.
+    /// they are all acknowledged.
     pub async fn serve_consumers(&self, log_event: &dyn Fn(&GateEvent)) {
         let Output::Tcp { connector, consumers } = &self.output else { return };
         let serve_consumer = async |stream, _| {
             let (sender, packets) = create_channel();
+            let consumer = Consumer::new(stream, packets, &self.undelivered_count)?;
             consumers.borrow_mut().push(sender);
-            let queue = ConsumerQueue { packets, unwritten_count: 0, undelivered_count: &self.undelivered_count };
-            queue.write_packets(stream, &self.closing).await
+            consumer.write_packets(&self.closing).await
         };
         connector.serve_connections(serve_consumer, &self.closing, log_event).await;
-    }
-}
-
-impl ConsumerQueue<'_> {
-    async fn write_packets(mut self, mut stream: TcpStream, closing: &CancellationToken) -> io::Result<()> {
-        stream.set_nodelay(true)?;
-        let mut ignored_input = [0; 256];
-        loop {
-            tokio::select! {
-                biased;
-                size = stream.read(&mut ignored_input) => if size? == 0 {
-                    return Ok(());
-                },
-                packet = self.packets.receive_message() => match packet {
-                    Some(packet) => self.write_batch(&mut stream, packet).await?,
-                    None => return Err(io::Error::other(format!("the consumer was {CAPACITY_BYTES} bytes behind"))),
-                },
-                () = closing.cancelled() => match self.packets.try_receive_message() {
-                    Some(packet) => self.write_batch(&mut stream, packet).await?,
-                    None => return Ok(()),
-                },
-            }
-        }
-    }
-
-    async fn write_batch(&mut self, stream: &mut TcpStream, first_packet: Bytes) -> io::Result<()> {
-        let mut bytes = first_packet.to_vec();
-        self.unwritten_count = 1;
-        while bytes.len() < WRITE_BYTES
-            && let Some(packet) = self.packets.try_receive_message()
-        {
-            bytes.extend_from_slice(&packet);
-            self.unwritten_count += 1;
-        }
-        stream.write_all(&bytes).await?;
-        self.unwritten_count = 0;
-        Ok(())
-    }
-}
-
-impl Drop for ConsumerQueue<'_> {
-    fn drop(&mut self) {
-        self.undelivered_count.update(|count| count + (self.unwritten_count + self.packets.count_messages()) as u64);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::net::TcpListener;
+    use crate::channel::CAPACITY_BYTES;
+    use crate::connector::PEER_TIMEOUT;
+    use rustix::net::sockopt;
+    use std::time::Duration;
+    use tokio::net::{TcpListener, TcpStream};
+
+    const PACKET_BYTES: usize = 1000;
+
+    /// Forwards `packet_count` packets to a consumer that reads nothing before `consume_packets`, which returns the number
+    /// that its host has received. Returns that number, and the forwarder's count of undelivered packets.
+    async fn forward_to_stalled_consumer(
+        packet_count: usize,
+        consume_packets: impl AsyncFnOnce(TcpStream) -> usize,
+    ) -> (usize, usize) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let forwarder = Forwarder::bind_output(Endpoint::TcpClient(listener.local_addr().unwrap()), &[]).await.unwrap();
+        let Output::Tcp { consumers, .. } = &forwarder.output else { panic!("expected a TCP output") };
+        let run_consumer = async {
+            let stream = listener.accept().await.unwrap().0;
+            while consumers.borrow().is_empty() {
+                tokio::task::yield_now().await;
+            }
+            for _ in 0..packet_count {
+                forwarder.forward_packet(Bytes::from_static(&[7; PACKET_BYTES])).await;
+            }
+            forwarder.close_output();
+            consume_packets(stream).await
+        };
+        let (received_count, ()) = tokio::join!(run_consumer, forwarder.serve_consumers(&|_| {}));
+        (received_count, forwarder.get_undelivered_count() as usize)
+    }
+
+    #[tokio::test]
+    async fn count_packets_in_socket_buffer_when_consumer_resets_connection() {
+        let (received_count, undelivered_count) = forward_to_stalled_consumer(2_000, async |stream| {
+            stream.readable().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            sockopt::set_socket_linger(&stream, Some(Duration::ZERO)).unwrap();
+            rustix::io::ioctl_fionread(&stream).unwrap() as usize / PACKET_BYTES
+        })
+        .await;
+        assert!(
+            received_count < 2_000 && received_count + undelivered_count >= 2_000,
+            "{received_count} {undelivered_count}"
+        );
+    }
+
+    #[tokio::test]
+    async fn keep_consumer_that_pauses_for_longer_than_peer_timeout() {
+        let counts = forward_to_stalled_consumer(2_000, async |mut stream| {
+            tokio::time::sleep(PEER_TIMEOUT + Duration::from_secs(3)).await;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.unwrap() as usize / PACKET_BYTES
+        });
+        assert_eq!(counts.await, (2_000, 0));
+    }
 
     #[tokio::test]
     async fn write_or_count_every_packet_for_consumer_that_falls_behind() {

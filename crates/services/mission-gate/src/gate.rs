@@ -1,20 +1,24 @@
 //! Joins the ports to the ledger.
 
 use crate::connector::sleep_after_stop;
-use crate::drops::report_drops;
+use crate::drops::DropReporter;
 use crate::forwarder::Forwarder;
 use crate::input::{Input, READ_TIMEOUT_AFTER_STOP};
 use crate::issuer::CommandIssuer;
 use crate::port_losses::LossMonitor;
-use crate::queue::{Queue, QueueState, QueuedCommand, open_unlocked_queue};
+use crate::queue::{Queue, QueueState, QueuedCommand};
+use crate::queue_selection::open_unlocked_queue;
+use crate::salvage::salvage_unsynced_input;
 use crate::stream::{Arrival, Rejection, StreamKind};
 use crate::{CommandPort, Endpoint, GateConfig, GateEvent, TelemetryPort};
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use orbital_client::{ChangeNumber, Client, DurableOptions, DurableSubmitter, OrderOptions, OutboxLimits};
+use orbital_client::{
+    ChangeNumber, Client, DurableEvent, DurableOptions, DurableSubmitter, OrderOptions, OutboxLimits,
+};
 use orbital_config::MissionClock;
 use orbital_protocol::{CommandAction, Entry, Hash, NodeId, Role};
 use std::cell::Cell;
@@ -48,6 +52,8 @@ pub struct MissionGate {
     center: NodeId,
     clock: MissionClock,
     queue: Queue,
+    /// The unfinished queues of other gates.
+    unclaimed_queues: Vec<GateEvent>,
     max_queue_bytes: Option<NonZeroU64>,
     command_ports: Vec<(CommandPort, Input)>,
     telemetry_ports: Vec<(TelemetryPort, Input, Option<Forwarder>)>,
@@ -89,7 +95,7 @@ impl MissionGate {
         let queue_directory = data_directory.join("mission-gate");
         let mut limits = OutboxLimits::default();
         limits.max_disk_bytes = config.max_queue_bytes.map_or(limits.max_disk_bytes, NonZeroU64::get);
-        let queue = open_unlocked_queue(&queue_directory, center, limits)
+        let (queue, unclaimed_queues) = open_unlocked_queue(&queue_directory, center, limits)
             .await
             .with_context(|| format!("cannot open the queue in {}", queue_directory.display()))?;
         Ok(Self {
@@ -97,6 +103,7 @@ impl MissionGate {
             center,
             clock,
             queue,
+            unclaimed_queues,
             max_queue_bytes: config.max_queue_bytes,
             command_ports,
             telemetry_ports,
@@ -114,8 +121,8 @@ impl MissionGate {
         }
     }
 
-    /// Serves the ports until `shutdown` completes, then reads and logs what has arrived. Fails if some of it got no
-    /// receipt, or if the disk fails.
+    /// Serves the ports until `shutdown` completes, then reads and logs what has arrived. A failure of the disk, or a
+    /// configuration that the registry contradicts, stops the gate in the same way. Fails then, and if a receipt is missing.
     pub async fn serve_ports(
         self,
         shutdown: impl Future<Output = ()>,
@@ -132,9 +139,17 @@ impl MissionGate {
             self.queue.push_entry(event.create_entry());
             report_event(event);
         };
+        self.unclaimed_queues.iter().for_each(log_event);
+        let center = Cell::new(self.center);
+        let log_submitter_event = |event| {
+            if let DurableEvent::CenterChanged { center: next_center, .. } = event {
+                center.set(next_center);
+            }
+            log_event(&GateEvent::Submitter(event));
+        };
         let log_submitter_events = async {
             loop {
-                log_event(&GateEvent::Submitter(submitter.receive_event().await));
+                log_submitter_event(submitter.receive_event().await);
             }
         };
         let stop_at_shutdown = async {
@@ -142,13 +157,34 @@ impl MissionGate {
             self.stop.cancel();
             std::future::pending::<Infallible>().await
         };
-        tokio::select! {
-            error = self.queue.outbox.wait_for_failure() => Err(error.into()),
+        let drops = DropReporter::new(&self.queue, report_event);
+        let result = tokio::select! {
             result = log_submitter_events => result,
-            never = report_drops(&self.queue, report_event) => match never {},
+            never = drops.follow_drops() => match never {},
             never = stop_at_shutdown => match never {},
-            Err(error) = self.check_current_registry() => Err(error),
             result = self.process_packets(&submitter, report_event, &log_event) => result,
+        };
+        while let Some(event) = submitter.receive_event().now_or_never() {
+            log_submitter_event(event);
+        }
+        submitter.close_submitter().await;
+        drops.report_drops();
+        let sync = timeout(DRAIN_TIMEOUT, self.queue.outbox.wait_until_durable(self.queue.update_state(|_| {}))).await;
+        if !matches!(sync, Ok(Ok(()))) {
+            salvage_unsynced_input(&self.client, center.get(), &self.queue, DRAIN_TIMEOUT, report_event).await;
+        }
+        sync.context("cannot write the queue")??;
+        if let entry_count @ 1.. = self.queue.outbox.get_status().acknowledged_count {
+            tracing::warn!(entry_count, "entries await root finality; keep the queue, which the next start resumes");
+        }
+        result
+    }
+
+    /// Completes if the gate cannot continue.
+    async fn wait_for_failure(&self) -> anyhow::Error {
+        tokio::select! {
+            error = self.queue.outbox.wait_for_failure() => error.into(),
+            Err(error) = self.check_current_registry() => error,
         }
     }
 
@@ -178,27 +214,31 @@ impl MissionGate {
             self.queue.outbox.wait_until_acknowledged().await
         };
         let receive_input = async {
-            self.run_ports(log_event).await;
+            let mut ports = std::pin::pin!(self.run_ports(log_event));
+            let mut failure = std::pin::pin!(self.wait_for_failure());
+            tokio::select! {
+                () = &mut ports => {}
+                error = &mut failure => {
+                    self.stop.cancel();
+                    ports.await;
+                    return Err(error);
+                }
+            }
             self.queue.update_state(|update| update.state.is_closed = true);
-            sleep(DRAIN_TIMEOUT).await;
+            Err(timeout(DRAIN_TIMEOUT, failure).await.unwrap_or_else(|_| {
+                anyhow!(
+                    "received packets got no receipt within {DRAIN_TIMEOUT:?} of the stop; the next start of the gate logs them"
+                )
+            }))
         };
-        let is_drained = tokio::select! {
-            result = drain_queue => result.map(|()| true)?,
-            () = receive_input => false,
+        // `receive_input` reports a failure of the outbox.
+        let result = tokio::select! {
+            Ok(()) = drain_queue => Ok(()),
+            result = receive_input => result,
         };
         // An unreported crash of the previous run must still be reported by the next one.
-        let change = self.queue.update_state(|update| update.state.status.is_running = !has_recovered.get());
-        timeout(DRAIN_TIMEOUT, self.queue.outbox.wait_until_durable(change))
-            .await
-            .context("cannot write the queue")??;
-        if let entry_count @ 1.. = self.queue.outbox.get_status().acknowledged_count {
-            tracing::warn!(entry_count, "entries await root finality; keep the queue, which the next start resumes");
-        }
-        ensure!(
-            is_drained,
-            "received packets got no receipt within {DRAIN_TIMEOUT:?} of the stop; the next start of the gate logs them"
-        );
-        Ok(())
+        self.queue.update_state(|update| update.state.status.is_running = !has_recovered.get());
+        result
     }
 
     /// Returns after the stop, once every packet that has arrived is queued and passed on, or reported as lost.
@@ -215,7 +255,7 @@ impl MissionGate {
             let satellite = port.satellite;
             let (sender, receiver) = mpsc::channel(FORWARD_QUEUE_LENGTH);
             monitor.add_input(input, describe_loss(satellite, port.input));
-            ports.push(self.receive_telemetry(port, input, sender, log_event).boxed_local());
+            ports.push(self.receive_telemetry(port, input, forwarder.as_ref(), sender, log_event).boxed_local());
             if let Some(forwarder) = forwarder {
                 let output = forwarder.get_endpoint();
                 monitor.add_output(forwarder, move |packet_count| GateEvent::TelemetryUndelivered {
@@ -281,11 +321,12 @@ impl MissionGate {
         input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, &self.stop, log_event).await;
     }
 
-    /// A malformed datagram is passed on and logged whole, because mission control receives it too.
+    /// A malformed datagram is logged whole, and passed on whole to a UDP output.
     async fn receive_telemetry(
         &self,
         port: &TelemetryPort,
         input: &Input,
+        forwarder: Option<&Forwarder>,
         held_packets: mpsc::Sender<HeldPacket>,
         log_event: &dyn Fn(&GateEvent),
     ) {
@@ -311,6 +352,8 @@ impl MissionGate {
             if is_forwarded {
                 let packet = HeldPacket { bytes, change_number, deadline: Instant::now() + MAX_FORWARD_DELAY };
                 held_packets.send(packet).await.expect("the receiver outlives the sender");
+            } else if let Some(forwarder) = forwarder {
+                forwarder.count_undelivered_packet();
             }
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, TELEMETRY_PACKET_TIMEOUT_MS);
@@ -321,10 +364,11 @@ impl MissionGate {
     /// Passes each packet on once its digest is synced, so that mission control sees none that a crash leaves unlogged.
     async fn forward_telemetry(&self, forwarder: &Forwarder, mut held_packets: mpsc::Receiver<HeldPacket>) {
         while let Some(HeldPacket { bytes, change_number, deadline }) = held_packets.recv().await {
-            if Instant::now() < deadline {
-                let _disk_is_slow = timeout_at(deadline, self.queue.outbox.wait_until_durable(change_number)).await;
+            // The wait is polled before the deadline is, so it reports a failure also after the deadline.
+            match timeout_at(deadline, self.queue.outbox.wait_until_durable(change_number)).await {
+                Ok(Err(_)) => forwarder.count_undelivered_packet(),
+                Ok(Ok(())) | Err(_) => forwarder.forward_packet(bytes).await,
             }
-            forwarder.forward_packet(bytes).await;
         }
         forwarder.close_output();
     }

@@ -9,7 +9,7 @@ use crate::queue::{Queue, QueuedCommand};
 use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, SubmissionRoute,
 };
-use orbital_protocol::{CommandAction, CommandClass, Hash};
+use orbital_protocol::CommandClass;
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -92,26 +92,20 @@ impl CommandIssuer<'_> {
         command: QueuedCommand,
         result: IssueResult,
     ) -> Result<(), OutboxError> {
-        let class = self.classify_command(&command);
-        let QueuedCommand { order, source, .. } = command;
-        let id = order.compute_id();
-        let satellite = order.satellite;
-        let CommandAction::Packet { bytes } = &order.action else { unreachable!("the gate queues only packets") };
-        let packet_digest = Hash::compute(bytes);
         match result {
             Ok(location) => {
                 (self.report_event)(&GateEvent::CommandLogged {
-                    id,
-                    satellite,
-                    class,
-                    packet_digest,
-                    source,
+                    id: command.order.compute_id(),
+                    satellite: command.order.satellite,
+                    class: self.classify_command(&command),
+                    packet_digest: command.compute_packet_digest(),
+                    source: command.source,
                     location,
                 });
                 self.queue.update_state(|update| update.remove_command(number));
             }
             Err(reason) => {
-                let event = GateEvent::CommandFailed { id, satellite, packet_digest, source, reason };
+                let event = command.describe_failure(reason);
                 let change = self.queue.update_state(|update| {
                     update.remove_command(number);
                     if update.outbox.append_entry(event.create_entry()).is_err() {

@@ -9,6 +9,7 @@
 mod channel;
 mod config;
 mod connector;
+mod consumer;
 mod drops;
 mod event;
 mod failures;
@@ -19,7 +20,10 @@ mod issuer;
 mod migration;
 mod port_losses;
 mod queue;
+mod queue_selection;
+mod salvage;
 mod stream;
+mod tcp_progress;
 mod udp;
 
 pub use config::{CommandPort, Endpoint, GateConfig, TelemetryPort};

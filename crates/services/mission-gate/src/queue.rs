@@ -2,11 +2,9 @@
 //! metadata, since the outbox must never repeat one.
 
 use crate::GateEvent;
-use crate::migration::migrate_queues;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_client::{ChangeNumber, Outbox, OutboxContents, OutboxError, OutboxLimits};
-use orbital_protocol::{CommandOrder, Entry, LogId, NodeId, codec};
-use orbital_storage::Directory;
+use orbital_protocol::{CommandAction, CommandOrder, Entry, Hash, LogId, NodeId, codec};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -17,7 +15,7 @@ const FORMAT_VERSION: u8 = 2;
 const MAX_COMMAND_COUNT: usize = 1024;
 /// Every other metadata key is the number of a command.
 const STATUS_KEY: u64 = 0;
-const QUEUE_NAME_PREFIX: &str = "queue-";
+pub(crate) const QUEUE_NAME_PREFIX: &str = "queue-";
 
 /// The order is fixed on arrival, so a command has the same identifier before and after a restart.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -26,6 +24,25 @@ pub(crate) struct QueuedCommand {
     pub source: SocketAddr,
     /// The only log to which it may have been submitted, unless its epoch has ended.
     pub log: LogId,
+}
+
+impl QueuedCommand {
+    pub fn compute_packet_digest(&self) -> Hash {
+        let CommandAction::Packet { bytes } = &self.order.action else { unreachable!("the gate queues only packets") };
+        Hash::compute(bytes)
+    }
+
+    pub fn describe_failure(&self, reason: String) -> GateEvent {
+        let Self { order, source, .. } = self;
+        let packet_digest = self.compute_packet_digest();
+        GateEvent::CommandFailed {
+            id: order.compute_id(),
+            satellite: order.satellite,
+            packet_digest,
+            source: *source,
+            reason,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +62,8 @@ pub(crate) struct QueueState {
     pub is_closed: bool,
     /// The change that stored the newest command. `None` during that change.
     command_change: Option<ChangeNumber>,
+    /// For each of `commands` that this run has received, the change that first stored it. `None` during that change.
+    arrival_changes: BTreeMap<u64, Option<ChangeNumber>>,
 }
 
 impl QueueState {
@@ -67,8 +86,9 @@ impl QueueUpdate<'_> {
     /// Counts the command as dropped if the queue is full.
     pub fn push_command(&mut self, command: QueuedCommand) {
         if self.state.has_command_capacity() {
-            let last_number = self.state.commands.keys().next_back().unwrap_or(&STATUS_KEY);
-            self.set_command(last_number + 1, command);
+            let number = self.state.commands.keys().next_back().unwrap_or(&STATUS_KEY) + 1;
+            self.set_command(number, command);
+            self.state.arrival_changes.insert(number, None);
         } else {
             self.state.status.dropped_command_count += 1;
         }
@@ -83,11 +103,13 @@ impl QueueUpdate<'_> {
     pub fn remove_command(&mut self, number: u64) {
         self.outbox.set_metadata(number, None);
         self.state.commands.remove(&number);
+        self.state.arrival_changes.remove(&number);
     }
 }
 
 pub(crate) struct Queue {
     pub outbox: Arc<Outbox>,
+    pub is_damaged: bool,
     state: watch::Sender<QueueState>,
 }
 
@@ -104,39 +126,6 @@ pub(crate) fn get_outbox_path(queue_path: &Path) -> PathBuf {
     queue_path.join("outbox")
 }
 
-/// Opens a queue of `center` below `parent` that no other gate has locked: one with packets left, if there is one.
-pub(crate) async fn open_unlocked_queue(parent: &Path, center: NodeId, limits: OutboxLimits) -> anyhow::Result<Queue> {
-    let open_unless_locked = |path: &Path, limits| match Queue::open_directory(path, limits) {
-        Err(error) if matches!(error.downcast_ref(), Some(OutboxError::Locked(_))) => Ok(None),
-        result => result.map(Some),
-    };
-    Directory::open(parent)?;
-    migrate_queues(parent).await?;
-    let mut selected = None;
-    for child in std::fs::read_dir(parent)? {
-        let child = child?;
-        let Some(queue_center) =
-            child.file_name().to_string_lossy().strip_prefix(QUEUE_NAME_PREFIX).and_then(parse_center)
-        else {
-            continue;
-        };
-        let is_candidate = queue_center == center && selected.is_none();
-        // This gate's limits must not delete anything from another gate's queue.
-        let queue_limits = if is_candidate { limits } else { OutboxLimits::UNLIMITED };
-        match open_unless_locked(&child.path(), queue_limits)?.filter(Queue::is_unfinished) {
-            Some(queue) if is_candidate => selected = Some(queue),
-            Some(_) => tracing::warn!(
-                path = %child.path().display(),
-                "another gate left this queue unfinished; the next gate that starts for center {queue_center} resumes it"
-            ),
-            None => {}
-        }
-    }
-    let open_first_unlocked =
-        || list_queue_paths(parent, center).find_map(|path| open_unless_locked(&path, limits).transpose());
-    selected.map(Ok).or_else(open_first_unlocked).expect("the list of paths has no end")
-}
-
 impl Queue {
     pub fn open_directory(path: &Path, limits: OutboxLimits) -> anyhow::Result<Self> {
         let outbox = Outbox::open_directory(&get_outbox_path(path), limits)?;
@@ -148,11 +137,7 @@ impl Queue {
                 state.commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
             }
         }
-        Ok(Self { outbox: Arc::new(outbox), state: watch::Sender::new(state) })
-    }
-
-    fn is_unfinished(&self) -> bool {
-        self.describe_recovery().is_some() || self.outbox.get_status().acknowledged_count > 0
+        Ok(Self { is_damaged: outbox.is_damaged(), outbox: Arc::new(outbox), state: watch::Sender::new(state) })
     }
 
     /// Describes what the previous run left to log or to report, if anything. Call it before the first change.
@@ -161,7 +146,7 @@ impl Queue {
         let command_count = state.commands.len();
         let entry_count = self.outbox.get_status().pending_count;
         let has_crashed = state.status.is_running;
-        let is_damaged = self.outbox.is_damaged();
+        let is_damaged = self.is_damaged;
         let needs_recovery = command_count > 0 || entry_count > 0 || has_crashed || is_damaged || state.has_drops();
         needs_recovery.then_some(GateEvent::QueueRecovered { command_count, entry_count, has_crashed, is_damaged })
     }
@@ -182,6 +167,9 @@ impl Queue {
             };
             change = self.outbox.update_contents(update_outbox).1;
             state.command_change.get_or_insert(change);
+            for arrival_change in state.arrival_changes.values_mut().rev().take_while(|change| change.is_none()) {
+                *arrival_change = Some(change);
+            }
         });
         change
     }
@@ -194,31 +182,24 @@ impl Queue {
         }
     }
 
+    /// Removes and returns the commands that were first stored after `change`.
+    pub fn take_commands_after(&self, change: ChangeNumber) -> Vec<QueuedCommand> {
+        let mut commands = Vec::new();
+        self.update_state(|update| {
+            let arrivals = update.state.arrival_changes.iter().filter(|(_, arrival)| **arrival > Some(change));
+            for number in Vec::from_iter(arrivals.map(|(number, _)| *number)) {
+                commands.push(update.state.commands[&number].clone());
+                update.remove_command(number);
+            }
+        });
+        commands
+    }
+
     pub async fn wait_until_commands_durable(&self) -> Result<(), OutboxError> {
         self.outbox.wait_until_durable(self.read_state(|state| state.command_change.unwrap_or_default())).await
     }
 
     pub async fn wait_until(&self, is_ready: impl Fn(&QueueState) -> bool) {
         drop(self.state.subscribe().wait_for(is_ready).await);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn resume_unfinished_queue_of_same_center_that_no_gate_holds() {
-        let directory = tempfile::tempdir().unwrap();
-        let open_queue = async |center| {
-            open_unlocked_queue(directory.path(), NodeId(center), OutboxLimits::default()).await.unwrap()
-        };
-        let first = open_queue(1001).await;
-        open_queue(1001).await.push_entry(Entry::OperatorAction { bytes: vec![1] });
-        drop(first);
-        assert_eq!(open_queue(1002).await.describe_recovery(), None);
-        let resumed = open_queue(1001).await;
-        assert_eq!(resumed.outbox.get_status().pending_count, 1);
-        assert_eq!(open_queue(1001).await.describe_recovery(), None);
     }
 }

@@ -123,6 +123,8 @@ pub struct OutboxContents {
     uncommitted_metadata_keys: BTreeSet<u64>,
     last_change: ChangeNumber,
     durable_change: ChangeNumber,
+    /// Synced commits hold the entries below this number.
+    durable_number: u64,
     /// The size of each segment, by its first number.
     segments: BTreeMap<u64, u64>,
     /// Segments hold the entries below `flushed_number`, and are to hold those below `flush_target`.
@@ -259,6 +261,20 @@ impl Outbox {
 
     pub async fn wait_until_durable(&self, change: ChangeNumber) -> Result<(), OutboxError> {
         self.wait_for_value(|contents| (contents.durable_change >= change).then_some(())).await
+    }
+
+    /// Releases and returns the pending entries that no synced commit holds, and returns the last durable change. It is
+    /// for a caller that stops while the disk accepts no write.
+    pub fn take_unsynced_entries(&self) -> (Vec<Entry>, ChangeNumber) {
+        let take_entries = |contents: &mut OutboxContents| {
+            let numbers = contents.durable_number..contents.state.next_number;
+            let entries = contents.list_recent(&numbers).expect("unsynced entries are in memory").zip(numbers.clone());
+            let pending = entries.filter(|(_, number)| contents.state.stages.get(number) == Some(&Stage::Pending));
+            let entries = pending.map(|(entry, _)| entry.clone()).collect();
+            contents.set_stage(numbers, None);
+            (entries, contents.durable_change)
+        };
+        self.update_contents(take_entries).0
     }
 
     /// Returns `false` while so many entries wait for the disk that a further one may be refused.

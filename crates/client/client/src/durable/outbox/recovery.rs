@@ -26,6 +26,7 @@ impl Outbox {
         let state = recover_state(path, &recovery.records)?;
         let contents = OutboxContents {
             segments: segments::list_segments(path).map_err(|error| OutboxError::from_cause(path, error))?,
+            durable_number: state.next_number,
             flushed_number: state.next_number,
             flush_target: state.next_number,
             state,

@@ -55,6 +55,7 @@ pub(super) fn run_log_writer(shared: &SharedOutbox, mut wal: Wal) -> Result<(), 
 
         let mut contents = shared.contents.lock();
         contents.durable_change = change;
+        contents.durable_number = end_number;
         if has_snapshot {
             snapshot_record_number = record_number;
             written_bytes = 0;

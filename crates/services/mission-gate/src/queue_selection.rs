@@ -1,0 +1,145 @@
+//! Gives each gate of a profile its own queue.
+
+use crate::GateEvent;
+use crate::migration::migrate_queues;
+use crate::queue::{QUEUE_NAME_PREFIX, Queue, list_queue_paths, parse_center};
+use orbital_client::{OutboxError, OutboxLimits};
+use orbital_protocol::NodeId;
+use orbital_storage::Directory;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+/// A queue that no running gate holds.
+struct UnfinishedQueue {
+    path: PathBuf,
+    center: NodeId,
+    /// `None` if its entries only await root finality.
+    recovery: Option<GateEvent>,
+    is_damaged: bool,
+    command_count: usize,
+    entry_count: u64,
+}
+
+/// Opens a queue of `center` below `parent` that no other gate has locked, and prefers one with packets that have no
+/// receipt. Also returns an event for each other unfinished queue.
+pub(crate) async fn open_unlocked_queue(
+    parent: &Path,
+    center: NodeId,
+    limits: OutboxLimits,
+) -> anyhow::Result<(Queue, Vec<GateEvent>)> {
+    Directory::open(parent)?;
+    // The scan locks each queue for a moment, which a concurrent start would take for a running gate.
+    let directory = File::open(parent)?;
+    let _selection_lock = tokio::task::spawn_blocking(move || directory.lock().map(|()| directory)).await??;
+    migrate_queues(parent).await?;
+    let mut unfinished = list_unfinished_queues(parent)?;
+    unfinished.sort_by_key(|queue| (queue.command_count == 0, queue.entry_count == 0, queue.recovery.is_none()));
+    let queue = match unfinished.iter().position(|queue| queue.center == center) {
+        Some(index) => {
+            let selected = unfinished.remove(index);
+            let mut queue = Queue::open_directory(&selected.path, limits)?;
+            queue.is_damaged |= selected.is_damaged;
+            queue
+        }
+        None => list_queue_paths(parent, center)
+            .find_map(|path| open_unless_locked(&path, limits).transpose())
+            .expect("the list of paths has no end")?,
+    };
+    let create_event = |UnfinishedQueue { path, center, command_count, entry_count, .. }| GateEvent::QueueUnclaimed {
+        path: path.display().to_string(),
+        center,
+        command_count,
+        entry_count,
+    };
+    Ok((queue, unfinished.into_iter().map(create_event).collect()))
+}
+
+fn open_unless_locked(path: &Path, limits: OutboxLimits) -> anyhow::Result<Option<Queue>> {
+    match Queue::open_directory(path, limits) {
+        Err(error) if matches!(error.downcast_ref(), Some(OutboxError::Locked(_))) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn list_unfinished_queues(parent: &Path) -> anyhow::Result<Vec<UnfinishedQueue>> {
+    let mut unfinished = Vec::new();
+    for child in std::fs::read_dir(parent)? {
+        let child = child?;
+        let Some(center) = child.file_name().to_string_lossy().strip_prefix(QUEUE_NAME_PREFIX).and_then(parse_center)
+        else {
+            continue;
+        };
+        // This gate's limits must not delete anything from another gate's queue.
+        let Some(queue) = open_unless_locked(&child.path(), OutboxLimits::UNLIMITED)? else { continue };
+        let recovery = queue.describe_recovery();
+        let status = queue.outbox.get_status();
+        if recovery.is_some() || status.acknowledged_count > 0 {
+            unfinished.push(UnfinishedQueue {
+                path: child.path(),
+                center,
+                recovery,
+                is_damaged: queue.is_damaged,
+                command_count: queue.read_state(|state| state.commands.len()),
+                entry_count: status.pending_count,
+            });
+        }
+    }
+    Ok(unfinished)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_protocol::Entry;
+    use std::time::Duration;
+
+    async fn open_queue(parent: &Path, center: u16) -> (Queue, Vec<GateEvent>) {
+        open_unlocked_queue(parent, NodeId(center), OutboxLimits::default()).await.unwrap()
+    }
+
+    fn create_unfinished_queues(parent: &Path, queue_count: usize) {
+        for path in list_queue_paths(parent, NodeId(1001)).take(queue_count) {
+            Queue::open_directory(&path, OutboxLimits::UNLIMITED)
+                .unwrap()
+                .push_entry(Entry::OperatorAction { bytes: vec![1] });
+        }
+    }
+
+    #[tokio::test]
+    async fn resume_unfinished_queue_of_same_center_that_no_gate_holds() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_queue = async |center| open_queue(directory.path(), center).await.0;
+        let first = open_queue(1001).await;
+        open_queue(1001).await.push_entry(Entry::OperatorAction { bytes: vec![1] });
+        drop(first);
+        assert_eq!(open_queue(1002).await.describe_recovery(), None);
+        let resumed = open_queue(1001).await;
+        assert_eq!(resumed.outbox.get_status().pending_count, 1);
+        assert_eq!(open_queue(1001).await.describe_recovery(), None);
+    }
+
+    #[tokio::test]
+    async fn report_unfinished_queue_that_is_not_resumed() {
+        let directory = tempfile::tempdir().unwrap();
+        create_unfinished_queues(directory.path(), 2);
+        let (_queue, events) = open_queue(directory.path(), 1001).await;
+        assert!(matches!(events[..], [GateEvent::QueueUnclaimed { entry_count: 1, .. }]), "{events:?}");
+    }
+
+    #[tokio::test]
+    async fn resume_queue_that_concurrent_start_is_scanning() {
+        let directory = tempfile::tempdir().unwrap();
+        create_unfinished_queues(directory.path(), 1);
+        let selection_lock = File::open(directory.path()).unwrap();
+        selection_lock.lock().unwrap();
+        let path = list_queue_paths(directory.path(), NodeId(1001)).next().unwrap();
+        let scanned_queue = Queue::open_directory(&path, OutboxLimits::UNLIMITED).unwrap();
+        let finish_scan = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            drop(scanned_queue);
+            drop(selection_lock);
+        };
+        let ((queue, _), ()) = tokio::join!(open_queue(directory.path(), 1001), finish_scan);
+        assert_eq!(queue.outbox.get_status().pending_count, 1);
+    }
+}
