@@ -55,11 +55,18 @@ pub struct ArchiveTail {
 pub struct LogArchive {
     objects: Arc<dyn ObjectStore>,
     epoch: u32,
+    /// The start of each object's name.
+    prefix: String,
 }
 
 impl LogArchive {
     pub fn new(objects: Arc<dyn ObjectStore>, epoch: u32) -> Self {
-        Self { objects, epoch }
+        Self { objects, epoch, prefix: format!("epoch-{epoch}") }
+    }
+
+    /// Like [`Self::new`] for the location `prefix` below that of `objects`.
+    pub fn with_prefix(objects: Arc<dyn ObjectStore>, prefix: &str, epoch: u32) -> Self {
+        Self { objects, epoch, prefix: format!("{prefix}/epoch-{epoch}") }
     }
 
     pub fn read_head(&self) -> Result<Option<ArchiveHead>, StorageError> {
@@ -73,6 +80,26 @@ impl LogArchive {
 
     pub fn read_tail(&self) -> Result<Option<ArchiveTail>, StorageError> {
         Ok(self.read_value("tail")?.flatten())
+    }
+
+    /// Returns whether an archiver has opened this epoch.
+    pub fn has_objects(&self) -> Result<bool, StorageError> {
+        Ok(self.has_object("owner")? || self.has_object("head")?)
+    }
+
+    /// Returns whether the `tail` object exists, which may state that there is no tail. It precedes every record.
+    pub fn has_tail_object(&self) -> Result<bool, StorageError> {
+        self.has_object("tail")
+    }
+
+    /// Returns whether a part holds the byte at `offset` of the record stream.
+    pub fn has_record_byte(&self, offset: u64) -> Result<bool, StorageError> {
+        let part = self.read_object(&get_part_name(offset / PART_BYTES), None)?;
+        Ok(part.is_some_and(|part| part.len() as u64 > offset % PART_BYTES))
+    }
+
+    fn has_object(&self, name: &str) -> Result<bool, StorageError> {
+        Ok(self.read_object(name, None)?.is_some())
     }
 
     /// Returns unverified operations.
@@ -164,29 +191,57 @@ impl LogArchive {
     pub(crate) fn overwrite_record_bytes(&self, offset: u64, mut bytes: &[u8]) -> Result<(), StorageError> {
         for (part_number, part) in split_by_part(offset..offset + bytes.len() as u64) {
             let name = get_part_name(part_number);
-            let part = part.start as usize..part.end as usize;
-            let mut content = self.read_object(&name, None)?.unwrap_or_default();
-            let replacement = bytes.split_off(..part.len()).expect("the parts cover bytes");
-            if content.get(part.clone()) != Some(replacement) {
-                content.resize(content.len().max(part.end), 0);
-                content[part].copy_from_slice(replacement);
-                self.write_object(&name, content)?;
-            }
+            let replacement = bytes.split_off(..(part.end - part.start) as usize).expect("the parts cover bytes");
+            self.update_part(&name, self.read_object(&name, None)?.unwrap_or_default(), part.start, replacement)?;
         }
         Ok(())
     }
 
+    /// Like [`Self::overwrite_record_bytes`] within one part. Returns false, and writes nothing, if the archive lacks the
+    /// byte before `offset`.
+    pub(crate) fn extend_record_bytes(&self, offset: u64, bytes: &[u8]) -> Result<bool, StorageError> {
+        let name = get_part_name(offset / PART_BYTES);
+        let content = self.read_object(&name, None)?.unwrap_or_default();
+        let has_previous_byte = match (offset / PART_BYTES, offset % PART_BYTES) {
+            (part_number @ 1.., 0) => {
+                let last_byte = self.read_object(&get_part_name(part_number - 1), Some(PART_BYTES - 1..PART_BYTES))?;
+                last_byte.is_some_and(|bytes| !bytes.is_empty())
+            }
+            (_, part_offset) => content.len() as u64 >= part_offset,
+        };
+        if has_previous_byte {
+            self.update_part(&name, content, offset % PART_BYTES, bytes)?;
+        }
+        Ok(has_previous_byte)
+    }
+
+    fn update_part(
+        &self,
+        name: &str,
+        mut content: Vec<u8>,
+        part_offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), StorageError> {
+        let range = part_offset as usize..part_offset as usize + bytes.len();
+        if content.get(range.clone()) == Some(bytes) {
+            return Ok(());
+        }
+        content.resize(content.len().max(range.end), 0);
+        content[range].copy_from_slice(bytes);
+        self.write_object(name, content)
+    }
+
     pub(crate) fn get_path(&self, name: &str) -> PathBuf {
-        format!("{}/epoch-{}/{name}", self.objects.get_location(), self.epoch).into()
+        format!("{}/{}/{name}", self.objects.get_location(), self.prefix).into()
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>, StorageError> {
-        let result = self.objects.read_object(&format!("epoch-{}/{name}", self.epoch), range);
+        let result = self.objects.read_object(&format!("{}/{name}", self.prefix), range);
         result.map_err(|source| StorageError::Archive { path: self.get_path(name), source })
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> Result<(), StorageError> {
-        let result = self.objects.write_object(&format!("epoch-{}/{name}", self.epoch), bytes);
+        let result = self.objects.write_object(&format!("{}/{name}", self.prefix), bytes);
         result.map_err(|source| StorageError::Archive { path: self.get_path(name), source })
     }
 }

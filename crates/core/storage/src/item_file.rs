@@ -38,10 +38,33 @@ impl ItemFile {
         name: &str,
         visit_item: impl FnMut(u64, &[u8]),
     ) -> Result<(), StorageError> {
-        let file = directory.to_read_only().find_file(name, Caching::Buffered)?;
-        file.map_or(Ok(()), |file| {
-            Self { directory: directory.clone(), name: name.into(), file, end_offset: 0 }.visit_items(visit_item)
-        })
+        Self::open_read_only(directory, name, visit_item).map(drop)
+    }
+
+    /// Like [`Self::read_items`]. Returns the file, if it exists, for [`Self::read_item`].
+    pub(crate) fn open_read_only(
+        directory: &Directory,
+        name: &str,
+        visit_item: impl FnMut(u64, &[u8]),
+    ) -> Result<Option<Self>, StorageError> {
+        let Some(file) = directory.to_read_only().find_file(name, Caching::Buffered)? else { return Ok(None) };
+        let mut items = Self { directory: directory.clone(), name: name.into(), file, end_offset: 0 };
+        items.visit_items(visit_item)?;
+        Ok(Some(items))
+    }
+
+    /// Atomically replaces the file `name` by one with the items that `append_items` appends.
+    pub(crate) fn replace_items(
+        directory: &Directory,
+        name: &str,
+        append_items: impl FnOnce(&mut Self) -> Result<(), StorageError>,
+    ) -> Result<Self, StorageError> {
+        let mut items = Self::open_at_start(directory, &format!("{name}.new"))?;
+        items.file.set_length(0)?;
+        append_items(&mut items)?;
+        items.file.sync_data()?;
+        directory.rename_file(&items.name, name)?;
+        Ok(Self { name: name.into(), ..items })
     }
 
     fn visit_items(&mut self, mut visit_item: impl FnMut(u64, &[u8])) -> Result<(), StorageError> {
@@ -72,16 +95,13 @@ impl ItemFile {
         offsets: impl Iterator<Item = (K, u64)>,
         mut record_offset: impl FnMut(K, u64),
     ) -> Result<(), StorageError> {
-        let mut items = Self::open_at_start(&self.directory, &format!("{}.new", self.name))?;
-        items.file.set_length(0)?;
-        for (key, offset) in offsets {
-            let corruption = || StorageError::Corrupt { path: self.directory.get_path().join(&self.name), offset };
-            record_offset(key, items.append_item(&self.read_item(offset)?.ok_or_else(corruption)?)?);
-        }
-        items.file.sync_data()?;
-        self.directory.rename_file(&items.name, &self.name)?;
-        self.file = items.file;
-        self.end_offset = items.end_offset;
+        *self = Self::replace_items(&self.directory, &self.name, |items| {
+            for (key, offset) in offsets {
+                let corruption = || StorageError::Corrupt { path: self.directory.get_path().join(&self.name), offset };
+                record_offset(key, items.append_item(&self.read_item(offset)?.ok_or_else(corruption)?)?);
+            }
+            Ok(())
+        })?;
         Ok(())
     }
 

@@ -10,6 +10,7 @@
 //! Their I/O goes through the [`disk::Disk`] trait, so that tests can inject faults. [`durable_file`] writes plain files.
 
 pub mod archive;
+pub mod bounded_store;
 mod checksum;
 mod directory;
 pub mod disk;

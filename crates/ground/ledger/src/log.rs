@@ -23,6 +23,11 @@ pub type Preparation = Box<dyn Fn() + Send>;
 pub trait LedgerLog {
     fn get_view(&self) -> &dyn LogView;
 
+    /// Returns whether the root of the first `size` entries may need a request to an archive.
+    fn is_archived(&self, _size: u64) -> bool {
+        false
+    }
+
     /// Returns the time of the last leaf, or zero.
     fn get_last_time(&self) -> MissionTime;
 

@@ -10,11 +10,13 @@
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
-//! | `maintenance` | 1 per epoch | scrubs, repairs and archives the entry log |
+//! | `maintenance` | 1 per epoch | scrubs and repairs the entry log |
+//! | `archiver` | 1 per epoch, and one per request | uploads the entry log and releases its segments |
 //! | `transfer` | 1 per epoch | fetches what consensus does not write: repairs, closed epochs and mirrors |
 //!
 //! The mirror of another center's log counts as an epoch. `docs/ground-ledger.md` describes the behavior.
 
+mod archive;
 mod clients;
 mod driver;
 mod epoch;
@@ -27,11 +29,12 @@ mod spill;
 mod transfer;
 
 pub use epoch::{
-    get_log_directory, read_matching_head, read_stored_head, read_stored_state, read_witnessed_anchor,
-    write_matching_head, write_stored_head, write_stored_state,
+    get_log_directory, has_write_ahead_log, list_stored_epochs, read_matching_head, read_stored_head,
+    read_stored_state, read_witnessed_anchor, write_matching_head, write_stored_head, write_stored_state,
 };
 pub use mirror::{ControlItem, get_mirror_directory};
 pub use mirror::{get_control_directory, list_mirrored_centers, read_mirrored_operations};
+pub use mirror::{read_restored_operations, write_restored_operations};
 pub use orbital_validator_proto::{Heartbeat, Hello, PeerMessage};
 
 use anyhow::Context;
@@ -110,6 +113,8 @@ fn run_node(
             result = serve_center(&node, listener) => result,
         }
     });
+    node.stop_signal.cancel();
+    node.archive.iter().for_each(archive::Archive::cancel_requests);
     node.driver.send_event(|driver| driver.is_stopping = true);
     node::join_thread(driver_thread);
     node.epochs.read().values().for_each(|epoch| epoch.stop_threads());

@@ -3,6 +3,7 @@
 use crate::clients::ClientLimits;
 use crate::{
     ConnectionWrapper,
+    archive::Archive,
     driver::{DriverHandle, LeaseClock},
     epoch::Epoch,
     gateways::Gateways,
@@ -17,7 +18,7 @@ use orbital_net::{Connection, Endpoint, GroundSigner};
 use orbital_protocol::{
     CryptoContext, Genesis, Hashed, LogId, Registry, RootSnapshot, RootVerifier, SecretKeys, StandardScheme,
 };
-use orbital_storage::{Directory, LogReader, archive::ObjectStore};
+use orbital_storage::{Directory, LogReader};
 use orbital_validator_proto::{Clocks, EpochView, NodeConfig, NodeView, ValidatorKey};
 use parking_lot::{Mutex, RwLock};
 use std::{
@@ -27,6 +28,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The finality job hears of ordinary commits once per mission second, and at least this often.
@@ -67,8 +69,9 @@ pub(crate) struct Node {
     pub gateway_addresses: watch::Sender<Vec<GatewayAddress>>,
     pub addresses: AddressBook,
     /// Where root-final records are copied, if anywhere.
-    pub archive: Option<Arc<dyn ObjectStore>>,
+    pub archive: Option<Archive>,
     pub scrub_error_count: AtomicU64,
+    pub stop_signal: CancellationToken,
     failure: Mutex<Option<anyhow::Error>>,
     failure_signal: Notify,
 }
@@ -92,9 +95,9 @@ impl Node {
         let key_paths = [&config.node.key].into_iter().chain(&config.node.next_key);
         let identities: Vec<_> = key_paths.map(read_identity).collect::<Result<_, _>>()?;
         let clock = config.node.read_clock()?;
-        let location = config.archive.as_ref().map(|archive| archive.location.to_string_lossy());
         Ok(Self {
-            archive: location.as_deref().map(orbital_storage::object_stores::open_object_store).transpose()?,
+            archive: config.archive.as_ref().map(|archive| Archive::open(archive, &directory)).transpose()?,
+            operations: KnownOperations::open(&directory)?,
             client_limits: ClientLimits::new(),
             scrub_error_count: AtomicU64::new(0),
             client_registry: watch::Sender::new(head.state.registry.clone()),
@@ -113,9 +116,9 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
             snapshot: watch::Sender::new(Arc::new(head)),
             epochs: RwLock::default(),
-            operations: KnownOperations::default(),
             gateways: Gateways::default(),
             addresses: AddressBook::default(),
+            stop_signal: CancellationToken::new(),
             failure: Mutex::default(),
             failure_signal: Notify::new(),
         })

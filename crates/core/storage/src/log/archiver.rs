@@ -1,13 +1,15 @@
 //! Copies certified records to a [`LogArchive`], and frees local segments whose copy has been verified.
 //!
-//! Only records leave the disk. The tree and the indexes, about 1% of a log, stay.
+//! Only records leave the disk. The tree, the indexes and the [pinned pages](super::pinned) stay.
 
 use super::format::{StreamKind, decode_records, get_record_bytes};
+use super::syncer::DurableLog;
 use super::{LogReader, LogSyncer};
 use crate::StorageError;
 use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name};
 use orbital_protocol::{Checkpoint, EpochStatus, LogView, MAX_SUBMISSION_BYTES, Receipt, RootSnapshot, RootVerifier};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 /// The result of one step.
@@ -31,6 +33,9 @@ pub struct Archiver {
     uploaded_offset: u64,
     /// The archive's copy of the spans below this record offset has been rehashed.
     verified_offset: u64,
+    has_tail_object: bool,
+    /// The released segments that may lack their file of pinned pages.
+    unchecked_segments: Range<u64>,
 }
 
 impl Archiver {
@@ -50,7 +55,9 @@ impl Archiver {
             _ => head.as_ref().map_or(0, |head| head.last_record_offset),
         };
         let verified_offset = reader.branch.cold_records.get_released_offset();
-        Ok(Self { reader, archive, head, tail, uploaded_offset, verified_offset })
+        let has_tail_object = tail.is_some() || archive.has_tail_object()?;
+        let unchecked_segments = 0..verified_offset / reader.branch.format.segment_bytes;
+        Ok(Self { reader, archive, head, tail, uploaded_offset, verified_offset, has_tail_object, unchecked_segments })
     }
 
     /// Makes the next uploads compare every part with the log, and write those that differ.
@@ -117,6 +124,7 @@ impl Archiver {
             let tail = ArchiveTail { receipt: receipt.clone(), end_offset };
             self.archive.write_tail(Some(&tail))?;
             self.tail = Some(tail);
+            self.has_tail_object = true;
         }
         Ok(ArchiveProgress::Finished)
     }
@@ -131,9 +139,13 @@ impl Archiver {
         retained_bytes: u64,
     ) -> Result<ArchiveProgress, StorageError> {
         let shared = &syncer.0;
-        let branch = &self.reader.branch;
+        let branch = &self.reader.branch.clone();
         let Some(head) = &self.head else { return Ok(ArchiveProgress::Finished) };
-        let manifest = shared.durable.lock().manifest.clone();
+        let is_active = |durable: &DurableLog| Arc::ptr_eq(&durable.active_branch, branch);
+        let manifest = match &*shared.durable.lock() {
+            durable if is_active(durable) => durable.manifest.clone(),
+            _ => return Ok(ArchiveProgress::MissingAnchor),
+        };
         let durable = &manifest.get_active_branch().state;
         // A branch that was detached needs its own bytes, which are in the same files as the common prefix.
         let fork_offsets =
@@ -144,8 +156,17 @@ impl Archiver {
         if segment_end > limit.min(head.last_record_offset) {
             return Ok(ArchiveProgress::Finished);
         }
+        // The page at the end of the anchor stays whole, because each start reads it.
+        let anchored_size = head.get_anchor().map_or(0, |anchor| anchor.size).min(durable.position.get_size());
+        if branch.locate_page(anchored_size.saturating_sub(1))?.record_range.start < segment_end {
+            return Ok(ArchiveProgress::Finished);
+        }
         if self.verified_offset >= segment_end {
+            self.reader.pin_segment(manifest.released_offset / branch.format.segment_bytes)?;
             let durable = &mut *shared.durable.lock();
+            if !is_active(durable) {
+                return Ok(ArchiveProgress::MissingAnchor);
+            }
             let manifest = super::Manifest { released_offset: segment_end, ..durable.manifest.clone() };
             shared.guard_write(|| durable.write_manifest(manifest))?;
             branch.cold_records.released_offset.store(segment_end, Ordering::Release);
@@ -168,11 +189,28 @@ impl Archiver {
         if !head.get_anchor().map_or(Ok(false), |anchor| self.reader.holds_checkpoint(&anchor))? {
             return Ok(ArchiveProgress::MissingAnchor);
         }
-        for part_number in range.start / PART_BYTES..range.end.div_ceil(PART_BYTES) {
-            self.upload_part(part_number * PART_BYTES..head.end_offset.max(self.uploaded_offset))?;
+        let end_offset = head.end_offset.max(self.uploaded_offset);
+        let mut offset = range.start - range.start % PART_BYTES;
+        while offset < range.end {
+            offset = self.upload_part(offset..end_offset)?;
         }
         let path = self.archive.get_path(&get_part_name(range.start / PART_BYTES));
         Err(StorageError::Corrupt { path, offset: range.start % PART_BYTES })
+    }
+
+    /// Writes the pinned pages of one released segment from the archive, if their file is missing or damaged.
+    pub fn restore_pinned_pages(&mut self) -> Result<ArchiveProgress, StorageError> {
+        let branch = &self.reader.branch;
+        let damaged_numbers = &branch.cold_records.pinned.damaged_numbers;
+        while !self.unchecked_segments.is_empty() {
+            if !branch.has_pinned_file(self.unchecked_segments.start)? {
+                damaged_numbers.lock().insert(self.unchecked_segments.start);
+            }
+            self.unchecked_segments.start += 1;
+        }
+        let Some(segment_number) = damaged_numbers.lock().last().copied() else { return Ok(ArchiveProgress::Finished) };
+        self.reader.pin_segment(segment_number)?;
+        Ok(ArchiveProgress::Unfinished)
     }
 
     /// Returns the start and end offsets of the record that holds the last entry of `anchor`.
@@ -190,8 +228,9 @@ impl Archiver {
         Ok(!part.is_empty() && self.archive.read_record_bytes(part.clone())? != self.reader.read_record_bytes(part)?)
     }
 
-    /// Uploads the first part of `range`, if the checksums of its records hold. Returns the offset after it.
-    fn upload_part(&self, range: Range<u64>) -> Result<u64, StorageError> {
+    /// Uploads the first part of `range`, if the checksums of its records hold. Returns the offset to continue at:
+    /// the one after it, or an earlier one if the archive has lost the preceding bytes.
+    fn upload_part(&mut self, range: Range<u64>) -> Result<u64, StorageError> {
         let branch = &self.reader.branch;
         let part = limit_to_first_part(range);
         // Checksums cover whole records, so the read starts at a known record boundary and ends after the part.
@@ -203,9 +242,16 @@ impl Archiver {
         if intact_end < part.end {
             return Err(branch.report_corruption(StreamKind::Records, intact_end));
         }
-        self.archive
-            .overwrite_record_bytes(part.start, &bytes[(part.start - start) as usize..(part.end - start) as usize])?;
-        Ok(part.end)
+        // Records beyond the head then show that a missing `tail` was deleted.
+        if !self.has_tail_object {
+            self.archive.write_tail(None)?;
+            self.has_tail_object = true;
+        }
+        let part_bytes = &bytes[(part.start - start) as usize..(part.end - start) as usize];
+        match self.archive.extend_record_bytes(part.start, part_bytes)? {
+            true => Ok(part.end),
+            false => Ok((part.start - 1) / PART_BYTES * PART_BYTES),
+        }
     }
 }
 

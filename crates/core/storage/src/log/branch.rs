@@ -19,6 +19,7 @@ const MAX_SUSPECT_COUNT: usize = 64;
 
 pub(super) struct Branch {
     pub format: LogFormat,
+    pub directory: Directory,
     pub tip: RwLock<Tip>,
     /// Shared by all branches of the log.
     pub cold_records: Arc<ColdPrefix>,
@@ -58,6 +59,7 @@ impl Branch {
         };
         Ok(Self {
             format,
+            directory: directory.clone(),
             tip: RwLock::new(Tip::new(&record.state, record.marker.clone(), options.recent_leaf_count)),
             cold_records: cold_records.clone(),
             pages: PageCache::default(),
@@ -170,6 +172,13 @@ impl Branch {
     ) -> Result<Option<(u64, LogState)>, StorageError> {
         let mut snapshots = span_counts.map(|count| Ok(self.read_snapshot(count)?.map(|state| (count, state))));
         snapshots.find_map(Result::transpose).transpose()
+    }
+
+    /// Returns the first intact snapshot after `snapshot`, or the state at the end of the branch.
+    pub fn read_state_after(&self, snapshot: &LogState) -> Result<LogState, StorageError> {
+        let snapshot_count = self.tip.read().position.get_snapshot_count();
+        let next = self.find_intact_snapshot(snapshot.position.get_snapshot_count() + 1..=snapshot_count)?;
+        Ok(next.map_or_else(|| self.tip.read().copy_state(), |(_, state)| state))
     }
 
     /// Returns the last intact snapshot that satisfies `predicate`, which must hold for a prefix of the snapshots.

@@ -17,6 +17,7 @@ mod format;
 mod inspection;
 mod manifest;
 mod page;
+mod pinned;
 mod prepared;
 mod reader;
 mod scrubber;

@@ -2,10 +2,12 @@
 
 use super::branch::Branch;
 use super::format::{CONTROL_ITEM_BYTES, GROUP_LEVEL, LogRecord, StreamKind};
+use super::page::PageContent;
 use crate::StorageError;
 use orbital_merkle::{Hash, NodeSource, SourceError};
 use orbital_protocol::{Checkpoint, Leaf, LogId, LogView, MissionTime, PrincipalId};
 use orbital_transfer::{IndexedLog, RecordSource};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Bytes per read when a lookup scans a span.
@@ -36,7 +38,7 @@ impl LogReader {
 
     /// Returns the record that holds the entry at `index`.
     pub fn read_record(&self, index: u64) -> Result<LogRecord, StorageError> {
-        Ok(self.branch.load_page(index)?.get_record(index).clone())
+        Ok(self.branch.load_page(index, PageContent::Record)?.get_record(index).clone())
     }
 
     /// Returns consecutive records, the first of which holds the entry at `from_index`. They occupy about `max_bytes`,
@@ -45,8 +47,14 @@ impl LogReader {
         if from_index >= self.get_size() {
             return Ok(Vec::new());
         }
-        let records =
-            self.branch.read_record_range(self.branch.locate_page(from_index)?.record_range, max_bytes as u64)?;
+        let location = self.branch.locate_page(from_index)?;
+        if let Some(page) = self.branch.load_pinned_page(&location)?
+            && let Some(record) = page.find_record(from_index)
+            && orbital_protocol::codec::get_encoded_size(record) >= max_bytes
+        {
+            return Ok(vec![record.clone()]);
+        }
+        let records = self.branch.read_record_range(location.record_range, max_bytes as u64)?;
         let mut total_bytes = 0;
         let has_capacity = |record: &LogRecord| {
             total_bytes += orbital_protocol::codec::get_encoded_size(record);
@@ -93,25 +101,57 @@ impl LogReader {
 
     fn search_submission(&self, client: PrincipalId, sequence: u64) -> Result<u64, StorageError> {
         let snapshot = self.branch.search_snapshots(|state| state.get_next_sequence(client) <= sequence)?;
-        let mut index = snapshot.position.get_size();
-        loop {
-            let records = self.read_records(index, SCAN_BYTES)?;
+        let end = self.branch.read_state_after(&snapshot)?.position;
+        let start_index = snapshot.position.get_size();
+        let mut local_index = start_index;
+        if self.is_released(start_index)? {
+            let start_offset = self.branch.locate_page(start_index)?.record_range.start;
+            let record_range = start_offset..end.get_length(StreamKind::Records);
+            if let Some(first_index) = self.branch.find_pinned_submission(record_range, client, sequence) {
+                return Ok(first_index);
+            }
+            local_index = self.branch.find_first_page_from(self.get_released_offset())?.min(end.get_size());
+        }
+        for indexes in [local_index..end.get_size(), start_index..local_index] {
+            if let Some(first_index) = self.scan_records(indexes, client, sequence)? {
+                return Ok(first_index);
+            }
+        }
+        Err(self.branch.report_corruption(StreamKind::Records, snapshot.position.get_length(StreamKind::Records)))
+    }
+
+    fn scan_records(
+        &self,
+        mut indexes: Range<u64>,
+        client: PrincipalId,
+        sequence: u64,
+    ) -> Result<Option<u64>, StorageError> {
+        while !indexes.is_empty() {
+            let records = self.read_records(indexes.start, SCAN_BYTES)?;
             let is_match = |record: &&LogRecord| {
                 (record.signed.submission.client, record.signed.submission.sequence) == (client, sequence)
             };
-            match (records.iter().find(is_match), records.last()) {
-                (Some(record), _) => return Ok(record.first_index),
-                (None, Some(last)) => index = last.get_indexes().end,
-                (None, None) => {
-                    let offset = snapshot.position.get_length(StreamKind::Records);
-                    return Err(self.branch.report_corruption(StreamKind::Records, offset));
-                }
+            if let Some(record) = records.iter().find(is_match) {
+                return Ok(Some(record.first_index));
             }
+            indexes.start = records.last().map_or(indexes.end, |last| last.get_indexes().end);
         }
+        Ok(None)
+    }
+
+    /// Returns whether a read of the entry at `index` may need the archive.
+    pub fn is_released(&self, index: u64) -> Result<bool, StorageError> {
+        let released_offset = self.get_released_offset();
+        Ok(released_offset > 0 && self.branch.locate_page(index)?.record_range.start < released_offset)
     }
 
     fn load_leaf(&self, index: u64) -> Result<Leaf, StorageError> {
-        Ok(self.branch.load_page(index)?.get_record(index).create_leaf(index).expect("the record holds index"))
+        Ok(self
+            .branch
+            .load_page(index, PageContent::Record)?
+            .get_record(index)
+            .create_leaf(index)
+            .expect("the record holds index"))
     }
 
     fn load_node(&self, level: u32, index: u64) -> Result<Hash, StorageError> {
@@ -129,7 +169,7 @@ impl LogReader {
         if level >= GROUP_LEVEL {
             return self.branch.read_stored_node(level, index);
         }
-        Ok(self.branch.load_page(((index + 1) << level) - 1)?.get_node(level, index))
+        Ok(self.branch.load_page(((index + 1) << level) - 1, PageContent::Nodes)?.get_node(level, index))
     }
 }
 
@@ -149,7 +189,7 @@ impl LogView for LogReader {
     }
 
     fn read_time(&self, index: u64) -> Result<MissionTime, SourceError> {
-        Ok(self.branch.load_page(index)?.get_record(index).time)
+        Ok(self.branch.load_page(index, PageContent::Record)?.get_record(index).time)
     }
 }
 

@@ -98,6 +98,9 @@ impl Scrubber {
                     self.pass_count += 1;
                     self.shared.guard_write(|| self.shared.durable.lock().store.scrub_copies())?;
                 }
+                if span.get_range(StreamKind::Records).start < released_offset {
+                    return Ok(ScrubOutcome::Intact { byte_count: 0 });
+                }
                 span
             }
         };
@@ -140,6 +143,8 @@ impl Scrubber {
                 continue;
             }
             was_damaged = true;
+            // No sync may wait for the archive.
+            stream.overwrite_released_bytes(range.start, expected)?;
             let _sync_guard = self.shared.durable.lock();
             self.shared.guard_write(|| {
                 stream.overwrite_bytes(range.start, expected)?;

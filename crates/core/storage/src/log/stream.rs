@@ -2,6 +2,7 @@
 //!
 //! Appending only copies to memory. Another thread writes and syncs, and readers hold a lock only to copy bytes.
 
+use super::pinned::PinnedSegments;
 use crate::archive::LogArchive;
 use crate::directory::File;
 use crate::disk::{Caching, PAGE_BYTES, PageBuffer};
@@ -33,6 +34,7 @@ pub(super) struct ColdPrefix {
     pub released_offset: AtomicU64,
     /// Whether another process may release segments, which only its manifest then shows.
     pub has_other_writer: bool,
+    pub pinned: PinnedSegments,
 }
 
 impl ColdPrefix {
@@ -208,14 +210,20 @@ impl Stream {
         Ok(())
     }
 
-    /// Replaces written bytes in the files and in memory, without a sync.
+    /// Replaces those of `bytes` that are in the archive only.
+    pub fn overwrite_released_bytes(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
+        let Some(archive) = self.find_archive(offset)? else { return Ok(()) };
+        let released_bytes = self.layout.cold_prefix.get_released_offset() - offset;
+        archive.overwrite_record_bytes(offset, &bytes[..bytes.len().min(released_bytes as usize)])
+    }
+
+    /// Replaces written bytes in the local files and in memory, without a sync.
     pub fn overwrite_bytes(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
         let mut dirty_files = self.dirty_files.lock();
         let range = offset..offset + bytes.len() as u64;
         for (name, part) in self.split_by_file(range.clone()) {
             let replacement = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
-            if let Some(archive) = self.find_archive(part.start)? {
-                archive.overwrite_record_bytes(part.start, replacement)?;
+            if part.start < self.layout.cold_prefix.get_released_offset() {
                 continue;
             }
             // A cached handle may refer to a file that has been deleted.

@@ -3,8 +3,10 @@ use super::fork::{create_fork, fetch_branch};
 use super::model::*;
 use orbital_faulty_disk::FaultyDisk;
 use orbital_fixtures::TestFleet;
+use orbital_merkle::{prove_inclusion, verify_inclusion};
 use orbital_protocol::*;
 use orbital_storage::archive::{LogArchive, ObjectStore};
+use orbital_storage::disk::Disk;
 use orbital_storage::log::{ArchiveProgress, Archiver, decode_records};
 use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
 use parking_lot::Mutex;
@@ -297,4 +299,92 @@ fn read_segments_that_the_writer_releases_after_a_read_only_open() {
     archive_log(&log, &store, &create_snapshot(&model, 5000)).unwrap();
     assert!(log.get_reader().get_released_offset() > 0);
     model.assert_matches(&reader);
+}
+
+/// Checks the reads that a start, an anchor, a command's proof and a new submitter need.
+fn check_pinned_reads(reader: &LogReader, model: &Model) -> Result<(), StorageError> {
+    let size = model.get_size();
+    let root = model.compute_checkpoint(size).root;
+    let leaves = (0..).zip(model.list_leaves());
+    let control_leaves = Vec::from_iter(leaves.filter(|(_, leaf)| leaf.entry.is_control()));
+    assert_eq!(reader.read_control_leaves(0, usize::MAX)?, control_leaves);
+    let mut indexes = Vec::from_iter(control_leaves.iter().map(|(index, _)| *index));
+    let last_records =
+        BTreeMap::from_iter(model.records.iter().map(|record| (record.signed.submission.client, record)));
+    for (client, record) in last_records {
+        assert!(reader.find_submission(client, record.signed.submission.sequence)?.as_ref() == Some(record));
+        assert!(reader.read_records(record.first_index, 64)? == [record.clone()]);
+        indexes.push(record.first_index);
+    }
+    for index in indexes {
+        let proof = prove_inclusion(reader, index, size)?;
+        verify_inclusion(reader.read_leaf(index).unwrap().compute_hash(), index, size, &proof, root).unwrap();
+    }
+    Ok(())
+}
+
+/// Returns a log in which few groups have a control entry, and in which many clients stop early.
+fn create_sparse_model(seed: u64) -> Model {
+    let mut model = Model::create_with_size(seed, 12_000);
+    let mut next_sequences = BTreeMap::new();
+    for (number, record) in (0u32..).zip(&mut model.records) {
+        let submission = &mut record.signed.submission;
+        submission.client = PrincipalId(if number % 23 == 0 { 100 + number / 50 } else { 1 });
+        let next_sequence = next_sequences.entry(submission.client).or_default();
+        submission.sequence = *next_sequence;
+        *next_sequence += 1;
+        if number % 29 != 5 {
+            let control_entries = submission.entries.iter_mut().filter(|entry| entry.is_control());
+            control_entries.for_each(|entry| *entry = Entry::OperatorAction { bytes: vec![1; 3000] });
+        } else {
+            submission.entries[0] = Entry::Closing;
+        }
+    }
+    model
+}
+
+#[test]
+fn read_control_entries_and_newest_submissions_without_archive() {
+    for seed in 0..8 {
+        let disk = FaultyDisk::new(0);
+        let model = create_sparse_model(seed);
+        archive_log(&create_log(&disk, &model), &Arc::default(), &create_snapshot(&model, model.get_size())).unwrap();
+        let log = open_log(&disk);
+        assert!(log.get_reader().get_released_offset() > log.get_reader().get_record_stream_length() / 2);
+        check_pinned_reads(&log.get_reader(), &model).unwrap();
+        assert_eq!(scrub_log(&log, &mut create_peer(&Model::new(0))).unwrap(), 0);
+    }
+}
+
+#[test]
+fn write_missing_and_damaged_pinned_pages_again_from_archive() {
+    let disk = FaultyDisk::new(0);
+    let model = create_sparse_model(1);
+    let store = Arc::default();
+    archive_log(&create_log(&disk, &model), &store, &create_snapshot(&model, model.get_size())).unwrap();
+    let paths = disk.read_files().into_keys().filter(|path| path.to_string_lossy().contains("pinned"));
+    for (number, path) in paths.enumerate() {
+        match number % 2 {
+            0 => disk.remove_file(&path).unwrap(),
+            _ => disk.flip_bit(&path, 40),
+        }
+    }
+    assert!(check_pinned_reads(&open_log(&disk).get_reader(), &model).is_err());
+    let log = open_log(&disk);
+    let mut archiver = open_archiver(&log, &store);
+    check_pinned_reads(&log.get_reader(), &model).unwrap();
+    run_steps(|| archiver.restore_pinned_pages()).unwrap();
+    check_pinned_reads(&open_log(&disk).get_reader(), &model).unwrap();
+}
+
+#[test]
+fn upload_again_what_the_archive_has_lost_before_its_end() {
+    let model = Model::create_with_size(1, 3000);
+    let store = Arc::<MemoryStore>::default();
+    let log = create_log(&FaultyDisk::new(0), &model);
+    let mut archiver = open_archiver(&log, &store);
+    run_steps(|| archiver.upload_records(&create_snapshot(&model, 1000))).unwrap();
+    store.objects.lock().get_mut("epoch-0/records-00000000").unwrap().truncate(100);
+    run_steps(|| archiver.upload_records(&create_snapshot(&model, model.get_size()))).unwrap();
+    assert!(read_archived_records(&store) == model.records);
 }

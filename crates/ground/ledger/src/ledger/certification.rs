@@ -63,7 +63,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub(super) fn handle_share_request(&mut self, sender: ValidatorId, size: u64) {
         // A checkpoint that cannot be read is left unsigned.
         if (1..=self.durable_size).contains(&size)
-            && let Ok(root) = compute_root(self.log.get_view(), size)
+            && let Some(root) = self.read_local_root(size)
         {
             self.send_message(sender, Message::Share(self.sign_checkpoint(size, root)));
         }
@@ -77,13 +77,18 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         if size > self.get_certified_size()
             && size <= self.get_size()
             && self.shares.verify_receipt(&receipt)
-            && let Ok(root) = compute_root(self.log.get_view(), size)
+            && let Some(root) = self.read_local_root(size)
         {
             match root == receipt.checkpoint.root {
                 true => self.adopt_receipt(receipt),
                 false => self.effects.push_back(Effect::Conflict(receipt)),
             }
         }
+    }
+
+    /// Consensus never waits for an archive. A peer that is so far behind catches up to a newer checkpoint.
+    fn read_local_root(&self, size: u64) -> Option<Hash> {
+        if self.log.is_archived(size) { None } else { compute_root(self.log.get_view(), size).ok() }
     }
 
     pub(super) fn certify_log(&mut self) {

@@ -17,12 +17,12 @@ use crate::{
 use anyhow::Context;
 use log_sync::LogSync;
 use orbital_protocol::{LogId, codec};
-use orbital_storage::archive::ObjectStore;
 use orbital_storage::{Directory, EntryLog, LogOptions, StateStore, StoredState};
 use orbital_validator_proto::{EpochState, OpenedLog};
 use parking_lot::Mutex;
 use std::{
     path::{Path, PathBuf},
+    str::FromStr,
     sync::Arc,
     thread::JoinHandle,
 };
@@ -32,6 +32,7 @@ const MATCHING_HEAD_FORMAT_VERSION: u8 = 1;
 const MATCHING_HEAD_NAME: &str = "matching-head";
 /// A mirror is rarely read, so it keeps less of its log in memory.
 const MIRROR_CACHE_DIVISOR: usize = 8;
+const EPOCH_DIRECTORY_PREFIX: &str = "epoch-";
 const LOG_DIRECTORY_NAME: &str = "log";
 pub(crate) const WAL_DIRECTORY_NAME: &str = "wal";
 
@@ -40,8 +41,30 @@ pub fn get_log_directory(data_directory: &Path, log: LogId) -> PathBuf {
     data_directory.join(get_epoch_directory_name(log)).join(LOG_DIRECTORY_NAME)
 }
 
+/// Lists, in ascending order, the epochs that have a directory in `data_directory`.
+pub fn list_stored_epochs(data_directory: &Path) -> std::io::Result<Vec<u32>> {
+    list_numbered_directories(data_directory, EPOCH_DIRECTORY_PREFIX)
+}
+
+/// Returns whether a validator has run consensus on `data_directory`.
+pub fn has_write_ahead_log(data_directory: &Path) -> std::io::Result<bool> {
+    let get_path = |epoch| data_directory.join(format!("{EPOCH_DIRECTORY_PREFIX}{epoch}")).join(WAL_DIRECTORY_NAME);
+    Ok(list_stored_epochs(data_directory)?.into_iter().any(|epoch| get_path(epoch).exists()))
+}
+
+/// Lists, in ascending order, the numbers that follow `prefix` in the names in `parent`.
+pub(crate) fn list_numbered_directories<T: FromStr + Ord>(parent: &Path, prefix: &str) -> std::io::Result<Vec<T>> {
+    let mut numbers = Vec::new();
+    for entry in std::fs::read_dir(parent)? {
+        let name = entry?.file_name();
+        numbers.extend(name.to_str().and_then(|name| name.strip_prefix(prefix)?.parse::<T>().ok()));
+    }
+    numbers.sort();
+    Ok(numbers)
+}
+
 fn get_epoch_directory_name(log: LogId) -> String {
-    format!("epoch-{}", log.epoch)
+    format!("{EPOCH_DIRECTORY_PREFIX}{}", log.epoch)
 }
 
 pub(crate) struct Epoch {
@@ -49,9 +72,7 @@ pub(crate) struct Epoch {
     /// Whether the log is another center's.
     pub is_mirror: bool,
     pub directory: Directory,
-    /// Where certified records are copied, if anywhere.
-    pub archive: Option<Arc<dyn ObjectStore>>,
-    /// The number of orphaned branches on the disk. It is locked while the active one is scrubbed, archived or set aside.
+    /// The number of orphaned branches on the disk. It is locked while the active one is scrubbed or set aside.
     pub orphaned_branch_count: Mutex<usize>,
     pub log_sync: LogSync,
     pub threads: Mutex<Vec<JoinHandle<()>>>,
@@ -62,9 +83,9 @@ impl Epoch {
     /// Opens or creates the stores of `log`, starts their threads and adds the epoch to `node`.
     pub fn open(node: &Arc<Node>, log: LogId) -> anyhow::Result<OpenedLog<StoredLog>> {
         let is_mirror = log.center != node.config.center;
-        let (parent_directory, archive) = match is_mirror {
-            true => crate::mirror::open_mirror_stores(node, log.center)?,
-            false => (node.directory.clone(), node.archive.clone()),
+        let parent_directory = match is_mirror {
+            true => node.directory.open_subdirectory(&crate::mirror::get_mirror_directory_name(log.center))?,
+            false => node.directory.clone(),
         };
         let directory = parent_directory.open_subdirectory(&get_epoch_directory_name(log))?;
         // The write-ahead log and the transfer bound the unwritten bytes, so the appender never has to write.
@@ -74,8 +95,9 @@ impl Epoch {
             options.recent_record_bytes /= MIRROR_CACHE_DIVISOR as u64;
         }
         let writer = EntryLog::open(&directory.open_subdirectory(LOG_DIRECTORY_NAME)?, log, options)?;
-        if let Some(objects) = archive.clone() {
-            writer.get_reader().attach_archive(orbital_storage::archive::LogArchive::new(objects, log.epoch));
+        let archives = node.archive.as_ref().map(|archive| archive.get_log_archives(log, is_mirror));
+        if let Some(archives) = &archives {
+            writer.get_reader().attach_archive(archives.reads.clone());
         }
         let (state_store, stored) = StateStore::open(&directory, STATE_NAME)?;
         let (head_store, stored_head) = StateStore::open(&directory, MATCHING_HEAD_NAME)?;
@@ -90,7 +112,6 @@ impl Epoch {
             log,
             is_mirror,
             directory,
-            archive,
             orphaned_branch_count: Mutex::new(writer.get_orphaned_branches().len()),
             log_sync,
             threads: Mutex::default(),
@@ -102,22 +123,24 @@ impl Epoch {
         })?;
         *epoch.threads.lock() = vec![
             log_sync::spawn_worker(node, &epoch, sync_requests)?,
-            crate::maintenance::spawn_worker(node, &epoch, syncer)?,
+            crate::maintenance::spawn_worker(node, &epoch, syncer.clone())?,
         ];
+        if let Some(archives) = archives {
+            epoch.threads.lock().push(crate::maintenance::spawn_archiver(node, &epoch, syncer, archives.uploads)?);
+        }
         node.epochs.write().insert(log, epoch);
         Ok(opened)
     }
 
-    /// Stops the threads, after a last sync of the entry log. The driver must have stopped.
+    /// Stops the threads, after a last sync of the entry log. The node and its driver must have stopped.
     pub fn stop_threads(&self) {
-        self.maintenance.stop_signal.cancel();
         self.log_sync.request_stop();
         std::mem::take(&mut *self.threads.lock()).into_iter().for_each(join_thread);
     }
 }
 
 /// Returns `None` for an empty or corrupt store.
-fn decode_stored<T: borsh::BorshDeserialize>(version: u8, stored: StoredState) -> anyhow::Result<Option<T>> {
+pub(crate) fn decode_stored<T: borsh::BorshDeserialize>(version: u8, stored: StoredState) -> anyhow::Result<Option<T>> {
     let StoredState::Intact { payload, .. } = stored else { return Ok(None) };
     Ok(Some(codec::decode_versioned(version, &payload)?))
 }

@@ -63,6 +63,10 @@ impl LedgerLog for StoredLog {
         &self.reader
     }
 
+    fn is_archived(&self, size: u64) -> bool {
+        self.reader.is_released(size.saturating_sub(1)).unwrap_or(true)
+    }
+
     fn get_last_time(&self) -> MissionTime {
         self.writer.get_last_time()
     }

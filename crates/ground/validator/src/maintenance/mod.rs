@@ -1,12 +1,13 @@
-//! Keeps one epoch's stored log intact and within its disk, on a background thread.
+//! Keeps one epoch's stored log intact and within its disk, on two background threads.
 //! `docs/storage.md` describes scrubbing, repair and retention.
 
 mod retention;
 mod scrubbing;
 
+pub(crate) use retention::spawn_archiver;
+
 use crate::{epoch::Epoch, node::Node};
 use orbital_storage::{LogRecord, LogSyncer};
-use retention::RetentionTask;
 use scrubbing::ScrubTask;
 use std::{
     sync::Arc,
@@ -14,14 +15,12 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::sync::Notify;
-use tokio_util::sync::CancellationToken;
 
 /// Work that is due within this time is done together.
 const MIN_SLEEP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct MaintenanceSignals {
-    pub stop_signal: CancellationToken,
     pub wake_signal: Arc<Notify>,
     repair_records: parking_lot::Mutex<Option<Vec<LogRecord>>>,
 }
@@ -44,7 +43,6 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSync
         if epoch.is_mirror {
             crate::mirror::lower_thread_priority();
         }
-        let mut retention = RetentionTask::new(&node, &epoch, syncer.clone());
         let mut scrubbing = ScrubTask::new(node.clone(), syncer);
         let mut orphaned_branch_count = 0;
         loop {
@@ -52,17 +50,13 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSync
             let stored_count = epoch.orphaned_branch_count.lock();
             let mut deadline = None;
             // The view follows a change of branches after a moment.
-            if let Some(view) = node.find_copy(epoch.log).filter(|view| view.orphaned_branches.len() == *stored_count) {
+            if node.find_copy(epoch.log).is_some_and(|view| view.orphaned_branches.len() == *stored_count) {
                 if orphaned_branch_count != *stored_count {
                     orphaned_branch_count = *stored_count;
                     scrubbing.restart_pass();
-                    retention.iter_mut().for_each(RetentionTask::reopen_archiver);
                 }
                 scrubbing.scrub_due_spans(&epoch);
-                retention.iter_mut().for_each(|retention| retention.archive_due_records(&view));
-                deadline = Some(
-                    retention.iter().map(RetentionTask::get_deadline).fold(scrubbing.get_deadline(), Instant::min),
-                );
+                deadline = Some(scrubbing.get_deadline());
             }
             drop(stored_count);
             let wait_for_work = async {
@@ -73,7 +67,7 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSync
                     None => drop(views.changed().await),
                 }
             };
-            if node.runtime.block_on(signals.stop_signal.run_until_cancelled(wait_for_work)).is_none() {
+            if node.runtime.block_on(node.stop_signal.run_until_cancelled(wait_for_work)).is_none() {
                 return Ok(());
             }
         }

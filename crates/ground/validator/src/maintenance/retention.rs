@@ -1,4 +1,4 @@
-//! Runs the archiver, if the configuration names an archive.
+//! Runs the archiver, if the configuration names an archive. Its thread holds no lock while it waits for the archive.
 
 use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::Receipt;
@@ -7,22 +7,64 @@ use orbital_storage::log::{ArchiveProgress, Archiver};
 use orbital_storage::{LogReader, LogSyncer};
 use orbital_validator_proto::EpochView;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 const IDLE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Each upload of ground-final records writes the last part again, which has up to 4 MiB.
 const TAIL_INTERVAL: Duration = Duration::from_secs(30);
-/// Limits the rate to about 80 MB/s, and the time until the thread scrubs again.
+/// A pause after this many steps limits the rate to about 80 MB/s.
 const MAX_STEPS_PER_CALL: usize = 4;
 
-pub(super) struct RetentionTask {
+pub(crate) fn spawn_archiver(
+    node: &Arc<Node>,
+    epoch: &Arc<Epoch>,
+    syncer: LogSyncer,
+    archive: LogArchive,
+) -> std::io::Result<JoinHandle<()>> {
+    let mut task = RetentionTask {
+        node: node.clone(),
+        syncer,
+        archive,
+        retained_bytes: node.config.archive.as_ref().map_or(u64::MAX, |config| config.retained_bytes),
+        archiver: None,
+        orphaned_branch_count: 0,
+        tail_receipt: None,
+        next_tail_at: Instant::now(),
+        uploaded_operation_count: 0,
+    };
+    let epoch = epoch.clone();
+    node.spawn_thread("archiver", move || {
+        if epoch.is_mirror {
+            crate::mirror::lower_thread_priority();
+        }
+        loop {
+            let delay = match task.node.find_copy(epoch.log).map(|view| task.run_steps(&view)) {
+                None => super::MIN_SLEEP,
+                Some(Ok(delay)) => delay,
+                Some(Err(_)) if task.node.stop_signal.is_cancelled() => return Ok(()),
+                Some(Err(error)) => {
+                    tracing::error!(log = %epoch.log, %error, "cannot archive the log");
+                    RETRY_DELAY
+                }
+            };
+            let sleep = async { tokio::time::sleep(delay).await };
+            if task.node.runtime.block_on(task.node.stop_signal.run_until_cancelled(sleep)).is_none() {
+                return Ok(());
+            }
+        }
+    })
+}
+
+struct RetentionTask {
     node: Arc<Node>,
     syncer: LogSyncer,
     archive: LogArchive,
     retained_bytes: u64,
     archiver: Option<Archiver>,
-    run_at: Instant,
+    /// Identifies the branch of `archiver`.
+    orphaned_branch_count: usize,
     /// The receipt whose records are being uploaded, and when to take a newer one.
     tail_receipt: Option<Arc<Receipt>>,
     next_tail_at: Instant,
@@ -30,48 +72,19 @@ pub(super) struct RetentionTask {
 }
 
 impl RetentionTask {
-    pub fn new(node: &Arc<Node>, epoch: &Epoch, syncer: LogSyncer) -> Option<Self> {
-        let archive = LogArchive::new(epoch.archive.clone()?, epoch.log.epoch);
-        let retained_bytes = node.config.archive.as_ref()?.retained_bytes;
-        let node = node.clone();
-        let now = Instant::now();
-        Some(Self {
-            node,
-            syncer,
-            archive,
-            retained_bytes,
-            archiver: None,
-            run_at: now,
-            tail_receipt: None,
-            next_tail_at: now,
-            uploaded_operation_count: 0,
-        })
-    }
-
-    /// Continues on the branch that is active now.
-    pub fn reopen_archiver(&mut self) {
-        self.archiver = None;
-        self.tail_receipt = None;
-    }
-
-    pub fn get_deadline(&self) -> Instant {
-        self.run_at
-    }
-
-    pub fn archive_due_records(&mut self, epoch: &EpochView<LogReader>) {
+    /// Returns the delay until the next call.
+    fn run_steps(&mut self, epoch: &EpochView<LogReader>) -> anyhow::Result<Duration> {
+        if self.orphaned_branch_count != epoch.orphaned_branches.len() {
+            self.orphaned_branch_count = epoch.orphaned_branches.len();
+            self.archiver = None;
+            self.tail_receipt = None;
+        }
         for _ in 0..MAX_STEPS_PER_CALL {
-            if Instant::now() < self.run_at {
-                return;
-            }
-            match self.run_step(epoch) {
-                Ok(true) => {}
-                Ok(false) => self.run_at = Instant::now() + IDLE_DELAY,
-                Err(error) => {
-                    tracing::error!(log = %epoch.log, %error, "cannot archive the log");
-                    self.run_at = Instant::now() + RETRY_DELAY;
-                }
+            if !self.run_step(epoch)? {
+                return Ok(IDLE_DELAY);
             }
         }
+        Ok(super::MIN_SLEEP)
     }
 
     /// Returns whether more work is due.
@@ -107,6 +120,7 @@ impl RetentionTask {
             self.tail_receipt = Some(receipt);
             return Ok(true);
         }
-        Ok(archiver.release_segment(&self.syncer, retained_bytes)? == ArchiveProgress::Unfinished)
+        Ok(archiver.release_segment(&self.syncer, retained_bytes)? == ArchiveProgress::Unfinished
+            || archiver.restore_pinned_pages()? == ArchiveProgress::Unfinished)
     }
 }

@@ -1,8 +1,8 @@
 //! The governance entries of every log that this validator stores. Each archive needs them for its authors' keys.
 
-use crate::node::Node;
+use crate::{epoch::decode_stored, node::Node};
 use orbital_protocol::{Leaf, LogId, LoggedOperation, PrincipalId, codec};
-use orbital_storage::{LogReader, StorageError};
+use orbital_storage::{Directory, LogReader, StateStore, StorageError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
@@ -10,6 +10,8 @@ const MAX_LEAF_COUNT_PER_SCAN: usize = 256;
 /// Any operator can log invalid operations. Beyond its share, an audit may need `--keys-from` for its valid ones.
 const MAX_BYTES_PER_CLIENT: usize = 1 << 20;
 const MIN_OPERATION_BYTES: usize = 256;
+const RESTORED_NAME: &str = "restored-operations";
+const RESTORED_FORMAT_VERSION: u8 = 1;
 
 #[derive(Default)]
 pub(crate) struct KnownOperations {
@@ -20,7 +22,25 @@ pub(crate) struct KnownOperations {
     cursors: Mutex<BTreeMap<(LogId, usize), u64>>,
 }
 
+/// Returns the unverified operations that a restore has left in `data_directory`. A damaged store has none.
+pub fn read_restored_operations(data_directory: &Directory) -> anyhow::Result<Vec<LoggedOperation>> {
+    let stored = decode_stored(RESTORED_FORMAT_VERSION, StateStore::read_state(data_directory, RESTORED_NAME)?)?;
+    let operations: Vec<_> = stored.unwrap_or_default();
+    Ok(operations.into_iter().map(|(logged_at, governance)| LoggedOperation { logged_at, governance }).collect())
+}
+
+/// The caller holds the lock on `data_directory`.
+pub fn write_restored_operations(data_directory: &Directory, operations: &[LoggedOperation]) -> anyhow::Result<()> {
+    let operations = Vec::from_iter(operations.iter().map(|operation| (operation.logged_at, &operation.governance)));
+    let (mut store, _) = StateStore::open(data_directory, RESTORED_NAME)?;
+    Ok(store.write_state(&codec::encode_versioned(RESTORED_FORMAT_VERSION, &operations))?)
+}
+
 impl KnownOperations {
+    pub fn open(data_directory: &Directory) -> anyhow::Result<Self> {
+        Ok(Self { operations: Mutex::new(read_restored_operations(data_directory)?), ..Self::default() })
+    }
+
     pub fn add_leaf(&self, leaf: &Leaf) {
         let Some(operation) = LoggedOperation::from_leaf(leaf) else { return };
         let mut operations = self.operations.lock();

@@ -1,0 +1,147 @@
+//! The validator's access to its archive. Only the `archiver` threads wait for it without a timeout.
+
+use crate::mirror::get_mirror_directory_name;
+use orbital_config::ArchiveConfig;
+use orbital_protocol::LogId;
+use orbital_storage::archive::{LogArchive, ObjectStore};
+use orbital_storage::bounded_store::BoundedStore;
+use orbital_storage::object_stores::{RetryPolicy, open_directory_store, open_object_store, open_with_retry_policy};
+use orbital_storage::{Directory, StateStore, StoredState};
+use parking_lot::Mutex;
+use std::{
+    io,
+    ops::Range,
+    path::{Component, Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+/// Below the time after which a mirror counts as lagging, because the transfers of all logs share their threads.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// An empty object that tells an archive directory from the mount point below it.
+const MARKER_NAME: &str = "orbital-archive";
+/// The state store, in the data directory, with the path of the directory in which the validator has seen the marker.
+const MARKED_PATH_NAME: &str = "archive-path";
+
+pub(crate) struct Archive {
+    reads: Arc<BoundedStore>,
+    uploads: Arc<BoundedStore>,
+}
+
+/// The two handles on the objects of one log.
+pub(crate) struct LogArchives {
+    pub reads: LogArchive,
+    pub uploads: LogArchive,
+}
+
+impl Archive {
+    /// Touches the archive only if it is a directory that this validator has not used yet, which must exist.
+    pub fn open(config: &ArchiveConfig, data_directory: &Directory) -> anyhow::Result<Self> {
+        let location = &config.location.to_string_lossy();
+        let (reads, uploads) = if location.contains("://") {
+            (open_with_retry_policy(location, RetryPolicy::Interactive)?, open_object_store(location)?)
+        } else {
+            let objects: Arc<dyn ObjectStore> = Arc::new(MarkedDirectory::open(&config.location, data_directory)?);
+            (objects.clone(), objects)
+        };
+        Ok(Self {
+            reads: Arc::new(BoundedStore::new(reads, Some(READ_TIMEOUT))),
+            uploads: Arc::new(BoundedStore::new(uploads, None)),
+        })
+    }
+
+    pub fn get_log_archives(&self, log: LogId, is_mirror: bool) -> LogArchives {
+        let create_archive = |store: &Arc<BoundedStore>| match is_mirror {
+            true => LogArchive::with_prefix(store.clone(), &get_mirror_directory_name(log.center), log.epoch),
+            false => LogArchive::new(store.clone(), log.epoch),
+        };
+        LogArchives { reads: create_archive(&self.reads), uploads: create_archive(&self.uploads) }
+    }
+
+    pub fn cancel_requests(&self) {
+        self.reads.close_store();
+        self.uploads.close_store();
+    }
+}
+
+/// A directory that counts as unreachable while it lacks its marker.
+struct MarkedDirectory {
+    objects: Arc<dyn ObjectStore>,
+    data_directory: Directory,
+    /// The path to store once the marker is written. `None` afterwards.
+    unmarked_path: Mutex<Option<Vec<u8>>>,
+}
+
+impl MarkedDirectory {
+    fn open(location: &Path, data_directory: &Directory) -> anyhow::Result<Self> {
+        let path = normalize_path(location)?.into_os_string().into_encoded_bytes();
+        let is_marked = match StateStore::read_state(data_directory, MARKED_PATH_NAME)? {
+            StoredState::Intact { payload, .. } => payload == path,
+            StoredState::Corrupt => true,
+            StoredState::Empty => false,
+        };
+        let location = &location.to_string_lossy();
+        Ok(Self {
+            objects: if is_marked { open_directory_store(location) } else { open_object_store(location)? },
+            data_directory: data_directory.clone(),
+            unmarked_path: Mutex::new((!is_marked).then_some(path)),
+        })
+    }
+
+    fn write_first_marker(&self) -> io::Result<()> {
+        let mut unmarked_path = self.unmarked_path.lock();
+        if let Some(path) = &*unmarked_path {
+            self.objects.write_object(MARKER_NAME, Vec::new())?;
+            let (mut store, _) = StateStore::open(&self.data_directory, MARKED_PATH_NAME).map_err(io::Error::other)?;
+            store.write_state(path).map_err(io::Error::other)?;
+            *unmarked_path = None;
+        }
+        Ok(())
+    }
+
+    fn check_marker(&self) -> io::Result<()> {
+        self.write_first_marker()?;
+        let marker = self.objects.read_object(MARKER_NAME, None)?;
+        marker.map(drop).ok_or_else(|| {
+            io::Error::other(format!(
+                "{}/{MARKER_NAME} is missing: mount the archive, or create that file to start an empty one there",
+                self.get_location()
+            ))
+        })
+    }
+}
+
+impl ObjectStore for MarkedDirectory {
+    fn get_location(&self) -> &str {
+        self.objects.get_location()
+    }
+
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
+        let object = self.objects.read_object(name, range)?;
+        match object {
+            // A directory that cannot be written still serves reads.
+            Some(_) if self.write_first_marker().is_err() => {}
+            _ => self.check_marker()?,
+        }
+        Ok(object)
+    }
+
+    /// The second check fails a write during which the directory was unmounted.
+    fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.check_marker()?;
+        self.objects.write_object(name, bytes)?;
+        self.check_marker()
+    }
+}
+
+/// Returns a spelling of `path` that does not depend on the working directory, without any access to that path.
+fn normalize_path(path: &Path) -> io::Result<PathBuf> {
+    let mut normalized = PathBuf::new();
+    for component in std::path::absolute(path)?.components() {
+        match component {
+            Component::ParentDir => drop(normalized.pop()),
+            _ => normalized.push(component),
+        }
+    }
+    Ok(normalized)
+}

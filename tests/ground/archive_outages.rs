@@ -1,0 +1,158 @@
+//! A center whose archive directories hang, fail or are unmounted.
+
+use super::{audit::*, center::*, epochs::TestGateway, load::create_digests, maintenance::*};
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
+use orbital_net::ledger::{ClientMessage, Refusal, Request};
+use orbital_protocol::*;
+use orbital_storage::{Directory, EntryLog, LogOptions};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+use std::{fs, process::Command};
+
+const RELEASED_INDEX: u64 = 10_000;
+
+/// A center with one released segment, which holds a governance entry and the only entry of `CLIENTS[1]`.
+struct ArchivedCenter {
+    center: TestCenter,
+    gateway: TestGateway,
+    /// The parent of each validator's archive.
+    mount_path: PathBuf,
+    size: u64,
+}
+
+impl ArchivedCenter {
+    async fn start() -> Self {
+        let mut center = TestCenter::create();
+        let mount_path = center.cluster.get_directory().join("mount");
+        for number in NUMBERS {
+            let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
+            let mut log =
+                EntryLog::open(&Directory::open(get_log_path(&center, number)).unwrap(), LOG, options).unwrap();
+            log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
+            log.get_syncer().sync_log().unwrap();
+            let archive = ArchiveConfig { location: mount_path.join(number.to_string()), retained_bytes: 0 };
+            fs::create_dir_all(&archive.location).unwrap();
+            let config_path = center.cluster.get_config_path(get_process_id(number));
+            ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
+            center.start_process(number);
+        }
+        let mut archived = Self { gateway: TestGateway::start(&center), center, mount_path, size: 0 };
+        let governance = archived.center.fleet.sign_governance(9, Vec::new());
+        archived.submit_entries(FleetSpec::FIRST_OPERATOR, vec![Entry::Governance(Box::new(governance))]).await;
+        archived.submit_entries(CLIENTS[1], create_digests(0)).await;
+        archived.fill_segment().await;
+        for number in NUMBERS {
+            wait_until("the first segment is released", async || !archived.has_segment(number, 0)).await;
+        }
+        archived
+    }
+
+    /// Submits through a new client, which must first find its sequence number.
+    async fn submit_entries(&mut self, client: PrincipalId, entries: Vec<Entry>) {
+        self.size += entries.len() as u64;
+        let submitter = self.center.create_client(client, NUMBERS).open_submitter(CENTER);
+        tokio::time::timeout(TIMEOUT, submitter.submit_entries(entries)).await.expect("a receipt").unwrap();
+    }
+
+    /// Logs more than one segment, and makes it root-final.
+    async fn fill_segment(&mut self) {
+        for _ in 0..9 {
+            let entry = Entry::Telemetry { satellite: NodeId(1), digest: Hash::default() };
+            self.submit_entries(CLIENTS[0], vec![entry; 4000]).await;
+        }
+        finalize_entries(&mut self.center, &mut self.gateway, self.size).await;
+    }
+
+    fn has_segment(&self, number: u8, segment_number: u32) -> bool {
+        get_log_path(&self.center, number).join(format!("records-0-{segment_number:06}")).exists()
+    }
+
+    async fn restart_validators(&mut self) {
+        for number in NUMBERS {
+            let started_at = Instant::now();
+            self.center.supervisor.stop_process(get_process_id(number), TIMEOUT);
+            assert!(started_at.elapsed() < TIMEOUT, "validator {number} ignores SIGTERM");
+        }
+        NUMBERS.for_each(|number| self.center.start_process(number));
+        self.center.wait_until_ready(NUMBERS).await;
+    }
+
+    /// `replace_location` puts something else at the path of each archive while the real one is away.
+    async fn check_outage(&mut self, replace_location: impl Fn(&Path)) {
+        let hidden_path = self.mount_path.with_extension("hidden");
+        fs::rename(&self.mount_path, &hidden_path).unwrap();
+        fs::create_dir(&self.mount_path).unwrap();
+        NUMBERS.for_each(|number| replace_location(&self.mount_path.join(number.to_string())));
+        self.restart_validators().await;
+
+        let request = Request::GetEntry { log: LOG, index: RELEASED_INDEX, leaf_hash: None };
+        let mut connections = Vec::new();
+        for number in NUMBERS {
+            let mut connection = self.center.connect_client(FleetSpec::AUDITOR, number).await;
+            for id in 0..20 {
+                connection.send_message(ClientMessage::Request { id, request: request.clone() }).await;
+            }
+            connections.push(connection);
+        }
+        self.submit_entries(CLIENTS[1], create_digests(1)).await;
+        wait_for_status(&self.center, 1, 0, None, Ok(EntryStatus::RootFinal)).await;
+        let result = connections[0].receive_response().await;
+        assert!(matches!(result, Err(Refusal::StorageFailure(_))), "{result:?}");
+
+        self.fill_segment().await;
+        let path = get_log_path(&self.center, 1).join("records-0-000002");
+        let file = fs::OpenOptions::new().read(true).write(true).open(&path).unwrap();
+        let expected = fs::read(&path).unwrap()[200_000];
+        file.write_all_at(&[!expected], 200_000).unwrap();
+        wait_until("the byte is repaired", async || fs::read(&path).unwrap()[200_000] == expected).await;
+        self.restart_validators().await;
+        assert!(NUMBERS.into_iter().all(|number| self.has_segment(number, 1)));
+
+        NUMBERS.for_each(|number| self.center.supervisor.pause_process(get_process_id(number)).unwrap());
+        fs::rename(&self.mount_path, self.mount_path.with_extension("replacement")).unwrap();
+        fs::rename(&hidden_path, &self.mount_path).unwrap();
+        NUMBERS.for_each(|number| self.center.supervisor.resume_process(get_process_id(number)).unwrap());
+    }
+
+    async fn check_archive_catches_up(&self) {
+        wait_until("the second segment is released", async || !self.has_segment(1, 1)).await;
+        wait_for_status(&self.center, 1, RELEASED_INDEX, None, Ok(EntryStatus::RootFinal)).await;
+        let report = audit_source(&self.center, &[&self.mount_path.join("1")]).unwrap();
+        assert_eq!((&report["finding"], &report["root_final_count"]), (&serde_json::Value::Null, &self.size.into()));
+    }
+}
+
+/// Opening a named pipe without a writer blocks, as any access to a dead file server does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn start_submit_anchor_repair_and_stop_while_archive_hangs() {
+    let create_pipes = |location: &Path| {
+        fs::create_dir_all(location.join("epoch-0")).unwrap();
+        let names = ["orbital-archive", "epoch-0/owner", "epoch-0/head", "epoch-0/records-00000000"];
+        assert!(Command::new("mkfifo").args(names).current_dir(location).status().unwrap().success());
+    };
+    ArchivedCenter::start().await.check_outage(create_pipes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn start_submit_anchor_repair_and_stop_while_archive_fails() {
+    let mut archived = ArchivedCenter::start().await;
+    archived.check_outage(|location| fs::write(location, "not a directory").unwrap()).await;
+    archived.check_archive_catches_up().await;
+}
+
+/// The location is the mount point itself at some validators, and a directory below it at the others.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn write_and_release_nothing_while_archive_is_unmounted() {
+    let mut archived = ArchivedCenter::start().await;
+    let leave_mount_point = |location: &Path| {
+        if location.ends_with("1") {
+            fs::create_dir(location).unwrap();
+        }
+    };
+    archived.check_outage(leave_mount_point).await;
+    let replacement_path = archived.mount_path.with_extension("replacement");
+    assert_eq!(fs::read_dir(&replacement_path).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(replacement_path.join("1")).unwrap().count(), 0);
+    archived.check_archive_catches_up().await;
+}
