@@ -59,7 +59,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     for mirror in copy.open_mirrors(arguments.archive.as_deref())? {
         mirror_reports.extend(mirror.audit_logs(&genesis, Some(head.clone()), |_, _| Ok(()))?.0);
     }
-    let is_intact = is_intact && mirror_reports.iter().all(|report| report.finding.is_none() || is_lagging(report));
+    let is_intact = is_intact
+        && copy.omissions.is_empty()
+        && mirror_reports.iter().all(|report| report.finding.is_none() || is_lagging(report));
     let unaudited_directories = Vec::from_iter(copy.find_control_directory());
 
     let root_height = head.head.header.height;
@@ -70,6 +72,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             "logs": reports,
             "mirrored_logs": mirror_reports,
             "unaudited_directories": unaudited_directories,
+            "omissions": copy.omissions,
         });
         println!("{result:#}");
     } else {
@@ -88,6 +91,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let is_narrow =
         reports.iter().flat_map(|report| &report.finding).all(|finding| finding.indexes.clone().count() == 1);
     ensure!(is_narrow, "the copy is altered; pass --reference with another validator's copy to name the exact entry");
+    copy.check_omissions().context("the copy is incomplete")?;
     ensure!(is_intact, "the copy is altered or incomplete");
     Ok(())
 }
@@ -119,8 +123,9 @@ fn narrow_findings(
     if let Some(report) = reference_reports.iter().find(|report| report.finding.is_some()) {
         anyhow::bail!("the reference is not intact either: {report}");
     }
-    for (report, (copy, reference)) in reports.iter_mut().zip(copy.logs.iter().zip(&reference.logs)) {
+    for report in reports {
         if let Some(finding) = &mut report.finding
+            && let Some((copy, reference)) = copy.logs.get(&report.log.epoch).zip(reference.logs.get(&report.log.epoch))
             && let Some(index) = find_first_altered_entry(copy, reference)?.filter(|index| *index < finding.indexes.end)
         {
             finding.indexes = index..index + 1;

@@ -66,6 +66,7 @@ impl HistoryArguments {
             self.period.create_query(satellite, context.utc, clock.get_time())?,
         )?;
         for copy in &copies {
+            copy.check_omissions()?;
             copy.witnessed_anchors.iter().try_for_each(|anchor| collector.add_witnessed_anchor(anchor.clone()))?;
             let (reports, _) = copy.audit_logs(genesis, None, |log, records| {
                 collector.add_records(log, records);

@@ -4,25 +4,29 @@ use anyhow::{Context, ensure};
 use orbital_audit::{Auditor, Cause, Finding, LogCopy, LogReport};
 use orbital_protocol::{Genesis, LogId, LoggedOperation, NodeId, Receipt, RootAnchor, RootSnapshot, StandardScheme};
 use orbital_storage::archive::{LogArchive, ObjectStore};
-use orbital_storage::log::inspect_log;
+use orbital_storage::log::{LogInspection, inspect_log};
 use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
 use orbital_validator::{
-    get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, read_matching_head,
-    read_mirrored_operations, read_stored_state, read_witnessed_anchor,
+    get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, list_stored_epochs,
+    read_matching_head, read_mirrored_operations, read_restored_operations, read_stored_state, read_witnessed_anchor,
 };
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 const CONTROL_PAGE_LEAF_COUNT: usize = 256;
+/// An archive is not listed. Its search ends this many epochs after the last one that has objects or that a head names.
+const MAX_ABSENT_EPOCH_COUNT: u32 = 32;
 
 pub struct CenterCopy {
     pub center: NodeId,
-    /// By epoch, from 0.
-    pub logs: Vec<LogCopy>,
+    /// By epoch. One that is empty or lost has none.
+    pub logs: BTreeMap<u32, LogCopy>,
+    /// Describes the records of an archive that no head or tail covers, and that are therefore not in `logs`.
+    pub omissions: Vec<String>,
     /// The unverified root heads that were stored with the logs.
     pub heads: Vec<RootSnapshot>,
     /// The unverified witnessed anchors that were stored with the logs. An archive has none.
@@ -35,6 +39,7 @@ pub struct CenterCopy {
     pub operations: Vec<LoggedOperation>,
     /// `None` for an archive.
     data_directory: Option<PathBuf>,
+    is_mirror: bool,
 }
 
 pub fn open_object_store(location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
@@ -44,10 +49,10 @@ pub fn open_object_store(location: &str) -> anyhow::Result<Arc<dyn ObjectStore>>
 impl CenterCopy {
     /// `archive_location` is where a data directory's released segments are.
     pub fn open_location(location: &str, archive_location: Option<&str>) -> anyhow::Result<Self> {
-        let is_store = get_epoch_path(Path::new(location), 0).is_dir();
+        let is_store = has_log_directory(Path::new(location));
         let data_directory = Path::new(location).join("data");
         ensure!(
-            is_store || !get_epoch_path(&data_directory, 0).is_dir(),
+            is_store || !has_log_directory(&data_directory),
             "{location} is a node's directory; pass its data directory, {}",
             data_directory.display()
         );
@@ -58,12 +63,11 @@ impl CenterCopy {
         } else {
             copy.open_archive(location)?;
         }
-        let first_log = copy
-            .logs
-            .first()
-            .with_context(|| format!("{location} holds no log: expected a validator's data directory or an archive"))?;
-        let center = first_log.get_log_id().center;
-        for (copy, epoch) in copy.logs.iter().zip(0..) {
+        let center = copy.find_center().with_context(|| match copy.omissions.first() {
+            Some(omission) => format!("{location} holds no readable log: {omission}"),
+            None => format!("{location} holds no log: expected a validator's data directory or an archive"),
+        })?;
+        for (&epoch, copy) in &copy.logs {
             ensure!(
                 copy.get_log_id() == LogId { center, epoch },
                 "{location} holds {} as epoch {epoch} of center {center}",
@@ -74,9 +78,32 @@ impl CenterCopy {
     }
 
     fn create_empty(center: NodeId) -> Self {
-        let (logs, heads, witnessed_anchors, receipts, unmatched_receipts, operations, data_directory) =
-            Default::default();
-        Self { center, logs, heads, witnessed_anchors, receipts, unmatched_receipts, operations, data_directory }
+        Self {
+            center,
+            logs: BTreeMap::new(),
+            omissions: Vec::new(),
+            heads: Vec::new(),
+            witnessed_anchors: Vec::new(),
+            receipts: BTreeMap::new(),
+            unmatched_receipts: Vec::new(),
+            operations: Vec::new(),
+            data_directory: None,
+            is_mirror: false,
+        }
+    }
+
+    fn find_center(&self) -> Option<NodeId> {
+        self.logs.values().next().map(|log| log.get_log_id().center)
+    }
+
+    pub fn is_archive(&self) -> bool {
+        self.data_directory.is_none()
+    }
+
+    /// Fails if some records of the copy were left out.
+    pub fn check_omissions(&self) -> anyhow::Result<()> {
+        ensure!(self.omissions.is_empty(), "{}", self.omissions.join("; "));
+        Ok(())
     }
 
     /// Opens the full copies of other centers in the data directory. They get this copy's governance operations.
@@ -86,7 +113,8 @@ impl CenterCopy {
         for center in list_mirrored_centers(data_directory)? {
             let path = get_mirror_directory(data_directory, center);
             let archive = find_mirror_archive(archive_location.map(Path::new), center);
-            let mut mirror = Self { operations: self.operations.clone(), ..Self::create_empty(center) };
+            let mut mirror =
+                Self { operations: self.operations.clone(), is_mirror: true, ..Self::create_empty(center) };
             mirror.open_store(&path, archive.as_deref())?;
             mirror.add_local_operations(&path, archive.as_deref())?;
             mirrors.push(mirror);
@@ -102,12 +130,13 @@ impl CenterCopy {
     /// Adds the operations of every other log of the validator. `path` is its data directory, or one of its mirrors.
     fn add_local_operations(&mut self, path: &Path, archive: Option<&Path>) -> anyhow::Result<()> {
         let path = path.canonicalize()?;
-        let center = self.logs.first().map_or(self.center, |log| log.get_log_id().center);
+        let center = self.find_center().unwrap_or(self.center);
         let (data_directory, archive) = match path.parent() {
             Some(parent) if get_mirror_directory(parent, center) == path => (parent, archive.and_then(Path::parent)),
             _ => (&*path, archive),
         };
         self.operations.extend(read_mirrored_operations(data_directory)?);
+        self.operations.extend(read_restored_operations(&Directory::open(data_directory)?)?);
         let mut stores = vec![(data_directory.to_owned(), archive.map(Path::to_owned))];
         for center in list_mirrored_centers(data_directory)? {
             stores.push((get_mirror_directory(data_directory, center), find_mirror_archive(archive, center)));
@@ -124,15 +153,8 @@ impl CenterCopy {
     fn add_indexed_operations(&mut self, store: &Path, archive: Option<&Path>) -> anyhow::Result<()> {
         let mut copy = Self::create_empty(self.center);
         copy.open_store(store, archive)?;
-        for log in &copy.logs {
-            let LogCopy::Store(reader) = log else { unreachable!("open_store opens no archive") };
-            let mut from_index = 0;
-            while let leaves @ [.., (last_index, _)] =
-                &reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?[..]
-            {
-                self.operations.extend(leaves.iter().filter_map(|(_, leaf)| LoggedOperation::from_leaf(leaf)));
-                from_index = last_index + 1;
-            }
+        for log in copy.logs.values() {
+            self.operations.extend(list_indexed_operations(log)?);
         }
         Ok(())
     }
@@ -140,7 +162,11 @@ impl CenterCopy {
     /// Adds the governance operations of the copies at `locations`.
     pub fn add_operations_from(&mut self, locations: &[String]) -> anyhow::Result<()> {
         for location in locations {
-            self.operations.extend(Self::open_location(location, None)?.list_operations()?);
+            let copy = Self::open_location(location, None)?;
+            for log in copy.logs.values() {
+                self.operations.extend(list_indexed_operations(log)?);
+            }
+            self.operations.extend(copy.operations);
         }
         Ok(())
     }
@@ -148,7 +174,7 @@ impl CenterCopy {
     /// Lists the operations of this center, which takes a pass over its logs, and those of other centers.
     pub fn list_operations(&self) -> anyhow::Result<Vec<LoggedOperation>> {
         let mut operations = self.operations.clone();
-        for log in &self.logs {
+        for log in self.logs.values() {
             operations.extend(log.list_operations()?);
         }
         Ok(operations)
@@ -174,14 +200,14 @@ impl CenterCopy {
             .centers
             .get(&self.center)
             .with_context(|| format!("the ledger has no center {}", self.center))?;
-        let byte_count = self.logs.iter().map(LogCopy::get_byte_count).sum();
+        let byte_count = self.logs.values().map(LogCopy::get_byte_count).sum();
         let progress =
             super::progress::create_progress_bar(byte_count, "auditing {wide_bar} {bytes}/{total_bytes}, {eta} left");
         let mut reports = Vec::new();
-        for epoch in 0..center.epochs.len().max(self.logs.len()) {
-            let log = LogId { center: self.center, epoch: epoch.try_into()? };
+        for epoch in BTreeSet::from_iter((0..center.epochs.len().try_into()?).chain(self.logs.keys().copied())) {
+            let log = LogId { center: self.center, epoch };
             let mut report =
-                auditor.audit_log(log, self.logs.get(epoch), self.receipts.get(&log), |records, byte_count| {
+                auditor.audit_log(log, self.logs.get(&epoch), self.receipts.get(&log), |records, byte_count| {
                     progress.inc(byte_count);
                     visit_records(log, records)
                 })?;
@@ -198,12 +224,12 @@ impl CenterCopy {
     /// Audits what only a data directory holds: the indexes, and the branches that lost a fork.
     fn audit_store(&self, auditor: &Auditor, report: &LogReport) -> anyhow::Result<Option<Finding>> {
         let LogReport { log, root_final_count, .. } = *report;
-        let (Some(data_directory), Some(LogCopy::Store(reader))) =
-            (&self.data_directory, self.logs.get(log.epoch as usize))
-        else {
-            return Ok(None);
+        let inspection = match (&self.data_directory, self.logs.get(&log.epoch)) {
+            (Some(data_directory), Some(LogCopy::Store(reader))) => {
+                inspect_log(&Directory::open(get_log_directory(data_directory, log))?, reader)?
+            }
+            _ => LogInspection::default(),
         };
-        let inspection = inspect_log(&Directory::open(get_log_directory(data_directory, log))?, reader)?;
         for branch in &inspection.orphaned_branches {
             if let Some(finding) = auditor.audit_orphaned_branch(branch.clone())?.finding {
                 return Ok(Some(finding));
@@ -212,9 +238,9 @@ impl CenterCopy {
         if let Some(indexes) = inspection.corrupt_indexes {
             return Ok(Some(Finding { indexes, cause: Cause::StoredIndex }));
         }
-        // `Cause::Missing` names the first removed entry more exactly.
-        let receipts =
-            self.unmatched_receipts.iter().filter(|(epoch, _)| *epoch == log.epoch && report.finding.is_none());
+        // `Cause::Missing` names the first removed entry more exactly, but in a mirror it passes for a lag.
+        let checks_receipts = report.finding.is_none() || self.is_mirror;
+        let receipts = self.unmatched_receipts.iter().filter(|(epoch, _)| *epoch == log.epoch && checks_receipts);
         for (_, Receipt { checkpoint, .. }) in receipts {
             if !inspection.orphaned_branches.iter().any(|branch| branch.holds_checkpoint(checkpoint).unwrap_or(false)) {
                 let indexes = root_final_count.min(checkpoint.size.saturating_sub(1))..checkpoint.size;
@@ -227,15 +253,18 @@ impl CenterCopy {
     fn open_store(&mut self, data_directory: &Path, archive_location: Option<&Path>) -> anyhow::Result<()> {
         self.data_directory = Some(data_directory.into());
         let objects = archive_location.map(|location| open_object_store(&location.to_string_lossy())).transpose()?;
-        for epoch in (0..).take_while(|epoch| get_epoch_path(data_directory, *epoch).is_dir()) {
+        for epoch in list_stored_epochs(data_directory)? {
             // A running validator syncs its log before its heads and receipts, so those are read first.
             let log = LogId { center: NodeId::FIRST_CENTER, epoch };
             self.witnessed_anchors.extend(read_witnessed_anchor(data_directory, log)?);
             let (head, receipts) = read_stored_state(data_directory, log)?.unzip();
             self.heads.extend(head.into_iter().chain(read_matching_head(data_directory, log)?));
-            let Some(reader) = LogReader::open_read_only(&Directory::open(get_epoch_path(data_directory, epoch))?)?
-            else {
-                break;
+            let path = get_epoch_path(data_directory, epoch);
+            let reader = if path.is_dir() { LogReader::open_read_only(&Directory::open(path)?)? } else { None };
+            // A log gets its manifest with its first entry.
+            let Some(reader) = reader else {
+                self.unmatched_receipts.extend(receipts.into_iter().flatten().map(|receipt| (epoch, receipt)));
+                continue;
             };
             objects.iter().for_each(|objects| reader.attach_archive(LogArchive::new(objects.clone(), epoch)));
             // The other receipts must be those of orphaned branches. The audit finds damage to the tree by itself.
@@ -244,26 +273,70 @@ impl CenterCopy {
             self.unmatched_receipts.extend(unmatched.into_iter().map(|receipt| (epoch, receipt)));
             let receipt = held.into_iter().max_by_key(|receipt| receipt.checkpoint.size);
             self.receipts.extend(receipt.map(|receipt| (reader.get_log_id(), receipt)));
-            self.logs.push(LogCopy::Store(reader));
+            self.logs.insert(epoch, LogCopy::Store(reader));
         }
         Ok(())
     }
 
     fn open_archive(&mut self, location: &str) -> anyhow::Result<()> {
         let objects = open_object_store(location)?;
-        for archive in (0..).map(|epoch| LogArchive::new(objects.clone(), epoch)) {
-            // A running archiver writes the head before the tail that extends it.
-            let tail = archive.read_tail()?;
-            let Some(head) = archive.read_head()? else { break };
-            let tail = tail.filter(|tail| tail.end_offset >= head.end_offset);
-            let byte_count = tail.as_ref().map_or(head.end_offset, |tail| tail.end_offset);
-            self.receipts.extend(tail.map(|tail| (head.log, tail.receipt)));
-            self.operations.extend(archive.read_operations()?);
-            self.logs.push(LogCopy::Archive { archive, log: head.log, byte_count });
-            self.heads.push(head.snapshot);
+        let mut epoch = 0;
+        let mut last_epoch = 0;
+        while epoch <= last_epoch + MAX_ABSENT_EPOCH_COUNT {
+            let archive = LogArchive::new(objects.clone(), epoch);
+            if epoch <= last_epoch || archive.has_objects()? {
+                last_epoch = last_epoch.max(epoch).max(self.add_archived_log(archive, epoch)?);
+            }
+            epoch += 1;
         }
         Ok(())
     }
+
+    /// Returns the center's newest epoch according to the head of `archive`, or 0.
+    fn add_archived_log(&mut self, archive: LogArchive, epoch: u32) -> anyhow::Result<u32> {
+        self.operations.extend(archive.read_operations()?);
+        // A running archiver writes the head before the tail that extends it.
+        let tail = archive.read_tail()?;
+        let Some(head) = archive.read_head()? else {
+            if tail.is_some() || archive.has_record_byte(0)? {
+                self.omissions
+                    .push(format!("epoch-{epoch} has records and no head, which was deleted or is not uploaded yet"));
+            }
+            return Ok(0);
+        };
+        // It also writes a tail object before any record.
+        let has_deleted_tail = tail.is_none()
+            && !archive.has_tail_object()?
+            && archive.has_record_byte(head.end_offset)?
+            && !archive.has_tail_object()?;
+        if has_deleted_tail {
+            self.omissions.push(format!("epoch-{epoch} has records after its anchor, and its tail was deleted"));
+        }
+        let tail = tail.filter(|tail| tail.end_offset >= head.end_offset);
+        let byte_count = tail.as_ref().map_or(head.end_offset, |tail| tail.end_offset);
+        self.receipts.extend(tail.map(|tail| (head.log, tail.receipt)));
+        self.logs.insert(epoch, LogCopy::Archive { archive, log: head.log, byte_count });
+        let epoch_count =
+            head.snapshot.state.registry.centers.get(&head.log.center).map_or(0, |center| center.epochs.len());
+        self.heads.push(head.snapshot);
+        Ok(epoch_count.saturating_sub(1).try_into()?)
+    }
+}
+
+/// A store finds its operations through the index of control entries, which stay local when a segment is released.
+fn list_indexed_operations(log: &LogCopy) -> Result<Vec<LoggedOperation>, StorageError> {
+    let LogCopy::Store(reader) = log else { return log.list_operations() };
+    let mut operations = Vec::new();
+    let mut from_index = 0;
+    while let leaves @ [.., (last_index, _)] = &reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?[..] {
+        operations.extend(leaves.iter().filter_map(|(_, leaf)| LoggedOperation::from_leaf(leaf)));
+        from_index = last_index + 1;
+    }
+    Ok(operations)
+}
+
+fn has_log_directory(path: &Path) -> bool {
+    list_stored_epochs(path).is_ok_and(|epochs| epochs.into_iter().any(|epoch| get_epoch_path(path, epoch).is_dir()))
 }
 
 /// An archive directory has no part for a mirror that was opened before the archive was configured.

@@ -6,9 +6,12 @@ use orbital_audit::{Cause, LogCopy, LogReport};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::{Genesis, RootSnapshot, RootVerifier, StandardScheme};
 use orbital_storage::archive::LogArchive;
+use orbital_storage::durable_file::replace_file;
 use orbital_storage::log::{ArchiveProgress, Archiver};
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogRecord, StorageError};
-use orbital_validator::{get_log_directory, write_matching_head, write_stored_state};
+use orbital_validator::{
+    get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
+};
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::{
     fs,
@@ -17,6 +20,8 @@ use std::{
 };
 
 const STAGING_NAME: &str = "restoring";
+/// The file, in the staging directory, with the names that are being moved into the data directory.
+const INSTALLATION_LIST_NAME: &str = "installing";
 
 /// Back up or restore a validator's entries.
 #[derive(clap::Args)]
@@ -35,6 +40,11 @@ enum Action {
         /// A directory or s3://BUCKET/PREFIX.
         #[arg(long, value_name = "LOCATION")]
         to: String,
+        /// Succeed although the validator lacks root-final entries of a closed epoch, which no other copy has either.
+        #[arg(long)]
+        allow_lost_entries: bool,
+        #[command(flatten)]
+        keys: KeyArguments,
     },
     /// Audit a backup or an archive, and fill an empty data directory from it.
     Restore {
@@ -43,28 +53,46 @@ enum Action {
         config: PathBuf,
         #[arg(long, value_name = "LOCATION")]
         from: String,
-        /// A copy of another center, whose governance operations name keys of this center's authors. Repeatable.
-        #[arg(long, value_name = "SOURCE")]
-        keys_from: Vec<String>,
-        /// Restore submissions whose key is in no surviving governance operation. Their signatures stay unchecked.
-        #[arg(long)]
-        allow_unknown_keys: bool,
+        #[command(flatten)]
+        keys: KeyArguments,
     },
+}
+
+#[derive(clap::Args)]
+struct KeyArguments {
+    /// A copy of another center, whose governance operations name keys of this center's authors. Repeatable.
+    #[arg(long, value_name = "SOURCE")]
+    keys_from: Vec<String>,
+    /// Accept submissions whose key is in no surviving governance operation. Their signatures stay unchecked.
+    #[arg(long)]
+    allow_unknown_keys: bool,
+}
+
+impl KeyArguments {
+    fn is_acceptable(&self, report: &LogReport) -> bool {
+        report.unverified_signature_count == 0 || self.allow_unknown_keys
+    }
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
-        Action::Backup { config, to } => back_up_logs(&ValidatorConfig::read_file(&config)?, &to),
-        Action::Restore { config, from, keys_from, allow_unknown_keys } => {
-            restore_logs(&ValidatorConfig::read_file(&config)?, &from, &keys_from, allow_unknown_keys)
+        Action::Backup { config, to, allow_lost_entries, keys } => {
+            back_up_logs(&ValidatorConfig::read_file(&config)?, &to, allow_lost_entries, &keys)
         }
+        Action::Restore { config, from, keys } => restore_logs(&ValidatorConfig::read_file(&config)?, &from, &keys),
     }
 }
 
-fn back_up_logs(config: &ValidatorConfig, location: &str) -> anyhow::Result<()> {
+fn back_up_logs(
+    config: &ValidatorConfig,
+    location: &str,
+    allows_lost_entries: bool,
+    keys: &KeyArguments,
+) -> anyhow::Result<()> {
     let data_directory = config.node.data_directory.to_str().context("data_directory is not UTF-8")?;
     let archive_location = config.archive.as_ref().map(|archive| archive.location.to_string_lossy());
-    let copy = CenterCopy::open_location(data_directory, archive_location.as_deref())?;
+    let mut copy = CenterCopy::open_location(data_directory, archive_location.as_deref())?;
+    copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
     let genesis = config.node.read_genesis()?;
     upload_logs(&copy, &genesis, location, false)?;
@@ -87,11 +115,22 @@ fn back_up_logs(config: &ValidatorConfig, location: &str) -> anyhow::Result<()> 
                 !state.status.is_active(),
                 "the validator does not hold the anchor of {log} yet; retry, or back up another"
             );
-            eprintln!(
-                "warning: the validator cannot prove entries {size} to {} of {log} as root-final",
-                state.get_size() - 1
+            let loss =
+                format!("the validator cannot prove entries {size} to {} of {log} as root-final", state.get_size() - 1);
+            ensure!(
+                allows_lost_entries,
+                "{loss}; everything else is backed up. Retry, back up another, or pass --allow-lost-entries if no copy has them"
             );
+            eprintln!("warning: {loss}");
         }
+    }
+    if let Some(LogReport { log, unverified_signature_count, .. }) =
+        reports.iter().find(|report| !keys.is_acceptable(report))
+    {
+        bail!(
+            "a restore would refuse {unverified_signature_count} submissions of {log} that match no known key; pass \
+             --keys-from, or --allow-unknown-keys if no copy has their governance operations"
+        );
     }
     Ok(())
 }
@@ -105,7 +144,7 @@ fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: 
         Directory::open(location)?;
     }
     let objects = open_object_store(location)?;
-    for log_copy in &copy.logs {
+    for log_copy in copy.logs.values() {
         let LogCopy::Store(reader) = log_copy else { bail!("data_directory is an archive, not a validator's data") };
         let log = reader.get_log_id();
         let _spinner = super::progress::start_spinner(format!("copying {log}"));
@@ -140,7 +179,9 @@ fn run_steps(
 }
 
 fn audit_backup(genesis: &Genesis, location: &str) -> anyhow::Result<Vec<LogReport>> {
-    require_unaltered(&CenterCopy::open_location(location, None)?, genesis)
+    let copy = CenterCopy::open_location(location, None)?;
+    copy.check_omissions()?;
+    require_unaltered(&copy, genesis)
 }
 
 fn require_unaltered(copy: &CenterCopy, genesis: &Genesis) -> anyhow::Result<Vec<LogReport>> {
@@ -214,14 +255,15 @@ fn create_verifier(genesis: &Genesis) -> RootVerifier {
     RootVerifier::new(genesis, Arc::new(StandardScheme::default()))
 }
 
-fn restore_logs(
-    config: &ValidatorConfig,
-    location: &str,
-    keys_from: &[String],
-    allows_unknown_keys: bool,
-) -> anyhow::Result<()> {
+/// Compares directories by their canonical paths, and buckets by their names.
+fn is_same_location(first: &Path, second: &Path) -> bool {
+    first == second || first.canonicalize().is_ok_and(|first| second.canonicalize().is_ok_and(|second| first == second))
+}
+
+fn restore_logs(config: &ValidatorConfig, location: &str, keys: &KeyArguments) -> anyhow::Result<()> {
     let data_directory = &config.node.data_directory;
     let _lock = DirectoryLock::acquire(data_directory)?;
+    discard_partial_installation(data_directory)?;
     for entry in fs::read_dir(data_directory)? {
         let name = entry?.file_name();
         ensure!(
@@ -231,12 +273,9 @@ fn restore_logs(
         );
     }
     let mut copy = CenterCopy::open_location(location, None)?;
-    copy.add_operations_from(keys_from)?;
+    copy.add_operations_from(&keys.keys_from)?;
     ensure!(copy.center == config.center, "{location} is of center {}, not {}", copy.center, config.center);
-    ensure!(
-        matches!(copy.logs[0], LogCopy::Archive { .. }),
-        "{location} is a data directory; expected a backup or an archive"
-    );
+    ensure!(copy.is_archive(), "{location} is a data directory; expected a backup or an archive");
 
     // The logs are built beside their final paths, and moved only after the whole audit has passed.
     let staging_directory = data_directory.join(STAGING_NAME);
@@ -244,22 +283,20 @@ fn restore_logs(
         fs::remove_dir_all(&staging_directory)?;
     }
     let genesis = config.node.read_genesis()?;
-    let own_archive = config.archive.as_ref().filter(|archive| archive.location == Path::new(location));
+    let own_archive =
+        config.archive.as_ref().filter(|archive| is_same_location(&archive.location, Path::new(location)));
     let mut restored_logs = BTreeMap::new();
     let (reports, head) = copy.audit_logs(&genesis, None, |log, records| {
         let restored = match restored_logs.entry(log) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let source = &copy.logs[log.epoch as usize];
+                let source = &copy.logs[&log.epoch];
                 entry.insert(RestoredLog::open_log(&staging_directory, source, own_archive, &genesis)?)
             }
         };
         restored.append_records(records)
     })?;
-    if let Some(report) = reports
-        .iter()
-        .find(|report| is_altered(report, &copy) || (report.unverified_signature_count > 0 && !allows_unknown_keys))
-    {
+    if let Some(report) = reports.iter().find(|report| is_altered(report, &copy) || !keys.is_acceptable(report)) {
         let _best_effort = fs::remove_dir_all(&staging_directory);
         bail!("nothing was restored: {report}");
     }
@@ -269,11 +306,38 @@ fn restore_logs(
             write_matching_head(&staging_directory, report.log, matching_head)?;
         }
     }
-    for entry in fs::read_dir(&staging_directory)?.collect::<Result<Vec<_>, _>>()? {
-        fs::rename(entry.path(), data_directory.join(entry.file_name()))?;
-    }
-    fs::remove_dir(&staging_directory)?;
-    fs::File::open(data_directory)?.sync_all()?;
+    write_restored_operations(&Directory::open(&staging_directory)?, &copy.operations)?;
+    install_staged_files(data_directory)?;
     reports.iter().for_each(|report| println!("{}", describe_extent(report)));
-    Ok(())
+    copy.check_omissions().context("everything else was restored")
+}
+
+/// The list of names is durable before the first of them moves.
+fn install_staged_files(data_directory: &Path) -> anyhow::Result<()> {
+    let staging_directory = data_directory.join(STAGING_NAME);
+    let entries = fs::read_dir(&staging_directory)?.collect::<Result<Vec<_>, _>>()?;
+    let names = Vec::from_iter(entries.iter().map(|entry| entry.file_name().to_string_lossy().into_owned()));
+    let list_path = staging_directory.join(INSTALLATION_LIST_NAME);
+    replace_file(&list_path, names.join("\n").as_bytes())?;
+    for name in names {
+        fs::rename(staging_directory.join(&name), data_directory.join(&name))?;
+    }
+    fs::File::open(data_directory)?.sync_all()?;
+    fs::remove_dir_all(&staging_directory)?;
+    Ok(fs::File::open(data_directory)?.sync_all()?)
+}
+
+/// Moves what an interrupted restore has installed back into the staging directory, unless a validator has used it since.
+fn discard_partial_installation(data_directory: &Path) -> anyhow::Result<()> {
+    let staging_directory = data_directory.join(STAGING_NAME);
+    let list_path = staging_directory.join(INSTALLATION_LIST_NAME);
+    if !list_path.exists() || has_write_ahead_log(data_directory)? {
+        return Ok(());
+    }
+    for name in fs::read_to_string(&list_path)?.lines() {
+        if !staging_directory.join(name).exists() && data_directory.join(name).exists() {
+            fs::rename(data_directory.join(name), staging_directory.join(name))?;
+        }
+    }
+    Ok(fs::File::open(data_directory)?.sync_all()?)
 }

@@ -22,7 +22,7 @@ fn get_config_path(center: &TestCenter, number: u8) -> PathBuf {
 }
 
 /// Returns the error message on a failure.
-fn run_store(center: &TestCenter, number: u8, action: &str, location: &str) -> Result<(), String> {
+pub fn run_store(center: &TestCenter, number: u8, action: &str, location: &str) -> Result<(), String> {
     let flag = if action == "backup" { "--to" } else { "--from" };
     let output = run_orbital(&[&"store", &action, &"--config", &get_config_path(center, number), &flag, &location]);
     output.status.success().then_some(()).ok_or_else(|| String::from_utf8_lossy(&output.stderr).into_owned())
@@ -179,7 +179,8 @@ async fn leave_old_segments_in_own_archive_during_restore() {
     center.cluster.wipe_data(get_process_id(1)).unwrap();
     let archive = ArchiveConfig { location: location.clone().into(), retained_bytes: 0 };
     ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();
-    run_store(&center, 1, "restore", &location).unwrap();
+    let other_spelling = if location.contains("://") { location.clone() } else { format!("{location}/../archive") };
+    run_store(&center, 1, "restore", &other_spelling).unwrap();
     assert!(!get_log_path(&center, 1).join("records-0-000000").exists());
     let report = audit_source(&center, &[&data_path, &"--archive", &location]).unwrap();
     assert_eq!(report["root_final_count"], 4 * record_count);

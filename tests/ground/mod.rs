@@ -1,7 +1,9 @@
 //! One center under faults, through real sockets and the real client.
 
+mod archive_outages;
 mod archives;
 mod audit;
+mod backups;
 mod center;
 mod connection;
 mod disks;

@@ -5,10 +5,12 @@ use axum::body::Bytes;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 static OBJECTS: LazyLock<Mutex<HashMap<Uri, Bytes>>> = LazyLock::new(Mutex::default);
+static HAS_STALLED_UPLOAD: AtomicBool = AtomicBool::new(false);
 static FIRST_WRITE_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 async fn handle_request(method: Method, uri: Uri, headers: HeaderMap, body: Bytes) -> Response {
@@ -19,6 +21,9 @@ async fn handle_request(method: Method, uri: Uri, headers: HeaderMap, body: Byte
         }
         if FIRST_WRITE_TIME.elapsed() < Duration::from_secs(2) {
             return StatusCode::SERVICE_UNAVAILABLE.into_response();
+        }
+        if !HAS_STALLED_UPLOAD.swap(true, Ordering::Relaxed) {
+            return (StatusCode::BAD_REQUEST, "<Error><Code>RequestTimeout</Code></Error>").into_response();
         }
         objects.insert(uri, body);
         return [("etag", "\"1\"")].into_response();
@@ -31,17 +36,30 @@ async fn handle_request(method: Method, uri: Uri, headers: HeaderMap, body: Byte
         .into_response()
 }
 
-#[test]
-fn back_up_to_overloaded_bucket_with_object_lock() {
+fn back_up_to_server(router: axum::Router) -> std::process::Output {
     let data = ReleasedData::unpack_archive(1);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    runtime.spawn(async { axum::serve(listener, axum::Router::new().fallback(handle_request)).await });
+    runtime.spawn(async { axum::serve(listener, router).await });
     let mut command =
         data.create_command("store backup --config cluster/validator-1002-1/node.toml --to s3://bucket/prefix");
     command.envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")]);
-    let output = command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]).output().unwrap();
+    command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]).output().unwrap()
+}
+
+#[test]
+fn back_up_to_overloaded_bucket_with_object_lock() {
+    let output = back_up_to_server(axum::Router::new().fallback(handle_request));
     assert!(output.status.success(), "{output:?}");
     assert!(OBJECTS.lock().unwrap().keys().any(|uri| uri.path().ends_with("records-00000000")));
+}
+
+#[test]
+fn name_permissions_after_refused_read() {
+    let output = back_up_to_server(axum::Router::new().fallback(async || StatusCode::FORBIDDEN));
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("s3:ListBucket"),
+        "{output:?}"
+    );
 }

@@ -1,0 +1,199 @@
+//! Exit code 0 of a backup, a restore or an audit means that nothing was skipped. No validator runs.
+
+use super::{archives::run_store, audit::*, center::*};
+use orbital_protocol::*;
+use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};
+use orbital_validator::{get_log_directory, get_mirror_directory, write_stored_state};
+use serde_json::{Value, json};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// A center whose validator 1 holds three epochs. Each has 2 root-final entries, except that epoch 1 has `middle_size`.
+/// The last one also has a ground-final entry.
+struct StoredCenter {
+    center: TestCenter,
+    data_path: PathBuf,
+    backup: String,
+}
+
+impl StoredCenter {
+    fn create(middle_size: u64) -> Self {
+        let mut center = TestCenter::create_in_fleet(2);
+        let data_path = get_data_path(&center, 1);
+        let fleet = center.fleet.clone();
+        let mut receipt = None;
+        for (epoch, size) in (0..).zip([2, middle_size, 2]) {
+            let log = LogId { epoch, ..LOG };
+            if let Some(epoch) = epoch.checked_sub(1) {
+                let validators = fleet.fleet.create_validator_set(log, 7);
+                let closing = GovernanceAction::CloseEpoch { log: LogId { epoch, ..LOG } };
+                finalize_actions(
+                    &mut center,
+                    vec![GovernanceAction::ReplaceValidators { center: CENTER, validators }, closing],
+                );
+            }
+            let directory = Directory::open(get_log_directory(&data_path, log)).unwrap();
+            let mut writer = EntryLog::open(&directory, log, LogOptions::default()).unwrap();
+            let reader = writer.get_reader();
+            let mut append_entry = |center: &TestCenter, index| {
+                let signed = center.sign_submission(log, CLIENTS[0], index, 1, 0);
+                let record = LogRecord { first_index: index, time: MissionTime::ZERO, signed };
+                let checkpoint = writer.append_records(&[record], &[], |_| true).unwrap().checkpoint;
+                writer.get_syncer().sync_log().unwrap();
+                checkpoint
+            };
+            if (0..size).map(|index| append_entry(&center, index)).count() > 0 {
+                center.head = fleet.finalize_log(&center.head, &reader, log);
+            }
+            if epoch == 2 {
+                receipt = Some(fleet.sign_receipt(append_entry(&center, size), 1..=5));
+            }
+        }
+        for epoch in 0..3 {
+            let receipt = receipt.as_ref().filter(|_| epoch == 2);
+            write_stored_state(&data_path, LogId { epoch, ..LOG }, center.head.clone(), receipt).unwrap();
+        }
+        let backup = center.cluster.get_directory().join("backup").to_str().unwrap().into();
+        Self { center, data_path, backup }
+    }
+
+    fn run_store(&self, number: u8, action: &str) -> Result<(), String> {
+        run_store(&self.center, number, action, &self.backup)
+    }
+
+    /// Returns whether the audit passes, and each epoch's number of entries.
+    fn audit_epochs(&self, source: impl AsRef<Path>) -> Value {
+        let report = run_audit(&self.center, &[&source.as_ref()]).unwrap();
+        let logs = report["logs"].as_array().unwrap();
+        json!([report["is_intact"], Vec::from_iter(logs.iter().map(|log| &log["entry_count"]))])
+    }
+}
+
+fn finalize_actions(center: &mut TestCenter, actions: Vec<GovernanceAction>) -> SignedGovernance {
+    let fleet = &center.fleet;
+    let governance = fleet.sign_governance(center.head.state.registry.governance_sequence, actions);
+    center.head =
+        fleet.finalize_block(&center.head, |state| state.apply_governance(&fleet.context, &governance).unwrap());
+    governance
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_back_up_and_restore_epochs_after_empty_one() {
+    let stored = StoredCenter::create(0);
+    let expected = json!([true, [2, 0, 3]]);
+    assert_eq!(stored.audit_epochs(&stored.data_path), expected);
+    stored.run_store(1, "backup").unwrap();
+    assert_eq!(stored.audit_epochs(&stored.backup), expected);
+    stored.run_store(2, "restore").unwrap();
+    assert_eq!(stored.audit_epochs(get_data_path(&stored.center, 2)), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn find_edit_in_mirror_after_empty_epoch() {
+    let stored = StoredCenter::create(0);
+    stored.run_store(1, "backup").unwrap();
+    stored.run_store(2, "restore").unwrap();
+    let host_path = get_data_path(&stored.center, 2);
+    let mirror_path = get_mirror_directory(&host_path, CENTER);
+    fs::rename(&stored.data_path, &mirror_path).unwrap();
+    let find_cause =
+        || run_audit(&stored.center, &[&host_path]).unwrap()["mirrored_logs"][2]["finding"]["cause"]["kind"].clone();
+    assert_eq!(find_cause(), Value::Null);
+    fs::write(mirror_path.join("epoch-2/log/records-0-000000"), "edit").unwrap();
+    assert_eq!(find_cause(), "checksum");
+    fs::remove_dir_all(mirror_path.join("epoch-2/log")).unwrap();
+    assert_eq!(find_cause(), "receipt");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_lost_epoch_and_keep_later_ones() {
+    let stored = StoredCenter::create(2);
+    fs::remove_dir_all(stored.data_path.join("epoch-1")).unwrap();
+    let expected = json!([false, [2, 0, 3]]);
+    assert_eq!(stored.audit_epochs(&stored.data_path), expected);
+    let error = stored.run_store(1, "backup").unwrap_err();
+    assert!(error.contains("entries 0 to 1 of center 1001 epoch 1"), "{error}");
+    let config_path = stored.center.cluster.get_config_path(get_process_id(1));
+    let output = run_orbital(&[
+        &"store",
+        &"backup",
+        &"--config",
+        &config_path,
+        &"--to",
+        &stored.backup,
+        &"--allow-lost-entries",
+    ]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(stored.audit_epochs(&stored.backup), expected);
+    stored.run_store(2, "restore").unwrap();
+    assert_eq!(stored.audit_epochs(get_data_path(&stored.center, 2)), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_on_records_whose_head_or_tail_is_deleted() {
+    let stored = StoredCenter::create(2);
+    stored.run_store(1, "backup").unwrap();
+    for (number, name, expected) in
+        [(2, "epoch-2/tail", [2, 2, 2]), (3, "epoch-2/head", [2, 2, 0]), (4, "epoch-0/head", [0, 2, 3])]
+    {
+        fs::remove_file(Path::new(&stored.backup).join(name)).unwrap();
+        assert_eq!(stored.audit_epochs(&stored.backup), json!([false, expected]), "{name}");
+        let error = stored.run_store(number, "restore").unwrap_err();
+        assert!(error.contains("everything else was restored"), "{error}");
+        assert_eq!(stored.audit_epochs(get_data_path(&stored.center, number))[1], json!(expected), "{name}");
+        stored.run_store(1, "backup").unwrap();
+        assert_eq!(stored.audit_epochs(&stored.backup), json!([true, [2, 2, 3]]), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeat_restore_that_was_interrupted_between_two_renames() {
+    let stored = StoredCenter::create(2);
+    stored.run_store(1, "backup").unwrap();
+    stored.run_store(2, "restore").unwrap();
+    let data_path = get_data_path(&stored.center, 2);
+    let names = fs::read_dir(&data_path).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let names = Vec::from_iter(names.filter(|name| name != "lock"));
+    fs::create_dir(data_path.join("restoring")).unwrap();
+    fs::write(data_path.join("restoring/installing"), names.join("\n")).unwrap();
+    fs::rename(data_path.join("epoch-1"), data_path.join("restoring/epoch-1")).unwrap();
+    stored.run_store(2, "restore").unwrap();
+    assert_eq!(stored.audit_epochs(&data_path), json!([true, [2, 2, 3]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_backup_without_keys_and_restore_them_with_the_entries() {
+    let mut center = TestCenter::create_in_fleet(2);
+    let client = PrincipalId(50);
+    let key = center.fleet.create_signer(KeyOwner::Principal(client)).get_ed25519_key();
+    let principal = Principal { name: "temporary".into(), key, roles: vec![Role::Submitter] };
+    let signed = center.sign_submission(LOG, client, 0, 1, 0);
+    let record = LogRecord { first_index: 0, time: MissionTime::ZERO, signed };
+    let reader = super::maintenance::replace_log(&mut center, 1, &[record]);
+    center.head = center.fleet.finalize_log(&center.head, &reader, LOG);
+    let actions =
+        [GovernanceAction::SetPrincipal { id: client, principal }, GovernanceAction::RevokePrincipal { id: client }];
+    let entries =
+        actions.map(|action| Entry::Governance(Box::new(finalize_actions(&mut center, vec![action])))).to_vec();
+    write_stored_state(&get_data_path(&center, 1), LOG, center.head.clone(), None).unwrap();
+    let backup = center.cluster.get_directory().join("backup").to_str().unwrap().to_owned();
+    let error = run_store(&center, 1, "backup", &backup).unwrap_err();
+    assert!(error.contains("a restore would refuse 1 submissions"), "{error}");
+
+    // Another center has logged the operations.
+    let other_log = LogId { center: NodeId(1002), epoch: 0 };
+    let other_path = center.cluster.get_directory().join("other-center");
+    let directory = Directory::open(get_log_directory(&other_path, other_log)).unwrap();
+    let mut writer = EntryLog::open(&directory, other_log, LogOptions::default()).unwrap();
+    let client = FleetSpec::FIRST_OPERATOR;
+    let submission = Submission { log: other_log, client, sequence: 0, stream: Default::default(), entries };
+    let signed = submission.sign(&center.fleet.context, &*center.fleet.create_signer(KeyOwner::Principal(client)));
+    writer.append_batch(MissionTime::ZERO, &[signed], &[]).unwrap();
+    writer.get_syncer().sync_log().unwrap();
+    let config_path = center.cluster.get_config_path(get_process_id(1));
+    let output =
+        run_orbital(&[&"store", &"backup", &"--config", &config_path, &"--to", &backup, &"--keys-from", &other_path]);
+    assert!(output.status.success(), "{output:?}");
+    run_store(&center, 2, "restore", &backup).unwrap();
+    assert_eq!(audit_source(&center, &[&get_data_path(&center, 2)]).unwrap()["finding"], Value::Null);
+}
