@@ -1,6 +1,7 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
 use crate::{CommandIndex, Prover, SpillSet, SpillStorage};
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
 use orbital_protocol::*;
 use std::{
@@ -14,8 +15,16 @@ const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
 /// The clock may be ahead, so this many commands without a terminal outcome are kept after their delivery has ended.
 const MAX_EXPIRED_COUNT: usize = 65_536;
 
-/// A validator tracks this many commands of one submitting principal. Later ones are deferred until earlier ones end.
+/// A validator tracks this many commands of one submitting principal, and as many of its cancellations. Later ones are
+/// deferred until earlier ones end.
 pub const MAX_OPEN_COMMANDS_PER_AUTHOR: usize = 32_768;
+
+/// Cancellations have a share of their own, so that no number of commands defers one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct ShareId {
+    author: PrincipalId,
+    is_cancellation: bool,
+}
 
 /// One submitting principal's part of the tracker.
 #[derive(Default)]
@@ -51,7 +60,7 @@ impl AuthorShare {
 /// A command entry that may still need delivery.
 struct OpenCommand {
     id: CommandId,
-    author: PrincipalId,
+    share_id: ShareId,
     satellite: NodeId,
     delivery_end: MissionTime,
     /// `None` while its signatures do not authorize it, or it is expired.
@@ -69,9 +78,9 @@ pub(crate) struct CommandTracker {
     /// Two indexes of `open`, so that an entry costs no scan of it.
     indexes_by_id: BTreeSet<(CommandId, u64)>,
     hazardous_indexes: BTreeSet<u64>,
-    shares: BTreeMap<PrincipalId, AuthorShare>,
-    /// The author and index of each command that has exceeded its author's share.
-    deferred: SpillSet<(PrincipalId, u64)>,
+    shares: BTreeMap<ShareId, AuthorShare>,
+    /// The share and index of each command that has exceeded its share.
+    deferred: SpillSet<(ShareId, u64)>,
     /// The first command that waits for a receipt, or that was resumed after the last release.
     first_awaiting_index: Option<u64>,
     /// The latest `delivery_end` of an expired command.
@@ -103,15 +112,16 @@ impl CommandTracker {
         let entry = &leaf.entry;
         match entry {
             Entry::Command(command) if !command.signatures.is_empty() => {
-                let share = self.shares.entry(leaf.client).or_default();
+                let share_id = ShareId { author: leaf.client, is_cancellation: is_cancellation(command) };
+                let share = self.shares.entry(share_id).or_default();
                 if share.has_capacity() && share.first_deferred_index.is_none() {
-                    self.open_command(verifier.get_context(), registry, now, index, leaf.client, command);
+                    self.open_command(verifier.get_context(), registry, now, index, share_id, command);
                 } else {
                     if share.first_deferred_index.is_none() {
                         tracing::warn!(author = leaf.client.0, index, "deferring commands: too many are open");
                         share.first_deferred_index = Some(index);
                     }
-                    self.deferred.insert_item((leaf.client, index));
+                    self.deferred.insert_item((share_id, index));
                 }
             }
             _ if let Some(&Outcome { command: id, satellite, kind, .. }) = entry.get_outcome() => {
@@ -140,27 +150,27 @@ impl CommandTracker {
         registry: &Registry,
         now: MissionTime,
     ) -> Result<(), MerkleError> {
-        for author in Vec::from_iter(self.shares.keys().copied()) {
-            while let Some(share) = self.shares.get_mut(&author).filter(|share| share.has_capacity())
+        for share_id in Vec::from_iter(self.shares.keys().copied()) {
+            while let Some(share) = self.shares.get_mut(&share_id).filter(|share| share.has_capacity())
                 && let Some(first_index) = share.first_deferred_index
             {
                 let item = self
                     .deferred
-                    .read_first_from((author, first_index))
+                    .read_first_from((share_id, first_index))
                     .map_err(|error| SourceError(error.to_string()))?;
-                let Some((_, index)) = item.filter(|(found, _)| *found == author) else {
+                let Some((_, index)) = item.filter(|(found, _)| *found == share_id) else {
                     share.first_deferred_index = None;
                     break;
                 };
+                // After a read error the command is delivered again, and its target does not run it twice.
                 if let Entry::Command(command) = view.read_leaf(index)?.entry
-// After a read error the command is delivered again, and its target does not run it twice.
-&& !command_index.has_terminal_outcome(&command.order).unwrap_or(false)
+                    && !command_index.has_terminal_outcome(&command.order).unwrap_or(false)
                 {
-                    self.open_command(context, registry, now, index, author, &command);
+                    self.open_command(context, registry, now, index, share_id, &command);
                     // A hazardous command may be root-final already, so the next release must cover it too.
                     self.await_release(index);
                 }
-                self.shares.entry(author).or_default().first_deferred_index = Some(index + 1);
+                self.shares.entry(share_id).or_default().first_deferred_index = Some(index + 1);
             }
         }
         Ok(())
@@ -172,10 +182,10 @@ impl CommandTracker {
         registry: &Registry,
         now: MissionTime,
         index: u64,
-        author: PrincipalId,
+        share_id: ShareId,
         command: &SignedCommand,
     ) {
-        let share = self.shares.entry(author).or_default();
+        let share = self.shares.entry(share_id).or_default();
         if share.deliverable_indexes.len() + share.undeliverable_indexes.len() >= MAX_OPEN_COMMANDS_PER_AUTHOR {
             let evicted_index = *share.undeliverable_indexes.first().expect("the caller has checked has_capacity");
             self.remove_command(evicted_index);
@@ -191,12 +201,12 @@ impl CommandTracker {
             Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
             None => {}
         }
-        self.shares.entry(author).or_default().set_class(index, class);
+        self.shares.entry(share_id).or_default().set_class(index, class);
         self.indexes_by_id.insert((id, index));
         let is_cancellable = command.order.is_ended_by(OutcomeKind::Cancelled);
         self.open.insert(
             index,
-            OpenCommand { id, author, satellite, delivery_end, class, is_expired, is_cancellable, released: None },
+            OpenCommand { id, share_id, satellite, delivery_end, class, is_expired, is_cancellable, released: None },
         );
     }
 
@@ -206,7 +216,7 @@ impl CommandTracker {
 
     fn remove_command(&mut self, index: u64) {
         let command = self.open.remove(&index).expect("index names an open command");
-        self.shares.entry(command.author).or_default().remove_index(index);
+        self.shares.entry(command.share_id).or_default().remove_index(index);
         self.indexes_by_id.remove(&(command.id, index));
         self.hazardous_indexes.remove(&index);
     }
@@ -221,7 +231,7 @@ impl CommandTracker {
         for (index, open) in self.open.iter_mut().filter(|(_, open)| !open.is_expired) {
             if let Entry::Command(command) = view.read_leaf(*index)?.entry {
                 open.class = command.authorize(context, registry).ok();
-                self.shares.entry(open.author).or_default().set_class(*index, open.class);
+                self.shares.entry(open.share_id).or_default().set_class(*index, open.class);
                 match open.class {
                     Some(CommandClass::Hazardous) => self.hazardous_indexes.insert(*index),
                     _ => self.hazardous_indexes.remove(index),
@@ -245,7 +255,7 @@ impl CommandTracker {
             if command.is_expired {
                 command.class = None;
                 command.released = None;
-                self.shares.entry(command.author).or_default().set_class(*index, None);
+                self.shares.entry(command.share_id).or_default().set_class(*index, None);
                 self.hazardous_indexes.remove(index);
                 expired.push((command.delivery_end, *index));
             }
@@ -267,7 +277,7 @@ impl CommandTracker {
     ) -> Result<Vec<CommandBundle>, MerkleError> {
         let mut releases = Vec::new();
         for (index, command) in self.open.range_mut(first_index..).filter(|(_, command)| now <= command.delivery_end) {
-            let status = source.select_status(*index, command.class);
+            let status = source.select_status(*index, command);
             if let Some(status) = status.filter(|status| Some(*status) != command.released) {
                 releases.push((source.read_bundle(*index, status)?, status, command));
             }
@@ -278,26 +288,31 @@ impl CommandTracker {
         };
         let bundles = releases.into_iter().map(mark_released).collect();
         let awaiting = (self.open.range(first_index..))
-            .filter(|(_, command)| now <= command.delivery_end)
-            .find(|(_, command)| command.class == Some(CommandClass::Routine) && command.released.is_none());
-        self.first_awaiting_index = match awaiting {
-            Some((index, _)) if source.prover.is_acknowledging() => Some(*index),
-            _ => None,
-        };
+            .filter(|(_, command)| now <= command.delivery_end && source.accepts_receipt(command))
+            .find(|(_, command)| command.released.is_none());
+        self.first_awaiting_index = awaiting.map(|(index, _)| *index);
         Ok(bundles)
     }
 
     pub(crate) fn list_bundles(&self, source: &BundleSource<'_>) -> Result<Vec<CommandBundle>, MerkleError> {
         let read_bundle = |(index, command): (&u64, &OpenCommand)| {
-            Some(source.read_bundle(*index, source.select_status(*index, command.class)?))
+            Some(source.read_bundle(*index, source.select_status(*index, command)?))
         };
-        let mut bundles = self.open.iter().filter_map(read_bundle).collect::<Result<Vec<_>, _>>()?;
-        // Cancellations come first: a gateway may uplink a command as soon as it has received it.
-        bundles.sort_by_key(|bundle| {
-            !bundle.get_command().is_ok_and(|command| matches!(command.order.action, CommandAction::Cancel { .. }))
-        });
-        Ok(bundles)
+        self.open.iter().filter_map(read_bundle).collect()
     }
+}
+
+/// Moves the commands behind all other messages, cancellations included: a gateway may uplink a command as soon as it has
+/// received it.
+pub(crate) fn prioritize_cancellations(messages: &mut [ToGateway]) {
+    messages.sort_by_key(|message| match message {
+        ToGateway::Command(bundle) => !bundle.get_command().is_ok_and(is_cancellation),
+        _ => false,
+    });
+}
+
+fn is_cancellation(command: &SignedCommand) -> bool {
+    matches!(command.order.action, CommandAction::Cancel { .. })
 }
 
 /// The proofs from which bundles are built.
@@ -309,12 +324,23 @@ pub(crate) struct BundleSource<'a> {
 }
 
 impl BundleSource<'_> {
-    /// Returns the finality with which the command at `index` can leave now.
-    fn select_status(&self, index: u64, class: Option<CommandClass>) -> Option<EntryStatus> {
-        if class? == CommandClass::Routine && self.prover.is_acknowledging() {
-            return self.receipt.filter(|receipt| index < receipt.checkpoint.size).map(|_| EntryStatus::GroundFinal);
+    /// Returns whether a receipt suffices for `command`. A cancellation must outlast its epoch, as a root-final command does.
+    fn accepts_receipt(&self, command: &OpenCommand) -> bool {
+        command.class == Some(CommandClass::Routine)
+            && (self.prover.is_acknowledging() || command.share_id.is_cancellation)
+    }
+
+    /// Returns the finality with which `command`, at `index`, can leave now.
+    fn select_status(&self, index: u64, command: &OpenCommand) -> Option<EntryStatus> {
+        let has_receipt =
+            self.accepts_receipt(command) && self.receipt.is_some_and(|receipt| index < receipt.checkpoint.size);
+        let ground_final = has_receipt.then_some(EntryStatus::GroundFinal);
+        let root_final = self.find_root_record(index).map(|_| EntryStatus::RootFinal);
+        match (command.class?, self.prover.is_acknowledging()) {
+            (CommandClass::Routine, true) if command.share_id.is_cancellation => ground_final.or(root_final),
+            (CommandClass::Routine, true) => ground_final,
+            _ => root_final.or(ground_final),
         }
-        self.find_root_record(index).map(|_| EntryStatus::RootFinal)
     }
 
     fn find_root_record(&self, index: u64) -> Option<&Arc<RecordProof>> {

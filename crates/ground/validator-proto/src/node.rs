@@ -212,7 +212,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 return;
             }
             FromGateway::RepeatCommands => {
-                return epochs.for_each(|epoch| epoch.finality.push_input(origin, FinalityInput::GatewayUp(gateway)));
+                return self.epochs.values_mut().for_each(|epoch| epoch.repeat_gateway_messages(gateway));
             }
             FromGateway::Evidence(evidence) => (Some(evidence.get_log()), FinalityInput::Evidence(evidence)),
             FromGateway::Certificate(certificate) => {

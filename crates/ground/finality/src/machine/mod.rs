@@ -11,7 +11,7 @@ pub use anchoring::AnchorLimit;
 use crate::{
     CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge, SpillStorage,
     anchor_pool::AnchorPool,
-    commands::{BundleSource, CommandTracker},
+    commands::{BundleSource, CommandTracker, prioritize_cancellations},
     fork_detector::ForkDetector,
     gateway_entries::GatewayEntryTracker,
 };
@@ -147,6 +147,7 @@ impl Finality {
     }
 
     pub fn poll_effects(&mut self) -> Effects {
+        prioritize_cancellations(&mut self.effects.gateway_messages);
         std::mem::take(&mut self.effects)
     }
 
@@ -342,6 +343,7 @@ impl Finality {
         messages.extend(
             self.commands.list_bundles(&source)?.into_iter().map(|bundle| ToGateway::Command(Box::new(bundle))),
         );
+        prioritize_cancellations(&mut messages);
         Ok(messages)
     }
 
@@ -356,7 +358,8 @@ impl Finality {
         &self.get_snapshot().state.registry.parameters
     }
 
-    fn get_pending_evidence(&self) -> Option<Box<ForkEvidence>> {
+    /// Returns the evidence of a fork, until the root has it.
+    pub fn get_pending_evidence(&self) -> Option<Box<ForkEvidence>> {
         if matches!(self.prover.log_state.status, EpochStatus::Forked { .. }) {
             return None;
         }

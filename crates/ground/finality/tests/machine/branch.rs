@@ -146,3 +146,9 @@ pub fn create_command(fleet: &TestFleet, apid: u16, operator_count: u32) -> Entr
     let operators: Vec<_> = (1..=operator_count).map(PrincipalId).collect();
     Entry::Command(Box::new(fleet.sign_command(TestFleet::create_order(NodeId(1), apid, 0), &operators)))
 }
+
+/// Cancels the command of [`create_command`].
+pub fn create_cancellation(fleet: &TestFleet, apid: u16) -> Entry {
+    let order = TestFleet::create_order(NodeId(1), apid, 0).create_cancellation([1; 16]);
+    Entry::Command(Box::new(fleet.sign_command(order, &[FleetSpec::FIRST_OPERATOR])))
+}

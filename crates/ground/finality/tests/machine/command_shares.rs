@@ -60,3 +60,13 @@ fn release_valid_commands_despite_full_share_of_unauthorized_ones() {
     let flood = (0..SHARE_SIZE + 20).map(|nonce| create_order_leaf(&fleet, FLOODER, select_signer(nonce), nonce));
     assert_eq!(commit_leaves(&mut branch, flood), valid_indexes);
 }
+
+#[test]
+fn release_cancellation_despite_full_share_of_commands() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &[1]);
+    commit_leaves(&mut branch, (0..SHARE_SIZE + 10).map(|nonce| create_order_leaf(&fleet, FLOODER, FLOODER, nonce)));
+    let entry = create_cancellation(&fleet, HOUSEKEEPING_APID);
+    let leaf = Leaf { client: FLOODER, ..TestFleet::create_leaf(MissionTime::ZERO, entry) };
+    assert_eq!(commit_leaves(&mut branch, [leaf]), [SHARE_SIZE + 10]);
+}

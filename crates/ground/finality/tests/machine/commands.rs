@@ -101,3 +101,31 @@ fn repeat_open_commands_on_request_of_a_gateway() {
     let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
     assert_eq!((messages.len(), messages), (1, expected));
 }
+
+#[test]
+fn release_unanchored_cancellation_of_closed_epoch_before_its_command() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let burn_index = branch.commit_entry(103, create_command(&fleet, BURN_APID, 2));
+    branch.commit_action(120, "load");
+    let snapshot = branch.finalize_anchors(&fleet.genesis.create_snapshot());
+    let cancellation_index = branch.commit_entry(130, create_cancellation(&fleet, BURN_APID));
+    branch.commit_entry(131, create_command(&fleet, HOUSEKEEPING_APID, 1));
+    let closing = fleet.sign_governance(0, vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    let snapshot = fleet.finalize_block(&snapshot, |state| state.apply_governance(&fleet.context, &closing).unwrap());
+
+    // A validator that starts now reads the log first, and then its receipt.
+    let mut restarted = Branch { log: branch.log.clone(), ..Branch::new(&fleet, &[1]) };
+    let mut leaves = Vec::from_iter(branch.log.list_leaves(0).map(|(index, leaf)| (index, leaf.clone())));
+    leaves.retain(|(_, leaf)| leaf.entry.is_control());
+    restarted.apply_input(|machine, log, _| {
+        machine.handle_snapshot(log, branch.now, snapshot.clone().into())?;
+        machine.handle_commit(log, branch.now, log.get_size(), branch.now, &leaves)?;
+        machine.handle_receipt(log, branch.now, branch.receipt.clone().unwrap())
+    });
+    let repeated = restarted.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+    for messages in [restarted.gateway_messages, repeated] {
+        let get_index = |message| if let ToGateway::Command(bundle) = message { Some(bundle.index) } else { None };
+        assert_eq!(Vec::from_iter(messages.into_iter().filter_map(get_index)), [cancellation_index, burn_index]);
+    }
+}

@@ -165,9 +165,11 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 let messages = self.machine.list_peer_messages().into_iter();
                 self.output.peer_messages.extend(messages.map(|message| (Some(peer), message)));
             }
+            FinalityInput::GatewayUp(center) if self.is_mirror() && center != self.config.center => {
+                self.send_to_gateways(Some(center), self.machine.get_pending_evidence().map(ToGateway::Evidence));
+            }
             FinalityInput::GatewayUp(center) => {
-                let messages = self.machine.list_gateway_messages(&self.reader)?.into_iter();
-                self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
+                self.send_to_gateways(Some(center), self.machine.list_gateway_messages(&self.reader)?);
             }
             FinalityInput::GatewayCaughtUp(center) => {
                 let messages = self.machine.list_head_dependent_messages(&self.reader)?.into_iter();
@@ -211,13 +213,28 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         result.map_err(describe_storage_failure)
     }
 
+    fn is_mirror(&self) -> bool {
+        self.log.center != self.config.center
+    }
+
+    /// A mirror does not speak for the log's center. It exposes a fork, and gives its own gateway the commands, which prove
+    /// themselves, so that they are delivered while their center is down.
+    fn send_to_gateways(&mut self, recipient: Option<NodeId>, messages: impl IntoIterator<Item = ToGateway>) {
+        for message in messages {
+            let recipient = match message {
+                _ if !self.is_mirror() => recipient,
+                ToGateway::Evidence(_) => recipient,
+                ToGateway::Command(_) => Some(self.config.center),
+                _ => continue,
+            };
+            self.output.gateway_messages.push((recipient, message));
+        }
+    }
+
     fn take_output(&mut self) -> FinalityOutput {
+        let Effects { peer_messages, gateway_messages, new_prover } = self.machine.poll_effects();
+        self.send_to_gateways(None, gateway_messages);
         let mut output = std::mem::take(&mut self.output);
-        let is_mirror = self.log.center != self.config.center;
-        let Effects { peer_messages, mut gateway_messages, new_prover } = self.machine.poll_effects();
-        // A mirror does not speak for the log's center, except to expose a fork.
-        gateway_messages.retain(|message| !is_mirror || matches!(message, ToGateway::Evidence(_)));
-        output.gateway_messages.extend(gateway_messages.into_iter().map(|message| (None, message)));
         output.peer_messages.extend(peer_messages);
         let is_matching = self.machine.get_branch_status() == BranchStatus::Matching;
         FinalityOutput {

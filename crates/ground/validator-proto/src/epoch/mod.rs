@@ -23,7 +23,7 @@ use finality::{FinalityContext, Progress};
 use orbital_finality::{AnchorLimit, Prover, RootKnowledge};
 use orbital_ledger::{AppendedBatch, Effect, Ledger, LedgerConfig, LedgerError, SharedSubmission, WalRecord};
 use orbital_protocol::{ledger::Refusal, *};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use transfer::{TransferContext, TransferEvent};
 
 /// The most inputs of one peer, or of all clients, that wait for the finality stage.
@@ -44,6 +44,8 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     pub finality: StageSlot<FinalityStage<Log::Reader>>,
     pub transfer: StageSlot<TransferStage<Log>>,
     progress: Progress<Log::Reader>,
+    /// The gateways to which the next finality job of a mirror repeats its messages.
+    requesting_gateways: BTreeSet<NodeId>,
     finality_deadline: Deadline,
     transfer_deadline: Option<Duration>,
     /// Whether the first finality job, which reads the log's control entries, has finished.
@@ -101,6 +103,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             writer: WriterState::Unused(writer),
             finality: StageSlot::new(finality),
             progress: Progress { new_branch: None, end, control_leaves: None, receipt },
+            requesting_gateways: BTreeSet::new(),
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
             is_indexed: false,
@@ -234,6 +237,15 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
         self.finality.push_input(origin, input);
         Ok(())
+    }
+
+    /// The jobs of a mirror have a low priority, so its input must not hold back the gateway's next message.
+    pub fn repeat_gateway_messages(&mut self, gateway: NodeId) {
+        if self.view.log.center == self.config.center {
+            return self.finality.push_input(Origin::Gateway(gateway), FinalityInput::GatewayUp(gateway));
+        }
+        self.requesting_gateways.insert(gateway);
+        self.finality.request_job();
     }
 
     /// Returns the revocations that are pending in this log.
@@ -374,6 +386,9 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
         if self.finality.is_job_due() {
             self.finality_deadline = Deadline { monotonic_time: None, mission_time: None };
+            for gateway in std::mem::take(&mut self.requesting_gateways) {
+                self.finality.push_input(Origin::Local, FinalityInput::GatewayUp(gateway));
+            }
             let context = FinalityContext {
                 head: root.snapshot.clone(),
                 witnessed_anchors: root.witnessed_anchors.clone(),
