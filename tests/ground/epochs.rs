@@ -16,6 +16,7 @@ pub struct TestGateway {
     pub heads: watch::Sender<RootSnapshot>,
     witnessed_anchors: watch::Sender<Vec<RootAnchor>>,
     anchors: mpsc::UnboundedReceiver<Anchor>,
+    pub evidence: mpsc::UnboundedReceiver<Box<ForkEvidence>>,
     task: tokio::task::JoinHandle<()>,
 }
 
@@ -27,9 +28,11 @@ impl TestGateway {
         let (heads, head_receiver) = watch::channel(center.head.clone());
         let (witnessed_anchors, witnessed_receiver) = watch::channel(Vec::new());
         let (anchor_sender, anchors) = mpsc::unbounded_channel();
+        let (evidence_sender, evidence) = mpsc::unbounded_channel();
         let serve_validator = move |Connection { mut reader, mut writer, .. }, ()| {
             let mut heads = head_receiver.clone();
             let anchor_sender = anchor_sender.clone();
+            let evidence_sender = evidence_sender.clone();
             let mut witnessed_anchors = witnessed_receiver.clone();
             heads.mark_changed();
             async move {
@@ -45,6 +48,7 @@ impl TestGateway {
                         }
                         message = reader.read_message() => match message {
                             Ok(ToGateway::Anchor(anchor)) => drop(anchor_sender.send(anchor)),
+                            Ok(ToGateway::Evidence(evidence)) => drop(evidence_sender.send(evidence)),
                             Ok(_) => {}
                             Err(_) => return,
                         },
@@ -56,6 +60,7 @@ impl TestGateway {
             heads,
             witnessed_anchors,
             anchors,
+            evidence,
             task: tokio::spawn(endpoint.serve_connections(listener, |_, _| Ok(()), serve_validator)),
         }
     }

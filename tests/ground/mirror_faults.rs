@@ -1,7 +1,8 @@
-//! Slow sources of a mirror, and the anchors of a center whose mirror is slow or dead.
+//! Slow sources of a mirror, and the anchors of a center whose mirror is slow, dead or on another branch.
 
-use super::{center::*, maintenance::*, mirrors::*};
+use super::{center::*, epochs::TestGateway, maintenance::*, mirrors::*};
 use orbital_cluster::ProcessId;
+use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_net::{Connection, Endpoint, Service, bind_listener};
 use orbital_protocol::*;
 use orbital_storage::{Directory, LogReader};
@@ -74,4 +75,47 @@ async fn anchor_only_mirrored_entries_until_the_mirror_is_dead() {
     connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 1, 100, 0)).await.unwrap();
     wait_until("the center anchors without its mirror", async || read_anchor_status(&center).await.1 == 200).await;
     assert!(read_anchor_status(&center).await.0 > 10_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn send_evidence_after_a_mirror_has_left_a_shorter_branch() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    start_mirror(&mut center, |_| {});
+    let loser = commit_records(&center, 3, 100).await;
+    let (mirror, auditor) = (center.cluster.get_address(MIRROR).unwrap(), FleetSpec::AUDITOR);
+    let validator = orbital_config::ValidatorAddress { center: MIRROR_CENTER, number: ValidatorId(1), address: mirror };
+    let session = orbital_client::Session::new(
+        &center.fleet.genesis,
+        orbital_client::SessionOptions::new(vec![validator], Vec::new()),
+    );
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(auditor)));
+    wait_until("the mirror holds the receipt", async || {
+        let statuses = client.get_validator_statuses(MIRROR_CENTER, TIMEOUT).await.unwrap();
+        statuses
+            .into_iter()
+            .flat_map(|(_, status)| status)
+            .flat_map(|status| status.mirrors)
+            .any(|copy| copy.log == LOG && copy.size == 300)
+    })
+    .await;
+
+    // The winner is longer, and its only holder has no receipt and does not ask the mirror.
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let mut winner = loser.clone();
+    winner[2].signed = center.sign_submission(LOG, CLIENTS[0], 2, 200, 1);
+    let winning_log = replace_log(&mut center, 1, &winner);
+    center.head = center.fleet.finalize_log(&center.head, &winning_log, LOG);
+    let mut gateway = TestGateway::start(&center);
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    orbital_validator::write_stored_head(
+        &center.cluster.get_data_directory(get_process_id(1)),
+        LOG,
+        center.head.clone(),
+    )
+    .unwrap();
+    let path = center.cluster.get_config_path(get_process_id(1));
+    ValidatorConfig::update_file(&path, |config| config.mirror.validators.clear()).unwrap();
+    center.start_process(1);
+    let evidence = tokio::time::timeout(TIMEOUT, gateway.evidence.recv()).await.unwrap().unwrap();
+    assert_eq!([&evidence.smaller, &evidence.larger].map(|certificate| certificate.get_checkpoint().size), [300, 400]);
 }

@@ -33,6 +33,16 @@ impl Finality {
         self.compare_held_certificates(view)
     }
 
+    /// Takes the machine of a branch that was set aside. Its own certificates, and those that it could not compare yet, are
+    /// compared with this branch.
+    pub fn inherit_certificates(&mut self, previous: Self) {
+        self.detector = previous.detector;
+        let anchors = previous.anchors.list_certificates().cloned().map(CheckpointCertificate::Anchor);
+        for certificate in anchors.chain(previous.receipt.map(CheckpointCertificate::Receipt)) {
+            self.detector.hold_certificate(certificate);
+        }
+    }
+
     /// Takes evidence from any source.
     pub fn handle_evidence(&mut self, evidence: ForkEvidence) -> Result<(), FinalityError> {
         self.check_log(evidence.get_log())?;
@@ -56,7 +66,11 @@ impl Finality {
         if self.detector.is_empty() {
             return Ok(());
         }
-        let anchor = self.anchors.list_certificates().next_back().cloned().map(CheckpointCertificate::Anchor);
+        // A log that was fetched up to the root's anchor has no other certificate.
+        let root_anchor =
+            self.prover.log_state.certificate.as_ref().filter(|_| self.branch_status == BranchStatus::Matching);
+        let anchor =
+            self.anchors.list_certificates().next_back().or(root_anchor).cloned().map(CheckpointCertificate::Anchor);
         let certificates = anchor.into_iter().chain(self.receipt.clone().map(CheckpointCertificate::Receipt));
         let Some(local) = certificates.max_by_key(|certificate| certificate.get_checkpoint().size) else {
             return Ok(());
@@ -78,7 +92,8 @@ impl Finality {
         }
         if self.is_local_checkpoint(view, &record.record.checkpoint)? {
             self.branch_status = BranchStatus::Matching;
-            return self.adopt_matching_record(view, now, record);
+            self.adopt_matching_record(view, now, record)?;
+            return self.compare_held_certificates(view);
         }
         self.branch_status = BranchStatus::Diverged;
         self.round = None;

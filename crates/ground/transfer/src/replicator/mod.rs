@@ -395,9 +395,12 @@ impl Replicator {
             return;
         }
         let summary = self.sources.find_source(id).expect("the source had a request").summary.as_ref();
-        self.mirrors.record_reply(now, id, summary.map(|summary| summary.size));
+        // Only the holder of the longer branch can build evidence, so every receipt is compared, however short.
         let receipt = summary.and_then(|summary| summary.receipt.clone());
-        self.effects.conflicting_receipts.extend(receipt.filter(|receipt| receipt.checkpoint.size > view.get_size()));
+        let unmatched_receipt = receipt.filter(|receipt| holds_checkpoint(view, &receipt.checkpoint) == Ok(false));
+        let size = summary.map(|summary| if unmatched_receipt.is_some() { 0 } else { summary.size });
+        self.mirrors.record_reply(now, id, size);
+        self.effects.conflicting_receipts.extend(unmatched_receipt);
     }
 
     fn handle_older_head(&mut self, reply: Option<SourceReply>) -> Result<(), SourceFault> {

@@ -85,3 +85,17 @@ fn finish_the_survey_despite_silent_mirrors_and_report_only_valid_receipts() {
     assert!(network.replicator.is_mirror_survey_finished(network.now));
     assert_eq!(network.conflicting_receipts, [Arc::new(network.fleet.sign_receipt(checkpoint, 1..=5))]);
 }
+
+#[test]
+fn report_a_mirror_on_a_shorter_branch_and_count_none_of_its_entries() {
+    let mut network = create_network();
+    let common = network.extend_log(&MemoryLog::default(), 2, 0);
+    let first_branch = network.extend_log(&common, 3, 1);
+    network.local.log = network.extend_log(&common, 4, 2);
+    network.add_remote_center(NodeId(1002), &first_branch);
+    network.replicator.handle_due_anchor(network.now, first_branch.get_size());
+    network.run_for(STALL_TIMEOUT / 2);
+    let checkpoint = network.conflicting_receipts.first().map(|receipt| receipt.checkpoint);
+    assert_eq!(checkpoint, Some(compute_checkpoint(&first_branch)));
+    assert_eq!(network.replicator.compute_mirror_progress(network.now).unwrap().anchor_limit, Some(0));
+}

@@ -118,7 +118,9 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
 
     fn add_progress(&mut self, Progress { new_branch, end, control_leaves, receipt }: Progress<Reader>) {
         if let Some(reader) = new_branch {
-            *self = Self::new(self.config.clone(), self.log, self.machine.get_prover().get_knowledge().clone(), reader);
+            let knowledge = self.machine.get_prover().get_knowledge().clone();
+            let previous = std::mem::replace(self, Self::new(self.config.clone(), self.log, knowledge, reader));
+            self.machine.inherit_certificates(previous.machine);
         }
         self.unreported.end = end.or(self.unreported.end);
         self.unreported.add_control_leaves(control_leaves);

@@ -117,6 +117,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             fetched_records: None,
         };
         matching_heads.into_iter().for_each(|head| epoch.adopt_matching_head(head));
+        epoch.report_orphaned_branches();
         epoch
     }
 
@@ -316,6 +317,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                     view.tree_cache = Arc::default();
                     view.listing_cache = Arc::default();
                     view.extension = None;
+                    self.report_orphaned_branches();
                 }
                 TransferEvent::Extension(extension) => self.edit_view().extension = Some(extension),
                 TransferEvent::Receipt(receipt) => self.record_receipt(receipt, Duration::ZERO),
@@ -524,6 +526,14 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     fn report_conflict(&mut self, receipt: Receipt) {
         let input = FinalityInput::Certificate(CheckpointCertificate::Receipt(receipt));
         let _queue_full = self.queue_finality_input(Origin::Local, input);
+    }
+
+    /// A losing branch that is shorter than the winner yields evidence only once the winner is fetched.
+    fn report_orphaned_branches(&mut self) {
+        let view = self.view.clone();
+        for receipt in view.orphaned_branches.iter().filter_map(|branch| branch.receipt.as_deref()) {
+            self.report_conflict(receipt.clone());
+        }
     }
 
     pub fn schedule_finality_job(&mut self, time: Duration) {
