@@ -82,22 +82,7 @@ async fn send_evidence_after_a_mirror_has_left_a_shorter_branch() {
     let mut center = TestCenter::start_with_mirror_center().await;
     start_mirror(&mut center, |_| {});
     let loser = commit_records(&center, 3, 100).await;
-    let (mirror, auditor) = (center.cluster.get_address(MIRROR).unwrap(), FleetSpec::AUDITOR);
-    let validator = orbital_config::ValidatorAddress { center: MIRROR_CENTER, number: ValidatorId(1), address: mirror };
-    let session = orbital_client::Session::new(
-        &center.fleet.genesis,
-        orbital_client::SessionOptions::new(vec![validator], Vec::new()),
-    );
-    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(auditor)));
-    wait_until("the mirror holds the receipt", async || {
-        let statuses = client.get_validator_statuses(MIRROR_CENTER, TIMEOUT).await.unwrap();
-        statuses
-            .into_iter()
-            .flat_map(|(_, status)| status)
-            .flat_map(|status| status.mirrors)
-            .any(|copy| copy.log == LOG && copy.size == 300)
-    })
-    .await;
+    wait_for_mirrored_receipt(&center, 300).await;
 
     // The winner is longer, and its only holder has no receipt and does not ask the mirror.
     NUMBERS.for_each(|number| center.kill_process(number));

@@ -1,9 +1,9 @@
 //! One validator of a second center as the mirror of the test's center, and logs whose end is lost.
 
 use super::{audit::*, center::*, epochs::*, load::*, maintenance::*};
-use orbital_client::{ClientError, EntryLocation, Refusal};
+use orbital_client::{ClientError, EntryLocation, Refusal, Session, SessionOptions};
 use orbital_cluster::ProcessId;
-use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorAddress, ValidatorConfig};
 use orbital_net::{Endpoint, Service};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};
@@ -31,6 +31,19 @@ pub async fn wait_for_mirrored_records(center: &TestCenter, log: LogId, expected
     let path = get_mirror_log_path(center, log);
     wait_until("the mirror has stored the records", async || read_log_records(&path).as_deref() == Some(expected))
         .await;
+}
+
+pub async fn wait_for_mirrored_receipt(center: &TestCenter, size: u64) {
+    let address = center.cluster.get_address(MIRROR).unwrap();
+    let validators = vec![ValidatorAddress { center: MIRROR_CENTER, number: ValidatorId(1), address }];
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+    wait_until("the mirror holds the receipt", async || {
+        let statuses = client.get_validator_statuses(MIRROR_CENTER, TIMEOUT).await.unwrap();
+        let mut copies = statuses.into_iter().flat_map(|(_, status)| status).flat_map(|status| status.mirrors);
+        copies.any(|copy| copy.log == LOG && copy.size == size)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,7 +1,8 @@
 //! All seven validators restart at once.
 
 use super::{center::*, epochs::*, load::*, maintenance::*, mirrors::*};
-use orbital_net::ledger::{ClientMessage, Refusal};
+use orbital_cluster::ProcessId;
+use orbital_net::ledger::{ClientMessage, Refusal, Request};
 use orbital_protocol::*;
 use std::{fs, path::PathBuf, process::Command};
 
@@ -84,4 +85,44 @@ async fn resume_on_current_disks_whether_or_not_the_mirror_answers() {
     }
     load.wait_for_receipts(100).await;
     check_history(&center, &load.finish_submissions().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deny_no_entry_of_a_closed_epoch_before_its_mirror_has_answered() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    start_mirror(&mut center, |_| {});
+    let records = commit_records(&center, 1, 100).await;
+    wait_for_mirrored_records(&center, LOG, &records).await;
+    wait_for_mirrored_receipt(&center, 100).await;
+    center.supervisor.stop_process(MIRROR, TIMEOUT);
+    NUMBERS.for_each(|number| drop(replace_log(&mut center, number, &[])));
+    let gateway = TestGateway::start(&center);
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    NUMBERS.for_each(|number| restart_with_key_of(&mut center, next_log, number));
+    center.wait_until_ready([1]).await;
+
+    // The root-final part, which is empty, is known to be complete once the first fetch has ended.
+    let mut connection = center.connect_client(FleetSpec::AUDITOR, 1).await;
+    let request = Request::ReadEntries { log: LOG, start_index: 0, max_count: 1, wait_ms: 0 };
+    wait_until("the fetch has ended", async || {
+        connection.send_request(request.clone()).await == Err(Refusal::NotFound)
+    })
+    .await;
+    for request in [
+        Request::GetEntry { log: LOG, index: 99, leaf_hash: None },
+        Request::ReadNonFinalEntries { log: LOG, start_index: 0, max_count: 1 },
+    ] {
+        assert_eq!(connection.send_request(request).await, Err(Refusal::NotReady));
+    }
+    for number in 1..=5 {
+        center
+            .supervisor
+            .start_process(ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(number) })
+            .unwrap();
+    }
+    wait_for_status(&center, 1, 99, None, Ok(EntryStatus::Orphaned)).await;
+    wait_for_status(&center, 1, 100, None, Err(Refusal::NotFound)).await;
 }

@@ -58,6 +58,8 @@ pub struct EpochView<Reader> {
     pub(crate) is_disk_full: bool,
     /// The root's record under which the log has had all that its sources offered.
     pub(crate) settled_record: Option<EpochRecord>,
+    /// Whether, under `settled_record`, every mirror that could hold further entries has answered.
+    pub(crate) has_whole_tail: bool,
     pub(crate) lag: CopyLag,
     /// What other centers hold of a log that this validator anchors. Its time is monotonic.
     pub(crate) mirror_progress: Option<MirrorProgress>,

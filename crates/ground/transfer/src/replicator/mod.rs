@@ -121,6 +121,8 @@ pub struct Replicator {
     /// No data is requested before this time.
     resume_at: Option<Duration>,
     is_settled: bool,
+    /// See [`Self::has_whole_tail`].
+    has_heard_mirrors: bool,
     effects: ReplicatorEffects,
 }
 
@@ -148,6 +150,7 @@ impl Replicator {
             step_at: None,
             resume_at: Some(Duration::ZERO),
             is_settled: false,
+            has_heard_mirrors: false,
             effects: ReplicatorEffects::default(),
         }
     }
@@ -182,6 +185,7 @@ impl Replicator {
         let lacks_new_anchor = previous != state && holds_checkpoint(view, &self.get_anchor()) != Ok(true);
         if lacks_new_anchor || previous.status != state.status {
             self.is_settled = false;
+            self.has_heard_mirrors = false;
             self.sources.start_survey(now);
         }
     }
@@ -294,6 +298,12 @@ impl Replicator {
     /// Returns whether, since the root last changed its ruling, the log has once had all that its sources offered.
     pub fn is_settled(&self) -> bool {
         self.is_settled
+    }
+
+    /// Returns whether the log is known to end where its copies do. Unlike [`Self::is_settled`], that takes an answer from a
+    /// quorum of each assigned mirror, which may be the last holder of entries above the anchor.
+    pub fn has_whole_tail(&self) -> bool {
+        self.is_settled && (self.has_heard_mirrors || !self.is_following())
     }
 
     pub fn holds_anchor(&self) -> bool {

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{LogRequest, SourceId};
 use orbital_merkle::{CompactRange, MerkleError};
-use orbital_protocol::{Checkpoint, CheckpointCertificate, LogView, Receipt};
+use orbital_protocol::{Checkpoint, CheckpointCertificate, LogView, Receipt, ledger::list_assigned_mirrors};
 use std::time::Duration;
 
 impl Replicator {
@@ -154,6 +154,9 @@ impl Replicator {
         };
         if !self.sources.list.iter().any(has_older_head) {
             self.is_settled = true;
+            let mirrors = list_assigned_mirrors(&self.head.state.registry, self.config.log.center);
+            let mut other_mirrors = mirrors.into_iter().filter(|center| *center != self.config.own_center);
+            self.has_heard_mirrors |= other_mirrors.all(|center| self.sources.has_quorum_answered(center));
         } else if !self.sources.has_request(&LogRequest::MatchingHead)
             && let Some(source) = self.rotation.select_source(now, &self.sources.list_idle_sources(has_older_head))
         {

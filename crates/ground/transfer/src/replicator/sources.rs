@@ -190,6 +190,12 @@ impl Sources {
         self.list.iter().all(|source| source.is_standby || is_finished(source))
     }
 
+    /// Returns whether a quorum of the sources at `center` has stated what it holds.
+    pub fn has_quorum_answered(&self, center: NodeId) -> bool {
+        let sources = self.list.iter().filter(|source| source.id.center == center);
+        sources.clone().filter(|source| source.summary.is_some()).count() >= compute_quorum_size(sources.count())
+    }
+
     /// Returns the due requests for summaries. `is_growing` adds the frequent polls of the origin.
     pub fn start_polls(&mut self, now: Duration, is_growing: bool) -> Vec<(SourceId, LogRequest)> {
         let mut requests = Vec::new();

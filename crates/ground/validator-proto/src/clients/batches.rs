@@ -34,8 +34,9 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     ) -> Plan {
         self.require_settled_log(epoch)?;
         let branch = epoch.active_branch.clone();
-        let receipt =
-            branch.receipt.filter(|receipt| start_index < receipt.checkpoint.size).ok_or(Refusal::NotFound)?;
+        let is_own_log = epoch.log.center == self.view.config.center;
+        let absence = if is_own_log && !epoch.has_whole_tail { Refusal::NotReady } else { Refusal::NotFound };
+        let receipt = branch.receipt.filter(|receipt| start_index < receipt.checkpoint.size).ok_or(absence)?;
         let certificate = CheckpointCertificate::Receipt(Arc::unwrap_or_clone(receipt));
         let tree = CertifiedTree { certificate, extension: None };
         answer_in_job(move || read_batch(&branch.reader, start_index, max_count, tree, None))

@@ -21,7 +21,7 @@ pub(super) enum AbsenceRule {
     #[default]
     Report,
     RepeatAfterTransfer,
-    /// Only the validators of an active log know where it ends.
+    /// Only the validators of an active log know where it ends, and only its mirrors where one that was cut off does.
     Unknown,
 }
 
@@ -75,6 +75,16 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             _ => AbsenceRule::Report,
         };
         if self.progress.was_absent { self.require_settled_log(epoch) } else { Ok(()) }
+    }
+
+    /// Like [`Self::set_absence_rule`], for a read that would also return an entry above the anchor of a closed epoch.
+    pub(super) fn set_tail_absence_rule(&mut self, epoch: &EpochView<Reader>, index: u64) -> Plan<()> {
+        self.set_absence_rule(epoch)?;
+        let root_log = epoch.get_root_log();
+        if !root_log.status.is_active() && index >= root_log.get_size() && is_settled(epoch) && !epoch.has_whole_tail {
+            self.progress.absence_rule = AbsenceRule::Unknown;
+        }
+        Ok(())
     }
 
     fn require_condition(&mut self, is_met: bool, reason: WaitReason) -> Plan<()> {

@@ -45,7 +45,11 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                 self.find_submission(&*get_epoch(log)?, client, sequence)
             }
             Request::GetEntry { log, index, leaf_hash } => {
-                self.set_absence_rule(&*get_epoch(log)?)?;
+                match leaf_hash {
+                    // A client that knows the entry derives from the root head that it is orphaned.
+                    Some(_) => self.set_absence_rule(&*get_epoch(log)?)?,
+                    None => self.set_tail_absence_rule(&*get_epoch(log)?, index)?,
+                }
                 self.get_entry(get_epoch(log)?, index, leaf_hash)
             }
             Request::GetPrefixProof { log, prefix_size, tree_size } => {

@@ -90,6 +90,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             consensus: None,
             is_disk_full: false,
             settled_record: None,
+            has_whole_tail: false,
             lag: CopyLag::Unknown,
             mirror_progress: None,
             tree_cache: Arc::default(),
@@ -342,6 +343,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
         let view = self.edit_view();
         view.settled_record = output.settled_record;
+        view.has_whole_tail = output.has_whole_tail;
         view.lag = output.lag;
         view.mirror_progress = output.mirror_progress;
     }

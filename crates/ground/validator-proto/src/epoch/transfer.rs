@@ -57,6 +57,7 @@ pub(crate) enum TransferEvent<Reader> {
 pub(crate) struct TransferOutput<Reader> {
     pub events: Vec<TransferEvent<Reader>>,
     pub settled_record: Option<EpochRecord>,
+    pub has_whole_tail: bool,
     pub lag: CopyLag,
     pub mirror_progress: Option<MirrorProgress>,
     pub is_mirror_survey_finished: bool,
@@ -284,6 +285,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         TransferOutput {
             events: std::mem::take(&mut self.events),
             settled_record: self.machine.is_settled().then(|| record.clone()),
+            has_whole_tail: self.machine.has_whole_tail(),
             lag,
             mirror_progress,
             is_mirror_survey_finished: self.machine.is_mirror_survey_finished(now),
