@@ -198,6 +198,11 @@ groups:
         expr: delta(orbital_validator_scrub_errors[1h]) > 0
         labels: { severity: warning }
         annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} found corrupt data on its disk." }
+      - alert: OrbitalValidatorIncomplete
+        expr: orbital_validator_incomplete == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} lacks entries of an earlier epoch." }
       - alert: OrbitalDiskLow
         # One day at 20,000 entries/s.
         expr: orbital_validator_available_disk_bytes < 100e9

@@ -62,6 +62,7 @@ CASES = {
         "24x900",
     ),
     "OrbitalScrubError": ({"orbital_validator_scrub_errors": 3}, "3x770 4x130"),
+    "OrbitalValidatorIncomplete": ({"orbital_validator_incomplete": 0}, "1x900"),
     "OrbitalDiskLow": ({"orbital_validator_available_disk_bytes": 10**12}, "1000000x900"),
 }
 # A fleet of one center has no mirrors. tests/center_loss checks these metrics.

@@ -4,6 +4,7 @@ use super::{
     audit::{audit_source, get_data_path},
     center::*,
     load::*,
+    maintenance::commit_records,
 };
 use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_cluster::ProcessId;
@@ -279,4 +280,52 @@ async fn disconnect_and_refuse_revoked_client() {
     assert!(center.try_connect(CLIENTS[0], 2).await.is_none());
     let signed = center.sign_submission(LOG, CLIENTS[1], 0, 1, 0);
     assert_eq!(center.connect_client(CLIENTS[1], 2).await.submit_signed(&signed).await, Ok(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vote_on_an_empty_disk_only_with_the_closed_epoch_or_without_a_quorum() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    commit_records(&center, 3, 100).await;
+    let validators = center.fleet.fleet.create_validator_set(LOG, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    let next_log = LogId { epoch: 1, ..LOG };
+    let is_ready = async |center: &TestCenter| {
+        let status = center.get_status(7).await;
+        status.log == next_log && status.is_ready
+    };
+
+    // The lower numbers dial the consensus connections, so wrong addresses block only the fetches of validator 7.
+    let path = center.cluster.get_config_path(get_process_id(7));
+    let addresses = center.read_config(7).validators;
+    let mut ports = orbital_cluster::PortReservation::default();
+    let closed_port = ports.allocate_port().unwrap();
+    let restart_empty = |center: &mut TestCenter, can_fetch: bool| {
+        center.kill_process(7);
+        center.cluster.wipe_data(get_process_id(7)).unwrap();
+        ValidatorConfig::update_file(&path, |config| {
+            config.validators = addresses.clone();
+            if !can_fetch {
+                config.validators.iter_mut().for_each(|peer| peer.address.set_port(closed_port));
+            }
+        })
+        .unwrap();
+        center.start_process(7);
+    };
+    restart_empty(&mut center, false);
+    wait_until("validator 7 knows the new epoch", async || center.get_status(7).await.log == next_log).await;
+    tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;
+    assert!(!is_ready(&center).await);
+
+    (1..=2).for_each(|number| center.kill_process(number));
+    wait_until("validator 7 completes the quorum", async || is_ready(&center).await).await;
+    assert!(center.get_status(7).await.has_incomplete_epoch());
+
+    (1..=2).for_each(|number| center.start_process(number));
+    restart_empty(&mut center, true);
+    wait_until("validator 7 is ready", async || is_ready(&center).await).await;
+    assert!(!center.get_status(7).await.has_incomplete_epoch());
+    let request = orbital_net::ledger::Request::ReadEntries { log: LOG, start_index: 300, max_count: 1, wait_ms: 0 };
+    center.connect_client(FleetSpec::AUDITOR, 7).await.send_request(request).await.unwrap();
 }

@@ -208,10 +208,18 @@ pub struct ValidatorStatus {
     pub mirrors: Vec<MirrorStatus>,
 }
 
+impl ValidatorStatus {
+    /// Returns whether it lacks root-final entries of an epoch of its center before `log`.
+    pub fn has_incomplete_epoch(&self) -> bool {
+        self.mirrors.iter().any(|copy| copy.log.center == self.log.center && copy.log != self.log)
+    }
+}
+
 /// A validator's copy of another center's log.
 ///
 /// For the validator's own log it describes the mirror instead: the size that it has confirmed, and for how long it has
-/// lacked an anchor that is due.
+/// lacked an anchor that is due. For an earlier epoch of its own center whose anchor it lacks, it has no `lag_ms`, and `size` is
+/// the number of root-final entries that the validator holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct MirrorStatus {
     pub log: LogId,

@@ -407,12 +407,14 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     fn poll_epochs(&mut self) {
         self.advance_gateway_survey();
         let has_root_changed = std::mem::take(&mut self.has_root_changed);
+        let mut lacks_earlier_epoch = false;
         for epoch in self.epochs.values_mut() {
             if has_root_changed {
                 epoch.follow_root(&self.root, &mut self.effects);
                 epoch.finality.request_job();
             }
-            epoch.advance_survey(self.gateway_survey.phase);
+            epoch.advance_survey(self.gateway_survey.phase, lacks_earlier_epoch);
+            lacks_earlier_epoch |= epoch.is_behind_peers(&self.root);
             epoch.poll_effects(self.clocks, &self.root, &mut self.effects);
         }
         for copy in self.control_copies.values_mut() {

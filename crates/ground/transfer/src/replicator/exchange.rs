@@ -139,7 +139,7 @@ impl Replicator {
         Ok(())
     }
 
-    fn list_peers(&self) -> impl Iterator<Item = &Source> {
+    pub(super) fn list_peers(&self) -> impl Iterator<Item = &Source> {
         self.sources.list.iter().filter(|source| source.id.center == self.config.own_center)
     }
 

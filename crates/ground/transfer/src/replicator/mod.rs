@@ -306,6 +306,24 @@ impl Replicator {
         self.is_settled && (self.has_heard_mirrors || !self.is_following())
     }
 
+    /// Returns whether no quorum of the own center can hold more of the log than `view`: as many peers as a quorum leaves
+    /// out have stated that they do not. It is false while consensus writes the log.
+    pub fn has_caught_up_with_peers(&self, view: &dyn LogView) -> bool {
+        if !self.is_following() {
+            return !self.is_written_by_consensus();
+        }
+        let offers_nothing = |summary: &&LogSummary| {
+            let has_longer_tail =
+                summary.receipt.as_ref().is_some_and(|receipt| receipt.checkpoint.size > view.get_size());
+            match self.holds_anchor() {
+                true => !has_longer_tail,
+                false => summary.matching_size <= self.matching_size,
+            }
+        };
+        let summaries = self.list_peers().filter_map(|peer| peer.summary.as_ref());
+        summaries.filter(offers_nothing).count() >= self.rotation.get_fault_count(self.config.own_center)
+    }
+
     pub fn holds_anchor(&self) -> bool {
         self.matching_size >= self.get_log_state().get_size()
     }

@@ -23,6 +23,10 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
         size: progress.confirmed_size,
         lag_ms: Some(progress.unconfirmed_since.map_or(0, |since| measure_elapsed_ms(since, clocks))),
     });
+    let incomplete_epochs = view
+        .list_epochs()
+        .filter(|other| other.log < epoch.log && other.get_matching_size() < other.get_root_log().get_size())
+        .map(|other| MirrorStatus { log: other.log, size: other.get_matching_size(), lag_ms: None });
     ValidatorStatus {
         log: epoch.log,
         validator: epoch.own_id.unwrap_or(view.config.number),
@@ -40,6 +44,7 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
             .map(|copy| describe_mirror(copy, clocks))
             .chain(control_copies)
             .chain(own_mirror)
+            .chain(incomplete_epochs)
             .collect(),
     }
 }

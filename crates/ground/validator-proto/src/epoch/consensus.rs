@@ -1,7 +1,7 @@
 //! A running ledger with its peers: connections, heartbeats and the read lease.
 
 use super::{
-    disk_check::{DiskCheck, SurveyResult},
+    disk_check::{DiskCheck, PeerQuorum, SurveyResult},
     lease::Lease,
 };
 use crate::{
@@ -44,6 +44,7 @@ pub(crate) struct Consensus<Log, ReplyAddress> {
     witnessed_anchors: Arc<WitnessedAnchors>,
     lease: Lease,
     disk_check: DiskCheck,
+    peer_quorum: PeerQuorum,
     heartbeat_interval: Option<Duration>,
     heartbeat_sent_at: Duration,
     renewal_allowed_at: Duration,
@@ -69,6 +70,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             witnessed_anchors: root.witnessed_anchors.clone(),
             lease: Lease::new(members.len()),
             disk_check: DiskCheck::Pending,
+            peer_quorum: PeerQuorum::new(clocks.monotonic_time),
             heartbeat_interval,
             heartbeat_sent_at: clocks.monotonic_time,
             renewal_allowed_at: Duration::ZERO,
@@ -108,6 +110,10 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             heartbeat.echoed_us.is_some().then_some(heartbeat.log_size)
         };
         let peer_sizes: Vec<_> = self.peers.iter().map(get_checked_size).collect();
+        let has_peer_quorum = self.peer_quorum.check_presence(self.clocks.monotonic_time, &peer_sizes);
+        if survey.lacks_earlier_epoch && has_peer_quorum && !previous.may_sign() {
+            return;
+        }
         let size = self.ledger.get_status().size;
         self.disk_check = previous.compute_next_state(survey, size, &peer_sizes);
         if self.disk_check == DiskCheck::Failed && previous != DiskCheck::Failed {
@@ -119,6 +125,9 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             );
         }
         if self.may_sign() && !previous.may_sign() {
+            if survey.lacks_earlier_epoch {
+                tracing::warn!(log = %self.log, "voting before the earlier epochs are fetched, because the peers lack a quorum");
+            }
             for peer in self.list_peers() {
                 // As after a new connection, the ledger repeats what was dropped.
                 if self.peers[peer.get_index()].link.is_some() {

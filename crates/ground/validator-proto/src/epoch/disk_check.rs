@@ -4,8 +4,15 @@
 //! mirror's receipt, a gateway's anchor or the root's. A certificate needs a quorum's signatures, so no peer can invent
 //! one, and at least three of its honest signers have it on their disks, so it never stops a center whose disks are
 //! current.
+//!
+//! Consensus restores only the active epoch. So a validator also stays out until it has fetched the earlier ones from its
+//! peers, unless the center lacks a quorum without it.
 
 use orbital_protocol::compute_quorum_size;
+use std::time::Duration;
+
+/// How long the peers must lack a quorum before a validator votes without the earlier epochs. They reconnect sooner.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the validator has learned from mirrors, gateways and peers since its start.
 #[derive(Clone, Copy, Default)]
@@ -14,6 +21,28 @@ pub(crate) struct SurveyResult {
     pub certified_size: u64,
     /// Whether every mirror and gateway has answered, failed or timed out.
     pub is_finished: bool,
+    /// Whether a quorum of the peers may hold entries of an earlier epoch that this disk lacks.
+    pub lacks_earlier_epoch: bool,
+}
+
+/// Decides whether the peers can do without this validator's votes.
+pub(super) struct PeerQuorum {
+    /// The start of consensus, or the last time at which a quorum of peers had passed the check.
+    seen_at: Duration,
+}
+
+impl PeerQuorum {
+    pub fn new(now: Duration) -> Self {
+        Self { seen_at: now }
+    }
+
+    /// `peer_sizes` is as for [`DiskCheck::compute_next_state`].
+    pub fn check_presence(&mut self, now: Duration, peer_sizes: &[Option<u64>]) -> bool {
+        if peer_sizes.iter().flatten().count() >= compute_quorum_size(peer_sizes.len()) {
+            self.seen_at = now;
+        }
+        now < self.seen_at + QUORUM_TIMEOUT
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +88,11 @@ mod tests {
 
     fn check_disk(state: DiskCheck, is_finished: bool, log_size: u64, peer_sizes: &[u64]) -> DiskCheck {
         let peer_sizes: Vec<_> = (0..7).map(|index| peer_sizes.get(index).copied()).collect();
-        state.compute_next_state(SurveyResult { certified_size: 100, is_finished }, log_size, &peer_sizes)
+        state.compute_next_state(
+            SurveyResult { certified_size: 100, is_finished, lacks_earlier_epoch: false },
+            log_size,
+            &peer_sizes,
+        )
     }
 
     #[test]
@@ -73,6 +106,18 @@ mod tests {
     fn require_three_peers_that_hold_a_missing_certificate() {
         assert_eq!(check_disk(Pending, true, 99, &[u64::MAX, u64::MAX, 99, 99]), Failed);
         assert_eq!(check_disk(Failed, true, 99, &[100; 3]), Passed { log_size: 99 });
+    }
+
+    #[test]
+    fn report_a_missing_quorum_of_peers_only_after_the_timeout() {
+        let mut quorum = PeerQuorum::new(Duration::ZERO);
+        let mut check_presence = |time_s, peer_count| {
+            let peer_sizes = Vec::from_iter((0..7).map(|index| (index < peer_count).then_some(0)));
+            quorum.check_presence(Duration::from_secs(time_s), &peer_sizes)
+        };
+        let results =
+            [(9, 0), (60, 5), (69, 4), (70, 4)].map(|(time_s, peer_count)| check_presence(time_s, peer_count));
+        assert_eq!(results, [true, true, true, false]);
     }
 
     #[test]

@@ -52,6 +52,7 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     pub is_indexed: bool,
     mirror_survey: SurveyPhase,
     survey_result: SurveyResult,
+    has_caught_up_with_peers: bool,
     /// The last one that the finality stage was given.
     anchor_limit: AnchorLimit,
     due_anchor_size: u64,
@@ -110,6 +111,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             is_indexed: false,
             mirror_survey: SurveyPhase::NotStarted,
             survey_result: SurveyResult::default(),
+            has_caught_up_with_peers: false,
             anchor_limit: AnchorLimit::Suspended,
             due_anchor_size: 0,
             durable_size: size,
@@ -338,6 +340,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             effects.log_effects.push((log, LogEffect::CloseSources(CopyKind::Full)));
         }
         self.transfer_deadline = output.deadline;
+        self.has_caught_up_with_peers = output.has_caught_up_with_peers;
         if output.is_mirror_survey_finished {
             self.mirror_survey = SurveyPhase::Finished;
         }
@@ -348,8 +351,17 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         view.mirror_progress = output.mirror_progress;
     }
 
+    /// Returns whether this is a log of the own center that is fetched outside consensus, and the peers may hold more of it.
+    pub fn is_behind_peers(&self, root: &RootOutput) -> bool {
+        let log = self.view.log;
+        let is_written_by_consensus =
+            self.view.own_id.is_some() && root.snapshot.state.get_active_validators(log).is_some();
+        log.center == self.config.center && !is_written_by_consensus && !self.has_caught_up_with_peers
+    }
+
     /// Asks the mirrors once the gateways, which supply their addresses, can be heard.
-    pub fn advance_survey(&mut self, gateway_survey: SurveyPhase) {
+    pub fn advance_survey(&mut self, gateway_survey: SurveyPhase, lacks_earlier_epoch: bool) {
+        self.survey_result.lacks_earlier_epoch = lacks_earlier_epoch;
         if self.survey_result.is_finished || gateway_survey == SurveyPhase::NotStarted || self.get_consensus().is_err()
         {
             return;
