@@ -30,6 +30,7 @@ mod progress;
 mod receipts;
 mod rejection;
 mod replay;
+mod reservations;
 mod tip;
 mod verification;
 mod window;

@@ -40,11 +40,28 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             self.admission.mark_sequences_used(client, next_sequence, self.get_size());
         } else if self.mempool.contains_submission(&submission) {
             self.mempool.request_forwarding(client, sequence);
-        } else if is_express {
+        } else if let Some(submission) = self.reservations.hold_submission(submission) {
+            self.queue_own_submission(submission, is_express);
+        }
+    }
+
+    fn queue_own_submission(&mut self, submission: SharedSubmission, is_express: bool) {
+        if is_express {
             self.unverified.push_submission(Origin { peer: None, is_disseminated: false }, submission);
         } else {
             self.admission.queue_submission(Origin { peer: None, is_disseminated: true }, submission);
         }
+    }
+
+    /// Returns the next reply. If its submission has lost its sequence number, the peers reserve the next one too.
+    pub(super) fn take_reply(&mut self) -> Option<Reply<ReplyAddress>> {
+        let reply = self.admission.replies.pop_front()?;
+        if matches!(reply.outcome, Outcome::SequenceUsed { .. })
+            && self.reservations.reserve_sequence(self.now, &reply.submission)
+        {
+            self.effects.push_back(Effect::Broadcast(Message::Forward(vec![reply.submission.clone()])));
+        }
+        Some(reply)
     }
 
     /// Returns the remaining reply of every submission, for a driver that stops.
@@ -90,7 +107,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 if !is_disseminated {
                     self.mempool.request_forwarding(client, sequence);
                 }
-            } else if self.has_peer_capacity(sender, &submission) && sequence >= self.log.get_next_sequence(client) {
+            } else if self.has_peer_capacity(sender, &submission)
+                && (sequence >= self.log.get_next_sequence(client) || self.reservations.is_eligible(&submission))
+            {
                 self.unverified_weights.add_submission(origin, &submission);
                 self.unverified.push_submission(origin, submission);
             }
@@ -110,6 +129,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     pub(super) fn start_admission_jobs(&mut self) {
+        for submission in self.reservations.take_released(self.now) {
+            if self.admission.has_waiter(&submission) {
+                self.queue_own_submission(submission, false);
+            }
+        }
         while self.is_due(self.admission.get_release_time(self.replica.get_status().timeout)) {
             self.admission.release_burst(self.now, &mut self.unverified);
         }
@@ -191,7 +215,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let client = submission.get_client();
         let sequence = submission.get_sequence();
         let next_sequence = self.log.get_next_sequence(client);
-        if sequence >= next_sequence && self.mempool.get_submission(client, sequence).is_none() {
+        if sequence < next_sequence {
+            if origin.peer.is_some() {
+                self.reservations.reserve_sequence(self.now, &submission);
+            }
+        } else if self.mempool.get_submission(client, sequence).is_none() {
             self.reject_displaced(client, sequence + 1, submission.get_stream());
         }
         self.mempool.insert_submission(self.now, origin, submission, next_sequence);

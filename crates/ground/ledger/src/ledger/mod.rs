@@ -16,6 +16,7 @@ use crate::{
     progress::ProgressMonitor,
     receipts::ShareCollector,
     replay::list_stored_receipts,
+    reservations::Reservations,
     tip::Tip,
     verification::{FairQueue, Purpose},
 };
@@ -91,6 +92,7 @@ pub struct Ledger<Log, ReplyAddress> {
     failure: Option<LedgerError>,
 
     admission: Admission<ReplyAddress>,
+    reservations: Reservations,
     /// Bounded by `admission` for clients and by `unverified_weights` for peers.
     unverified: FairQueue,
     unverified_weights: PeerWeights,
@@ -180,6 +182,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             has_new_input: true,
             failure: None,
             admission: Admission::new(&limits),
+            reservations: Reservations::default(),
             unverified: FairQueue::default(),
             unverified_weights: PeerWeights::default(),
             admission_job_count: 0,
@@ -308,7 +311,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         if let Some(failure) = self.failure.take() {
             return Err(failure);
         }
-        Ok(self.effects.pop_front().or_else(|| self.admission.replies.pop_front().map(Effect::Reply)))
+        Ok(self.effects.pop_front().or_else(|| self.take_reply().map(Effect::Reply)))
     }
 
     /// Returns when [`Self::set_time`] and [`Self::poll_effect`] are next due, if no input arrives before.
@@ -320,6 +323,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let part_deadlines = [
             self.replica.get_deadline(),
             self.admission.get_release_time(timeout),
+            self.reservations.get_deadline(),
             self.progress.get_deadline(self.now),
         ];
         let request_times = self.partial_proposals.values().map(|partial| partial.request_at);

@@ -208,6 +208,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 Placement { first_index, time: batch.time },
                 id.position,
             );
+            self.reservations.record_commit(self.now, submission);
             first_index += submission.get_entry_count();
         }
         for run in list_runs(submissions) {
