@@ -18,7 +18,7 @@ pub struct DraftContext {
 pub struct Schedule {
     /// The default is now.
     pub not_before: Option<TimeArgument>,
-    /// The default is 48 hours.
+    /// The default is 48 hours, and up to a minute more if `execute_at` is near their end.
     pub valid_for: Option<Duration>,
     /// Overrides `valid_for`.
     pub not_after: Option<TimeArgument>,
@@ -46,7 +46,7 @@ impl DraftContext {
             dictionary: self.state.registry.extensions.find_dictionary_digest(&action),
             ..OrderExtensions::default()
         };
-        let order = CommandOrder {
+        let mut order = CommandOrder {
             nonce: rand::random(),
             satellite,
             incarnation: self.state.get_incarnation(satellite),
@@ -58,6 +58,10 @@ impl DraftContext {
             extensions,
             action,
         };
+        let has_default_window = schedule.not_after.is_none() && schedule.valid_for.is_none();
+        if has_default_window && order.execute_at.is_some_and(|time| time <= order.not_after) {
+            order.not_after = order.not_after.max(compute_min_window_end(&order));
+        }
         self.check_order(&order)?;
         Ok(order)
     }
@@ -86,10 +90,22 @@ impl DraftContext {
                 Ok(()) if order.get_start_deadline() < self.now => {
                     format!("the command must start by {deadline}, but the mission time is already {now}")
                 }
+                Ok(()) if order.execute_at.is_some() && order.not_after < compute_min_window_end(order) => {
+                    format!(
+                        "the validity window ends at {end}, which leaves no time to start at execute_at; let it last until {} or later",
+                        self.utc.format_time(compute_min_window_end(order))
+                    )
+                }
                 result => return Ok(result?),
             },
         ))
     }
+}
+
+/// The window's end cuts a timed command's tolerance short, which may leave no less than the default tolerance.
+fn compute_min_window_end(order: &CommandOrder) -> MissionTime {
+    let tolerance_ms = order.extensions.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS).min(DEFAULT_TOLERANCE_MS);
+    order.get_start_time().add_ms(tolerance_ms)
 }
 
 /// Fails unless `bytes` are exactly one CCSDS packet.

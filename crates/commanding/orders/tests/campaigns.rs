@@ -196,3 +196,17 @@ fn match_unit_of_a_column_to_the_suffix_of_an_argument() {
     let orders = fixture.draft_file("a.csv", table).unwrap();
     assert!(fixture.decode_order(&orders[0]).contains("delta_v_m_per_s = 0.5 m/s"));
 }
+
+#[test]
+fn leave_time_to_start_at_end_of_window() {
+    let fixture = Fixture::new();
+    let draft_step = |window: &str, execute_at: &str| {
+        let step = format!("packet = '1010c00000010100'\nexecute_at = '{execute_at}'");
+        fixture.draft_orders(&format!("name = 'late'\nreason = 'drag'\nsatellites = [1]\n{window}\n[[step]]\n{step}"))
+    };
+    let order = draft_step("", "+48h").unwrap().remove(0);
+    assert_eq!(order.get_start_deadline(), order.get_start_time().add_ms(DEFAULT_TOLERANCE_MS));
+    let error = draft_step("valid_for = '40min'", "+40min").unwrap_err().to_string();
+    assert!(error.contains("leaves no time to start"), "{error}");
+    draft_step("valid_for = '41min'", "+40min").unwrap();
+}
