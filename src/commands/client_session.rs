@@ -8,7 +8,6 @@ use orbital_config::{ClientProfile, ConfigFile, UtcScale};
 use orbital_contact_plan::NodeNames;
 use orbital_orders::{Dictionaries, DraftContext};
 use orbital_protocol::{CommandOrder, LogId, MissionTime, NodeId, Role};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -129,7 +128,7 @@ impl ClientArguments {
             if let Err(error) = session.client.get_session().save_state(&session.profile.data_directory) {
                 eprintln!("warning: {error}");
             }
-            // A pipe that its reader has closed, as `head` does, is not a failure.
+            // A listing ends when its reader closes the pipe, as `head` does. That is not a failure.
             let is_pipe_closed = |error: &anyhow::Error| {
                 error
                     .downcast_ref::<std::io::Error>()
@@ -216,6 +215,7 @@ impl ClientSession {
     /// Prints `value` with --json, and `text` otherwise.
     pub fn print_result(&self, value: &impl serde::Serialize, text: impl std::fmt::Display) -> anyhow::Result<()> {
         let text = if self.is_json { format!("{:#}", self.utc.to_json(value)?) } else { text.to_string() };
-        Ok(writeln!(std::io::stdout(), "{text}")?)
+        println!("{text}");
+        Ok(())
     }
 }

@@ -110,6 +110,16 @@ fn require_second_person_to_cancel_burn_of_other_operator() {
 }
 
 #[test]
+fn fail_unauthorized_cancellation_although_output_is_closed() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let report = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01");
+    let arguments = format!("command cancel {} --as operator-2 --timeout 120s", report["id"].as_str().unwrap());
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let output = super::create_command(cluster.directory.path(), &arguments).stdout(closed_pipe).output().unwrap();
+    assert!(!output.status.success(), "{output:?}");
+}
+
+#[test]
 fn issue_command_to_named_satellite() {
     let cluster = TestCluster::start_cluster("validator,gateway");
     cluster.write_file("names.csv", "node,name\n3,FLOCK 3P-1\n1001,Svalbard\n");
