@@ -1,6 +1,6 @@
 # The mission gate lost digests, telecommands and telemetry without a count
 
-**Found by** an independent tester (a model), in five forms:
+**Found by** an independent tester (a model), in six forms:
 
 | Trigger | Loss | Cause |
 |---|---|---|
@@ -8,6 +8,7 @@
 | A write of the queue fails | Packets were passed on without a digest | The wait for the sync discarded its error together with its timeout |
 | SIGTERM on a full disk | Thousands of digests and a telecommand | The stop returned its timeout and dropped what memory held |
 | A padded datagram and a TCP output | The datagram | It never reached the code that counts |
+| Nothing listens at a UDP output | Every packet | An unconnected socket receives no ICMP error; it is connected now |
 | A TCP consumer pauses for 25 s | What the gate's socket buffer held | `TCP_USER_TIMEOUT` also ends a connection with a zero window, and a packet counted as delivered once it was written |
 
 **Fix.** Every exit takes one path: a failure stops the ports as SIGTERM does, and if the last sync fails, `salvage_unsynced_input` logs the unsynced
@@ -22,4 +23,4 @@ disk can take 10 s longer. Salvaged digests are not followed to root finality, a
 
 **Tests.** `log_digests_and_report_telecommand_when_queue_cannot_be_written`, `count_lost_digests_when_queue_and_center_fail` and
 `count_padded_datagram_that_tcp_output_cannot_carry` on real processes; `resume_queue_that_concurrent_start_is_scanning`,
-`count_packets_in_socket_buffer_when_consumer_resets_connection` and `keep_consumer_that_pauses_for_longer_than_peer_timeout` in `orbital-mission-gate`.
+`count_datagrams_that_host_of_output_refuses`, `count_packets_in_socket_buffer_when_consumer_resets_connection` and `keep_consumer_that_pauses_for_longer_than_peer_timeout` in `orbital-mission-gate`.

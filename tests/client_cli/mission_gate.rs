@@ -1,6 +1,6 @@
 //! `orbital mission-gate` through crashes, pauses and stops of the gate.
 
-use super::{TestCluster, create_command, get_stdout};
+use super::{ALL_NODES, TestCluster, create_command, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
 use orbital_mission_gate::{Endpoint, GateConfig};
 use orbital_protocol::{BURN_APID, HOUSEKEEPING_APID, Hash, create_telecommand_packet};
@@ -346,4 +346,46 @@ fn count_padded_datagram_that_tcp_output_cannot_carry() {
     assert!(wait_until(TIMEOUT, || process.get_exit_status().is_some()));
     let undelivered_count = sum_field(&read_events(&output_path), "packet_count");
     assert_eq!((forwarded.len() / create_packet(1).len()) as u64 + undelivered_count, 4);
+}
+
+#[test]
+fn sign_telecommand_of_outage_for_incarnation_that_saved_head_lacks() {
+    let cluster = TestCluster::create_with_passes(1);
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    get_stdout(cluster.run_orbital("cluster down"));
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster/satellite-1/data")).unwrap();
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    let draft_order = || cluster.run_json("command issue --satellite 1 --apid 16 --data 00 --dry-run --as operator-2");
+    assert!(wait_until(TIMEOUT, || draft_order()["command"]["order"]["incarnation"] == 1));
+    get_stdout(cluster.run_orbital("cluster down"));
+
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_command(1);
+    gate.exchange_telemetry(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    gate.wait_for_event("command-logged");
+    let events = select_events(&gate.end_gate(Signal::TERM), "command-logged");
+    let status = cluster.run_json(&format!("command status {}", events[0]["id"].as_str().unwrap()));
+    assert_eq!(status["command"]["order"]["incarnation"], 1);
+}
+
+#[test]
+fn start_at_center_that_saved_head_lacks() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    get_stdout(cluster.run_orbital("cluster add 1002"));
+    let nodes = ["gateway-1002".to_owned()].into_iter().chain((1..=7).map(|number| format!("validator-1002-{number}")));
+    let keys = Vec::from_iter(nodes.map(|node| format!("cluster/{node}/secret.key.pub"))).join(" ");
+    get_stdout(cluster.run_client(&format!("governance draft add.json add-center 1002 {keys}")));
+    for number in 1..=2 {
+        let key = format!("cluster/governance/governor-{number}.key");
+        get_stdout(
+            cluster.run_orbital(&format!("governance sign add.json --key {key} --genesis cluster/genesis.json")),
+        );
+    }
+    get_stdout(cluster.run_client("governance submit add.json --wait"));
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    cluster.write_file("gate.toml", "version = 1\ntelemetry = [{satellite = 1, input.udp = \"127.0.0.1:0\"}]");
+    let (_process, output_path) = spawn_gate(&cluster, "2min --as submitter-1 --center 1002");
+    assert_eq!(read_events(&output_path)[0]["event"], "listening");
 }

@@ -4,12 +4,11 @@ use crate::channel::{PacketSender, create_channel};
 use crate::connector::Connector;
 use crate::consumer::Consumer;
 use crate::failures::FailureCounter;
+use crate::udp_output::UdpOutput;
 use crate::{Endpoint, GateEvent};
-use anyhow::Context;
 use bytes::Bytes;
 use std::cell::{Cell, RefCell};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use tokio::net::UdpSocket;
+use std::net::IpAddr;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) struct Forwarder {
@@ -19,7 +18,7 @@ pub(crate) struct Forwarder {
 }
 
 enum Output {
-    Udp { socket: UdpSocket, target: SocketAddr, failures: RefCell<FailureCounter> },
+    Udp { socket: UdpOutput, failures: RefCell<FailureCounter> },
     Tcp { connector: Connector, consumers: RefCell<Vec<PacketSender<Bytes>>> },
 }
 
@@ -27,13 +26,7 @@ impl Forwarder {
     pub async fn bind_output(endpoint: Endpoint, allowed_hosts: &[IpAddr]) -> anyhow::Result<Self> {
         let create_tcp_output = |connector| Output::Tcp { connector, consumers: RefCell::default() };
         let output = match endpoint {
-            Endpoint::Udp(target) => {
-                let host: IpAddr =
-                    if target.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-                let socket =
-                    UdpSocket::bind((host, 0)).await.with_context(|| format!("cannot open a socket for {target}"))?;
-                Output::Udp { socket, target, failures: RefCell::default() }
-            }
+            Endpoint::Udp(target) => Output::Udp { socket: UdpOutput::new(target), failures: RefCell::default() },
             Endpoint::TcpServer(address) => create_tcp_output(Connector::bind_server(address, allowed_hosts).await?),
             Endpoint::TcpClient(address) => create_tcp_output(Connector::Client(address)),
         };
@@ -42,20 +35,24 @@ impl Forwarder {
 
     pub fn get_endpoint(&self) -> Endpoint {
         match &self.output {
-            Output::Udp { target, .. } => Endpoint::Udp(*target),
+            Output::Udp { socket, .. } => Endpoint::Udp(socket.target),
             Output::Tcp { connector, .. } => connector.get_endpoint(),
         }
     }
 
     /// Returns how many packets had no consumer, could not be sent, or were not acknowledged by a consumer that is gone.
     pub fn get_undelivered_count(&self) -> u64 {
+        if matches!(&self.output, Output::Udp { socket, .. } if socket.take_refusal()) {
+            self.count_undelivered_packet();
+        }
         self.undelivered_count.get()
     }
 
     pub async fn forward_packet(&self, packet: Bytes) {
         let is_delivered = match &self.output {
-            Output::Udp { socket, target, failures } => {
-                let result = socket.send_to(&packet, target).await;
+            Output::Udp { socket, failures } => {
+                let target = socket.target;
+                let result = socket.send_datagram(&packet, || self.count_undelivered_packet()).await;
                 if let Err(error) = &result {
                     failures.borrow_mut().report_failure(format_args!("cannot forward a packet to {target}: {error}"));
                 }
@@ -128,6 +125,25 @@ mod tests {
         };
         let (received_count, ()) = tokio::join!(run_consumer, forwarder.serve_consumers(&|_| {}));
         (received_count, forwarder.get_undelivered_count() as usize)
+    }
+
+    #[tokio::test]
+    async fn count_datagrams_that_host_of_output_refuses() {
+        // A socket that is connected to itself keeps its port, and refuses every other source.
+        let consumer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = consumer.local_addr().unwrap();
+        consumer.connect(address).unwrap();
+        let forwarder = Forwarder::bind_output(Endpoint::Udp(address), &[]).await.unwrap();
+        for expected_count in 1..=3 {
+            forwarder.forward_packet(Bytes::from_static(b"lost")).await;
+            let wait_for_count = async {
+                while forwarder.get_undelivered_count() < expected_count {
+                    tokio::task::yield_now().await;
+                }
+            };
+            tokio::time::timeout(PEER_TIMEOUT, wait_for_count).await.expect("the refusal is not counted");
+        }
+        assert_eq!(forwarder.get_undelivered_count(), 3);
     }
 
     #[tokio::test]

@@ -70,7 +70,14 @@ impl MissionGate {
         clock: MissionClock,
         data_directory: &Path,
     ) -> anyhow::Result<Self> {
-        client.get_session().get_current_log(center)?;
+        // Governance may have added the center since the saved head.
+        if client.get_session().get_current_log(center).is_err() {
+            client
+                .refresh_head(center)
+                .await
+                .with_context(|| format!("center {center} is not in the saved root head"))?;
+            client.get_session().get_current_log(center)?;
+        }
         match timeout(START_TIMEOUT, client.refresh_head(center)).await {
             Ok(Ok(_)) => check_registry(&config, client)?,
             _ => tracing::warn!(%center, "the center does not answer yet; the gate passes on and queues its input"),

@@ -28,12 +28,14 @@ impl CommandIssuer<'_> {
     /// Runs until the queue is closed and has no command. The previous run may have submitted the oldest
     /// `recovered_count` commands.
     pub async fn issue_commands(&self, mut recovered_count: usize) -> Result<(), OutboxError> {
+        // A submission waits for the sync of its predecessor's removal.
+        let mut may_be_submitted = recovered_count > 0;
         loop {
             self.queue.wait_until(|state| state.is_closed || !state.commands.is_empty()).await;
             let oldest = self.queue.read_state(|state| {
                 state.commands.first_key_value().map(|(number, command)| (*number, command.clone()))
             });
-            let Some((number, command)) = oldest else { return Ok(()) };
+            let Some((number, mut command)) = oldest else { return Ok(()) };
             let mut route = self.submitter.lock_route().await;
             let mut earlier_result = None;
             if recovered_count > 0 {
@@ -42,10 +44,40 @@ impl CommandIssuer<'_> {
             }
             let result = match earlier_result {
                 Some(result) => result,
-                None => self.submit_command(&mut route, number, command.clone()).await?,
+                None => {
+                    if !may_be_submitted {
+                        self.update_order(&mut route, number, &mut command).await;
+                    }
+                    self.submit_command(&mut route, number, command.clone()).await?
+                }
             };
+            may_be_submitted = false;
             drop(route);
             self.finish_command(number, command, result).await?;
+        }
+    }
+
+    /// Gives an order that was never submitted the incarnation and the dictionary of the current root head. The head at its
+    /// arrival may be as old as the gate's last orderly stop.
+    async fn update_order(&self, route: &mut SubmissionRoute, number: u64, command: &mut QueuedCommand) {
+        loop {
+            let center = route.select_log(false).await.center;
+            let refresh_head = async {
+                while self.client.refresh_head_from(center).await.is_err() {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            };
+            if route.run_with_failover(refresh_head).await.is_some() {
+                break;
+            }
+        }
+        let state = &self.client.get_session().get_head().state;
+        let mut order = command.order.clone();
+        order.incarnation = state.get_incarnation(order.satellite);
+        order.extensions.dictionary = state.registry.extensions.find_dictionary_digest(&order.action);
+        if order != command.order {
+            command.order = order;
+            self.queue.update_state(|update| update.set_command(number, command.clone()));
         }
     }
 

@@ -25,6 +25,7 @@ mod salvage;
 mod stream;
 mod tcp_progress;
 mod udp;
+mod udp_output;
 
 pub use config::{CommandPort, Endpoint, GateConfig, TelemetryPort};
 pub use event::GateEvent;

@@ -17,7 +17,7 @@ const MAX_COMMAND_COUNT: usize = 1024;
 const STATUS_KEY: u64 = 0;
 pub(crate) const QUEUE_NAME_PREFIX: &str = "queue-";
 
-/// The order is fixed on arrival, so a command has the same identifier before and after a restart.
+/// The order is fixed from its first submission on, so a command has the same identifier before and after a restart.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct QueuedCommand {
     pub order: CommandOrder,
@@ -60,7 +60,7 @@ pub(crate) struct QueueState {
     pub status: QueueStatus,
     /// Set when no further packet will arrive.
     pub is_closed: bool,
-    /// The change that stored the newest command. `None` during that change.
+    /// The newest change that has stored or removed a command. `None` during that change.
     command_change: Option<ChangeNumber>,
     /// For each of `commands` that this run has received, the change that first stored it. `None` during that change.
     arrival_changes: BTreeMap<u64, Option<ChangeNumber>>,
@@ -104,6 +104,7 @@ impl QueueUpdate<'_> {
         self.outbox.set_metadata(number, None);
         self.state.commands.remove(&number);
         self.state.arrival_changes.remove(&number);
+        self.state.command_change = None;
     }
 }
 
