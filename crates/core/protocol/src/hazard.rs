@@ -31,6 +31,21 @@ pub struct RoutineRule {
     pub pattern: Vec<u8>,
 }
 
+/// Marks a [`RoutineRule::apid`] that states a secondary header flag. No packet has such an APID, so satellite software
+/// that does not know the marker ignores the rule.
+const FLAG_RULE_MARKER: u16 = 0x8000;
+/// The position of the flag in a packet's first two bytes (CCSDS 133.0-B-2, 4.1.3.3.3).
+const SECONDARY_HEADER_FLAG: u16 = 0x0800;
+
+impl RoutineRule {
+    /// Returns a rule that matches nothing, and keeps every other rule of its table from matching a packet of `apid` whose
+    /// secondary header flag differs from `has_secondary_header`.
+    pub fn from_secondary_header_flag(apid: u16, has_secondary_header: bool) -> Self {
+        let flag = if has_secondary_header { SECONDARY_HEADER_FLAG } else { 0 };
+        Self { apid: FLAG_RULE_MARKER | flag | apid, offset: 0, pattern: Vec::new() }
+    }
+}
+
 impl HazardTable {
     pub fn classify_action(&self, action: &CommandAction) -> CommandClass {
         match action {
@@ -57,7 +72,10 @@ fn matches_any_rule(rules: &[RoutineRule], bytes: &[u8]) -> bool {
     // Trailing bytes or further segments could hide a second command.
     let is_whole_telecommand = packet.is_telecommand() && packet.is_unsegmented() && packet.get_bytes() == bytes;
     let data = &bytes[PRIMARY_HEADER_BYTES..];
+    // With the wrong flag, flight software would find other fields at a rule's offset.
+    let has_secondary_header = u16::from_be_bytes([bytes[0], bytes[1]]) & SECONDARY_HEADER_FLAG != 0;
     is_whole_telecommand
+        && !rules.contains(&RoutineRule::from_secondary_header_flag(packet.get_apid(), !has_secondary_header))
         && rules.iter().any(|rule| {
             rule.apid == packet.get_apid()
                 && data.get(rule.offset.into()..).is_some_and(|rest| rest.starts_with(&rule.pattern))
