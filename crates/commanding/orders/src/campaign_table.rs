@@ -106,7 +106,13 @@ impl RowArguments {
                     cell.check_unit(definition)?;
                     (&definition.name, cell.get_text(definition))
                 }
-                (None, Some(definition)) => (&definition.name, cell.get_text(definition)),
+                (None, Some(definition)) => {
+                    // Names match in any case, and `MB/s` is not `Mb/s`.
+                    if definition.unit.is_some() {
+                        cell.check_unit(definition)?;
+                    }
+                    (&definition.name, cell.get_text(definition))
+                }
                 _ if COMMENT_COLUMNS.contains(&normalize_name(&cell.name).trim_end_matches('s')) => continue,
                 _ => (&cell.name, cell.text.as_str()),
             };

@@ -195,6 +195,8 @@ fn match_unit_of_a_column_to_the_suffix_of_an_argument() {
     let table = "satellite,command,Delta V (m/s),direction\n1,burn,0.5,PROGRADE";
     let orders = fixture.draft_file("a.csv", table).unwrap();
     assert!(fixture.decode_order(&orders[0]).contains("delta_v_m_per_s = 0.5 m/s"));
+    let message = fixture.draft_file("a.csv", &table.replace("(m/s)", "(M/s)")).unwrap_err().to_string();
+    assert!(message.contains("in \"M/s\", but the dictionary has the unit \"m/s\""), "{message}");
 }
 
 #[test]

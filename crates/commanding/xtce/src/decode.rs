@@ -1,9 +1,10 @@
 //! Reads a container as one command.
 
 use crate::bits::{BitReader, get_bit};
-use crate::encode::Encoder;
+use crate::encode::{Encoder, replace_members};
 use crate::model::*;
 use crate::packet::Checksum;
+use crate::round_trip::matches_value;
 use crate::scalar::{AMBIGUOUS_CALIBRATOR, append_raw_value, format_plain};
 use crate::{Arguments, DecodedArgument, DecodedCommand};
 use itertools::Itertools;
@@ -60,8 +61,8 @@ pub fn decode_container(
         match entry {
             Entry::Fixed(bits) => decoder.expect_bits(bits.iter().copied())?,
             Entry::Argument(index) => match &command.arguments[*index] {
-                field if command.assignments.contains_key(&field.name) => decoder.expect_assignment(command, field)?,
-                field => arguments.push(decoder.read_field(field)?),
+                field if command.is_fixed(field) => decoder.expect_assignment(command, field)?,
+                field => arguments.push(decoder.read_argument(field)?),
             },
             Entry::Unsupported(reason) => return Err(DecodeFailure::Unsupported(reason.clone())),
         }
@@ -134,6 +135,20 @@ impl<'a> Decoder<'a> {
         self.expect_bits(
             (start..encoder.writer.position).filter_map(|position| get_bit(&encoder.writer.bytes, position)),
         )
+    }
+
+    /// Reads a free argument, and checks those of its members that the dictionary assigns.
+    fn read_argument(&mut self, field: &'a Field) -> Result<DecodedArgument, DecodeFailure> {
+        let Some(assigned) = self.command.assignments.get(&field.name) else { return self.read_field(field) };
+        let mut encoder = Encoder::default();
+        encoder.scope.integers.clone_from(&self.scope.integers);
+        encoder.writer.position = self.reader.position % 8;
+        let argument = self.read_field(field)?;
+        let value = replace_members(&argument.value, assigned).map_err(DecodeFailure::Unsupported)?;
+        let values = Arguments::from_iter([(field.name.clone(), value)]);
+        let expected =
+            encoder.write_field(field, &self.command.arguments, &values).map_err(DecodeFailure::Unsupported)?;
+        if matches_value(&expected, &argument.value) { Ok(argument) } else { Err(DecodeFailure::OtherCommand) }
     }
 
     fn read_field(&mut self, Field { name, data_type, .. }: &'a Field) -> Result<DecodedArgument, DecodeFailure> {

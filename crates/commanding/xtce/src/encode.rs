@@ -55,14 +55,23 @@ pub fn find_predefined_byte(command: &Command, byte_index: usize, checksum: Chec
 
 impl Command {
     pub fn list_free_arguments(&self) -> impl Iterator<Item = &Field> + Clone {
-        self.arguments.iter().filter(|field| !self.assignments.contains_key(&field.name))
+        self.arguments.iter().filter(|field| !self.is_fixed(field))
+    }
+
+    /// Returns whether the dictionary assigns all of `field`. An aggregate with an unassigned member is a free argument.
+    pub fn is_fixed(&self, field: &Field) -> bool {
+        self.assignments.get(&field.name).is_some_and(|value| has_every_member(&field.data_type, value))
     }
 }
 
 impl<'a> Encoder<'a> {
     pub fn encode_command(command: &'a Command, arguments: &Arguments, checksum: Checksum) -> Result<Self, String> {
         let mut encoder = Self { checksum, warnings: Vec::from_iter(command.defect.clone()), ..Self::default() };
-        let values = arguments.clone().into_iter().chain(command.assignments.clone()).collect();
+        let mut values = command.assignments.clone();
+        for (name, given) in arguments {
+            let value = values.get(name).map_or_else(|| Ok(given.clone()), |assigned| replace_members(assigned, given));
+            values.insert(name.clone(), value.map_err(|reason| format!("{}: {reason}", escape_text(name)))?);
+        }
         for entry in &command.entries {
             encoder.write_entry(command, entry, &values)?;
         }
@@ -87,7 +96,7 @@ impl<'a> Encoder<'a> {
             Entry::Argument(index) => {
                 let field = &command.arguments[*index];
                 let expected = self.write_field(field, &command.arguments, values)?;
-                if !command.assignments.contains_key(&field.name) {
+                if !command.is_fixed(field) {
                     self.expected_values.push(expected);
                 }
                 Ok(())
@@ -233,6 +242,18 @@ fn add_default_members(field: &Field, value: &Value) -> Value {
         return merged;
     }
     value.clone()
+}
+
+fn has_every_member(data_type: &DataType, value: &Value) -> bool {
+    let (TypeKind::Aggregate(members), Ok(value)) = (&data_type.kind, parse_json(value)) else { return true };
+    members.iter().all(|member| value.get(&member.name).is_some_and(|value| has_every_member(&member.data_type, value)))
+}
+
+/// Returns the aggregate `value` with the members that `replacement` has.
+pub fn replace_members(value: &Value, replacement: &Value) -> Result<Value, String> {
+    let mut merged = parse_json(value)?.into_owned();
+    merge_members(&mut merged, &*parse_json(replacement)?);
+    Ok(merged)
 }
 
 fn merge_members(target: &mut Value, source: &Value) {

@@ -95,9 +95,9 @@ pub struct DecodedCommand {
     /// The qualified name, as in `/satellite/burn`.
     pub name: String,
     pub description: Option<String>,
-    /// Arguments that the dictionary assigns are omitted.
+    /// Arguments that the dictionary assigns in full are omitted.
     pub arguments: Vec<DecodedArgument>,
-    /// One for each value outside its valid range.
+    /// One for each value outside its valid range, and for each other command with the same fixed fields.
     pub warnings: Vec<String>,
 }
 
@@ -190,20 +190,27 @@ impl Dictionary {
                 }
                 Err(DecodeFailure::OtherCommand) => {}
                 Err(DecodeFailure::Unsupported(reason)) => unsupported.push(describe_failure(reason)),
-                Err(DecodeFailure::Invalid(reason)) => invalid.push(describe_failure(reason)),
+                Err(DecodeFailure::Invalid(reason)) => invalid.push((&command.name, describe_failure(reason))),
             }
         }
         // A derived command is a special case of its base, so the two do not compete.
         matches.retain(|decoded| !bases.contains(&&decoded.name));
+        // Flight software may ignore a packet's length, or accept a value that has no label.
+        let invalid =
+            Vec::from_iter(invalid.into_iter().filter(|(name, _)| !bases.contains(name)).map(|(_, text)| text));
         match (matches.len(), unsupported.len(), invalid.len()) {
-            (1, 0, _) => Decoding::Decoded(matches.swap_remove(0)),
+            (1, 0, _) => {
+                let mut decoded = matches.swap_remove(0);
+                decoded.warnings.extend(invalid.iter().map(|failure| format!("it also starts like {failure}")));
+                Decoding::Decoded(decoded)
+            }
             (0, 0, 0) => Decoding::Undecodable { reason: "the packet matches no command of the dictionary".into() },
             (0, ..) => {
                 let failures = unsupported.iter().chain(&invalid).take(3).join("; or like ");
                 Decoding::Undecodable { reason: format!("the packet starts like {failures}") }
             }
             _ => {
-                let possible = unsupported.iter().map(|failure| format!("possibly {failure}"));
+                let possible = unsupported.iter().chain(&invalid).map(|failure| format!("possibly {failure}"));
                 Decoding::Ambiguous { candidates: matches.iter().map(ToString::to_string).chain(possible).collect() }
             }
         }

@@ -18,7 +18,11 @@ pub fn encode_packet(command: &Command, arguments: &Arguments, checksum: Checksu
     checksum.check_placeholders(&encoder.writer.bytes, &packet)?;
     let decoded = match decode_container(command, checksum.extract_container(&packet)?, checksum, Input::Packet) {
         Ok(decoded) => decoded,
-        Err(DecodeFailure::OtherCommand) => return Err("an overlapping entry overwrites a fixed value".into()),
+        Err(DecodeFailure::OtherCommand) => {
+            return Err(
+                "a given member contradicts an assigned one, or an overlapping entry overwrites a fixed value".into()
+            );
+        }
         Err(DecodeFailure::Unsupported(reason) | DecodeFailure::Invalid(reason)) => {
             return Err(format!("the packet cannot be decoded again: {reason}"));
         }
@@ -37,7 +41,7 @@ pub fn encode_packet(command: &Command, arguments: &Arguments, checksum: Checksu
 }
 
 /// `null` in `expected` stands for a computed field, and matches any value.
-fn matches_value(expected: &Value, decoded: &Value) -> bool {
+pub fn matches_value(expected: &Value, decoded: &Value) -> bool {
     match (expected, decoded) {
         (Value::Null, _) => true,
         (Value::Array(expected), Value::Array(decoded)) => {

@@ -111,3 +111,54 @@ fn reject_deep_member_path() {
     let text = create_restricted_dictionary("", "unit").replace("parameterRef='mode' value", &path);
     assert_contains(&encode_hex(&text, "reset", json!({"unit": 7})).unwrap_err(), "deeper than 64");
 }
+
+/// Returns a command with the opcode `opcode_hex` and one argument of each of `types`, which is named as its type.
+fn create_command(name: &str, attributes: &str, opcode_hex: &str, types: &[&str]) -> String {
+    let arguments =
+        String::from_iter(types.iter().map(|name| format!("<Argument name='{name}' argumentTypeRef='{name}'/>")));
+    let entries = String::from_iter(types.iter().map(|name| format!("<ArgumentRefEntry argumentRef='{name}'/>")));
+    format!(
+        "<MetaCommand name='{name}' {attributes}><ArgumentList>{arguments}</ArgumentList><CommandContainer name='{name}'>\
+         <EntryList><FixedValueEntry binaryValue='1001c0000000{opcode_hex}'/>{entries}</EntryList></CommandContainer>\
+         </MetaCommand>"
+    )
+}
+
+#[test]
+fn show_and_accept_unassigned_members_of_aggregate() {
+    let types = "<AggregateArgumentType name='maneuver'><MemberList><Member name='thruster' typeRef='opcode'/>\
+                 <Member name='duration_s' typeRef='opcode' initialValue='200'/></MemberList></AggregateArgumentType>";
+    for (name, value) in [("maneuver.thruster", "2"), ("maneuver", r#"{"thruster": 2}"#)] {
+        let derived = format!(
+            "<MetaCommand name='fire_2'><BaseMetaCommand metaCommandRef='fire'><ArgumentAssignmentList>\
+             <ArgumentAssignment argumentName='{name}' argumentValue='{value}'/></ArgumentAssignmentList></BaseMetaCommand>\
+             <CommandContainer name='fire_2'><EntryList/><BaseContainer containerRef='fire'/></CommandContainer></MetaCommand>"
+        );
+        let commands = create_command("fire", "abstract='true'", "01", &["maneuver"]) + &derived;
+        let text = add_commands(&add_types(EXAMPLE, types), &commands);
+        for (arguments, packet_hex, duration_s) in
+            [(json!({}), "1001c00000020102c8", 200), (json!({"maneuver": {"duration_s": 5}}), "1001c0000002010205", 5)]
+        {
+            assert_eq!(encode_hex(&text, "fire_2", arguments).unwrap(), packet_hex);
+            let expected = format!("/fleet/fire_2(maneuver = {{thruster = 2, duration_s = {duration_s}}})");
+            assert_eq!(decode_hex(&text, packet_hex), expected);
+        }
+        assert_contains(&decode_hex(&text, "1001c0000002010305"), "matches no command");
+        assert_contains(&encode_hex(&text, "fire_2", json!({"maneuver": {"thruster": 3}})).unwrap_err(), "contradicts");
+    }
+}
+
+#[test]
+fn name_command_that_differs_only_by_label_or_length() {
+    let types = "<EnumeratedArgumentType name='thruster'><IntegerDataEncoding/><EnumerationList>\
+                 <Enumeration value='1' label='A'/></EnumerationList></EnumeratedArgumentType>";
+    let commands = [
+        create_command("set_level", "", "01", &["opcode"]),
+        create_command("fire", "", "01", &["thruster"]),
+        create_command("set_mask", "", "02", &["opcode", "thruster"]),
+        create_command("open_valve", "", "02", &["opcode"]),
+    ];
+    let text = add_commands(&add_types(EXAMPLE, types), &commands.concat());
+    assert_contains(&decode_hex(&text, "1001c00000010103"), "(opcode = 3) WARNING: it also starts like /fleet/fire,");
+    assert_contains(&decode_hex(&text, "1001c0000002020701"), "WARNING: it also starts like /fleet/open_valve,");
+}

@@ -24,6 +24,6 @@ export function formatUtc(unixMs: number, hasMilliseconds = false): string {
 
 /** Escapes backslashes and the characters that are invisible or reorder text. */
 export const escapeText = (text: string): string =>
-  text.replace(/[\p{Other}\p{Zl}\p{Zp}\\]/gu, (character) =>
+  text.replace(/[\p{Other}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800\\]/gu, (character) =>
     character === "\\" ? "\\\\" : `\\u{${character.codePointAt(0)?.toString(16)}}`,
   );
