@@ -63,13 +63,14 @@ impl Client {
     pub async fn find_last_entry(&self, log: LogId, known_size: u64) -> Result<Option<ProvenEntry>, ClientError> {
         // Each validator proves the size that it reports, so one that overstates it delays only its own answer.
         let fetch_last_entry = |channel: Arc<Channel>| async move {
-            let status = expect_response!(channel, Request::GetStatus, Status);
-            let size = if status.log == log {
-                status.size
-            } else {
-                let request = Request::FindSubmission { log, client: PrincipalId::LEDGER, sequence: Some(0) };
-                let closing = expect_response!(channel, request, Location).ok_or(Refusal::Pending)?;
-                closing.index.saturating_add(1)
+            // Unlike the status, this request needs the validator's lease, so the size that follows it is current.
+            let request = Request::FindSubmission { log, client: PrincipalId::LEDGER, sequence: Some(0) };
+            let size = match expect_response!(channel, request, Location) {
+                Some(closing) => closing.index.saturating_add(1),
+                None => {
+                    let status = expect_response!(channel, Request::GetStatus, Status);
+                    (status.log == log).then_some(status.size).ok_or(Refusal::Pending)?
+                }
             };
             if size <= known_size {
                 return Ok(None);

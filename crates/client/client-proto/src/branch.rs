@@ -246,7 +246,7 @@ impl Client {
     }
 
     /// Any center may hold any log: a copy stays where it is when governance changes the assignment of mirrors.
-    fn list_holders(&self) -> impl Iterator<Item = &ValidatorSlot> {
+    pub(crate) fn list_holders(&self) -> impl Iterator<Item = &ValidatorSlot> {
         self.get_session().0.validators.values().flatten()
     }
 
@@ -268,7 +268,7 @@ impl Client {
         centers
     }
 
-    async fn connect_holder(&self, log: LogId, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
+    pub(crate) async fn connect_holder(&self, log: LogId, slot: &ValidatorSlot) -> Result<Arc<Channel>, ClientError> {
         let channel = self.get_channel(slot).await?;
         Ok(if slot.address.center == log.center { channel } else { channel.select_mirror(log) })
     }

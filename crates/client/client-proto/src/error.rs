@@ -39,8 +39,9 @@ pub enum ClientError {
     EntryNotFound(EntryLocation),
     #[error("entries of {log} from index {index} on may have lost a fork; the subscription continues from there", log = .0.log, index = .0.index)]
     SubscriptionRewound(EntryLocation),
-    #[error("center {center} has not logged command {command}")]
-    CommandNotFound { center: NodeId, command: CommandId },
+    /// Only without `unread_centers` has no center logged the command. Otherwise the error is retryable.
+    #[error("center {center} has not logged command {command}{}", describe_unread_centers(unread_centers))]
+    CommandNotFound { center: NodeId, command: CommandId, unread_centers: Vec<NodeId> },
     /// Nothing was signed or sent.
     #[error(transparent)]
     CommandRefused(#[from] orbital_history::CommandRefusal),
@@ -83,6 +84,9 @@ pub enum ClientError {
 impl ClientError {
     /// Returns whether the same call may succeed later, and has had no effect.
     pub fn is_retryable(&self) -> bool {
+        if let Self::CommandNotFound { unread_centers, .. } = self {
+            return !unread_centers.is_empty();
+        }
         matches!(
             self,
             Self::Overloaded { .. }
@@ -110,6 +114,13 @@ impl ClientError {
 
 fn format_centers(centers: &[NodeId]) -> String {
     Vec::from_iter(centers.iter().map(|center| format!("center {center}"))).join(" and ")
+}
+
+fn describe_unread_centers(centers: &[NodeId]) -> String {
+    if centers.is_empty() {
+        return String::new();
+    }
+    format!(", but {} could not be read and may have it; do not issue it again", format_centers(centers))
 }
 
 // `#[from]` would also make the refusal the source, and an error chain would print it twice.

@@ -12,7 +12,7 @@
 //! 3. Certificates are compared with each other and with the anchor. Evidence of a fork goes to every center.
 //! 4. An answer without a proof counts only from enough validators: absence from 5 of 7, a refusal from 3 of 7.
 //! 5. A signed submission is repeated unchanged until its result is known, so it is logged at most once.
-//! 6. While a center is down, its mirrors answer reads. They prove entries, and never an absence.
+//! 6. While a center is down or lacks anchored entries, its mirrors answer reads. They prove entries, and never an absence.
 
 mod batch_proof;
 mod branch;
@@ -26,6 +26,7 @@ mod gateway;
 mod governance;
 mod health;
 mod latency;
+mod listing;
 mod machine;
 mod mirror;
 mod mirror_report;

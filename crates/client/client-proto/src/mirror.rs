@@ -1,4 +1,4 @@
-//! Reads from the mirrors of a log while its own validators cannot answer.
+//! Reads from the mirrors of a log while its own validators cannot answer, or lack entries that may exist.
 //!
 //! A mirror's answers carry the same proofs. But it can lack the newest entries, so it never proves an absence: where
 //! it has nothing, the read fails with [`ClientError::MirrorEnded`]. The exception is the complete mirror of a retired center.
@@ -16,6 +16,7 @@ use orbital_protocol::{LogId, NodeId};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// A probe's result is used for this many probe intervals. Its own timeout is one of them.
@@ -39,6 +40,15 @@ struct Outage {
     confirmed_at: Duration,
 }
 
+struct MirrorOutcome<T> {
+    /// The first useful answers of one center.
+    answers: Option<Vec<T>>,
+    /// Whether some center has a copy of the log that ends before what was requested.
+    has_ended_copy: bool,
+    /// The centers that have neither answered nor refused.
+    unread_centers: Vec<NodeId>,
+}
+
 impl Session {
     /// Lists the logs whose last read was answered by a mirror. Such an answer can lack the log's newest entries.
     pub fn list_mirrored_logs(&self) -> Vec<LogId> {
@@ -47,8 +57,8 @@ impl Session {
 }
 
 impl Client {
-    /// Like [`Self::query_validators`], and asks the mirrors too during an outage. `is_useful` tells whether the
-    /// mirror's answers contained anything.
+    /// Like [`Self::query_validators`], and asks the mirrors too during an outage, or if the validators lack what may
+    /// exist. `is_useful` tells whether the mirror's answers contained anything.
     pub(crate) async fn query_with_mirrors<T, Attempt>(
         &self,
         query: Query,
@@ -63,55 +73,91 @@ impl Client {
         let Some(log) = query.log.or_else(|| session.get_current_log(query.center).ok()) else {
             return self.query_validators(query, attempt).await;
         };
-        if session.get_head().state.registry.is_center_retired(query.center) && session.get_slots(query.center).is_err()
-        {
+        if session.get_head().state.registry.is_center_retired(query.center) {
             // A mirror holds no request, so a subscription would poll it without a pause.
             if query.server_wait.is_zero()
                 && let Some(mirror) = Box::pin(self.find_complete_mirror(query.center)).await
                 && let Ok(answers) = Box::pin(self.query_mirror(query, log, mirror, &attempt)).await
             {
-                return Ok(answers);
+                return self.accept_origin_result(query, Ok(answers));
             }
-            let answers = Box::pin(self.query_mirrors(query, log, &attempt)).await?;
-            return if is_useful() { Ok(answers) } else { Err(ClientError::MirrorEnded(log)) };
+            if session.get_slots(query.center).is_err() {
+                let outcome = Box::pin(self.query_mirrors(query, log, &attempt, &is_useful, false)).await?;
+                return outcome.answers.ok_or(ClientError::MirrorEnded(log));
+            }
         }
+        let has_outage = AtomicBool::new(false);
         let mut origin_query = std::pin::pin!(self.query_validators(query, &attempt));
-        let mut mirror_query = std::pin::pin!(async {
+        let mut mirror_query = Box::pin(async {
             if self.find_outage(log).is_none() {
                 // An idle log holds a subscription's request at one validator after another.
                 let slot_count = session.get_slots(log.center).map_or(0, <[_]>::len);
                 self.sleep_for(self.get_probe_interval() + query.server_wait * slot_count as u32).await;
             }
-            Box::pin(self.query_mirrors(query, log, &attempt)).await
-        });
-        let (origin_error, mirror_result) = select_biased! {
-            result = origin_query.as_mut().fuse() => match result {
-                Err(error @ ClientError::Timeout { .. }) if self.find_outage(log).is_some() => {
-                    (Some(error), mirror_query.await)
-                }
-                result => return self.accept_origin_result(query, result),
-            },
-            result = mirror_query.as_mut().fuse() => (None, result),
-        };
-        match (mirror_result, origin_error) {
-            (Ok(answers), _) if is_useful() => {
-                session.0.outages.mirrored_logs.lock().extend(query.log);
-                Ok(answers)
+            if self.list_reachable_mirrors(log).is_empty() {
+                return std::future::pending().await;
             }
-            (Ok(_) | Err(ClientError::MirrorEnded(_)), Some(_)) => Err(ClientError::MirrorEnded(log)),
-            (Ok(_) | Err(ClientError::MirrorEnded(_)), None) => {
+            self.wait_for_outage(log).await;
+            has_outage.store(true, Relaxed);
+            Box::pin(self.query_mirrors(query, log, &attempt, &is_useful, false)).await
+        });
+        let (origin_timeout, outcome) = select_biased! {
+            result = origin_query.as_mut().fuse() => match result {
+                Err(error @ ClientError::Timeout { .. }) if has_outage.load(Relaxed) => (Some(error), mirror_query.await?),
+                result => {
+                    drop(mirror_query);
+                    return self.confirm_origin_result(query, log, result, &attempt, &is_useful).await;
+                }
+            },
+            outcome = mirror_query.as_mut().fuse() => (None, outcome?),
+        };
+        if let Some(answers) = outcome.answers {
+            session.0.outages.mirrored_logs.lock().extend(query.log);
+            return Ok(answers);
+        }
+        let result = match origin_timeout {
+            Some(error) => Err(error),
+            None if outcome.has_ended_copy => {
                 // The validators get one request timeout per outage to return, as they would without a mirror.
                 let outage_time =
                     self.find_outage(log).map_or(Duration::ZERO, |outage| self.get_time() - outage.started_at);
                 let timeout =
                     timeouts.request.saturating_sub(outage_time).max(timeouts.failover + query.server_wait * 20);
-                match self.limit_time(timeout, origin_query).await {
-                    None | Some(Err(ClientError::Timeout { .. })) => Err(ClientError::MirrorEnded(log)),
-                    Some(result) => self.accept_origin_result(query, result),
-                }
+                self.limit_request(log.center, timeout, origin_query).await
             }
-            (Err(error @ ClientError::ConflictingHeads { .. }), _) | (Err(_), Some(error)) => Err(error),
-            (Err(_), None) => self.accept_origin_result(query, origin_query.await),
+            None => origin_query.await,
+        };
+        match result {
+            Err(ClientError::Timeout { .. }) if outcome.has_ended_copy => Err(ClientError::MirrorEnded(log)),
+            result => self.confirm_origin_result(query, log, result, &attempt, &is_useful).await,
+        }
+    }
+
+    /// Validators that are on a losing branch, on old disks or newly installed lack entries that a mirror can prove. Their
+    /// refusal stands only if every other center refuses too.
+    async fn confirm_origin_result<T, Attempt>(
+        &self,
+        query: Query,
+        log: LogId,
+        result: Result<Vec<T>, ClientError>,
+        attempt: impl Fn(Arc<Channel>) -> Attempt,
+        is_useful: impl Fn() -> bool,
+    ) -> Result<Vec<T>, ClientError>
+    where
+        Attempt: Future<Output = Result<T, ClientError>>,
+    {
+        match &result {
+            Err(ClientError::Refused(Refusal::Unavailable)) => {}
+            Err(ClientError::Refused(Refusal::NotFound)) if query.asks_all => {}
+            _ => return self.accept_origin_result(query, result),
+        }
+        match Box::pin(self.query_mirrors(query, log, attempt, is_useful, true)).await? {
+            MirrorOutcome { answers: Some(answers), .. } => {
+                self.get_session().0.outages.mirrored_logs.lock().extend(query.log);
+                Ok(answers)
+            }
+            MirrorOutcome { unread_centers, .. } if unread_centers.is_empty() => result,
+            MirrorOutcome { unread_centers: centers, .. } => Err(ClientError::HoldersUnread { log, centers }),
         }
     }
 
@@ -126,31 +172,49 @@ impl Client {
         result
     }
 
-    /// Waits for an outage. Then it asks the centers in turn, and the next one too whenever one is slow.
+    /// Asks the centers until one has a useful answer. An answer with its own proof is requested from all at once. For
+    /// any other, full copies come first, and the next center is asked too whenever one is slow.
+    ///
+    /// With `is_origin_read`, the log's own center has refused, and every other one gets the whole request timeout.
+    /// Otherwise a slow center is left out once another one's copy has ended.
     async fn query_mirrors<T, Attempt>(
         &self,
         query: Query,
         log: LogId,
         attempt: impl Fn(Arc<Channel>) -> Attempt,
-    ) -> Result<Vec<T>, ClientError>
+        is_useful: impl Fn() -> bool,
+        is_origin_read: bool,
+    ) -> Result<MirrorOutcome<T>, ClientError>
     where
         Attempt: Future<Output = Result<T, ClientError>>,
     {
-        let mut centers = self.list_reachable_mirrors(log).into_iter();
-        let mut error = ClientError::UnknownCenter(log.center);
-        if centers.len() > 0 {
-            self.wait_for_outage(log).await;
-        }
-        let query_center = |center| self.query_mirror(query, log, center, &attempt);
-        let mut queries = FuturesUnordered::new();
+        let mut unread_centers = self.list_reachable_mirrors(log);
+        unread_centers.retain(|center| !is_origin_read || *center != log.center);
+        // The validators of a later epoch are usually down with those of `log`.
+        let initial_count = match query.agreement {
+            Agreement::One => usize::MAX,
+            _ => 1 + usize::from(unread_centers.contains(&log.center)),
+        };
+        let mut centers = unread_centers.clone().into_iter();
+        let mut outcome = MirrorOutcome { answers: None, has_ended_copy: false, unread_centers };
+        let query_center = |center| self.query_mirror(query, log, center, &attempt).map(move |result| (center, result));
+        let mut queries: FuturesUnordered<_> = centers.by_ref().take(initial_count).map(query_center).collect();
         loop {
-            queries.extend(centers.next().map(query_center));
-            match self.limit_time(self.get_probe_interval() * 2, queries.next()).await {
-                Some(None) => return Err(error),
-                Some(Some(result @ (Ok(_) | Err(ClientError::ConflictingHeads { .. })))) => return result,
-                Some(Some(Err(ClientError::Refused(Refusal::Unavailable)))) => error = ClientError::MirrorEnded(log),
-                Some(Some(Err(_))) | None => {}
+            let finished = self.limit_time(self.get_probe_interval() * 2, queries.next()).await;
+            match finished {
+                Some(None) => return Ok(outcome),
+                Some(Some((_, Err(error @ ClientError::ConflictingHeads { .. })))) => return Err(error),
+                Some(Some((_, Ok(answers)))) if is_useful() => {
+                    return Ok(MirrorOutcome { answers: Some(answers), ..outcome });
+                }
+                Some(Some((center, result @ (Ok(_) | Err(ClientError::Refused(_)))))) => {
+                    outcome.has_ended_copy |= matches!(result, Ok(_) | Err(ClientError::Refused(Refusal::Unavailable)));
+                    outcome.unread_centers.retain(|unread| *unread != center);
+                }
+                None if outcome.has_ended_copy && !is_origin_read && centers.len() == 0 => return Ok(outcome),
+                Some(Some((_, Err(_)))) | None => {}
             }
+            queries.extend(centers.next().map(query_center));
         }
     }
 

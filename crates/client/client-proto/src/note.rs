@@ -2,9 +2,9 @@
 
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
-use crate::{Client, ClientError, EntryLocation};
+use crate::{Client, ClientError};
 use orbital_protocol::ledger::Request;
-use orbital_protocol::{Checkpoint, CheckpointNote, LogState, NodeId, ValidatorId};
+use orbital_protocol::{Checkpoint, CheckpointNote, NodeId, ValidatorId};
 use std::sync::Arc;
 
 /// A checkpoint as a signed note, with a quorum of signatures.
@@ -19,12 +19,15 @@ pub struct SignedNote {
 }
 
 impl Client {
-    /// Returns a recent certified checkpoint of the center's current log.
+    /// Returns a checkpoint of the center's current log that covers every entry that was ground-final before the call, or
+    /// after a fork or a closing, the root's anchor.
     pub async fn get_signed_note(&self, center: NodeId) -> Result<SignedNote, ClientError> {
         let log = self.get_session().get_current_log(center)?;
-        let checkpoint = match self.read_entries(EntryLocation { log, index: 0 }, 1).await {
-            Err(ClientError::EntryNotFound(_)) => LogState::default().get_checkpoint(log),
-            batch => *batch?.certificate.get_checkpoint(),
+        let session = self.get_session();
+        let last_entry = if session.is_log_open(log) { self.find_last_entry(log, 0).await? } else { None };
+        let checkpoint = match last_entry {
+            Some(proven) if session.is_log_open(log) => proven.proof.get_checkpoint(),
+            _ => session.get_root_log(log).unwrap_or_default().get_checkpoint(log),
         };
         let note = &CheckpointNote::new(self.get_session().get_context().genesis_hash, &checkpoint);
         let validators = &self.get_voters(log)?;

@@ -34,7 +34,7 @@ impl Client {
     /// others.
     ///
     /// Fails with [`ClientError::EntryNotFound`] if a quorum has no such index, and with [`Refusal::Unavailable`] if
-    /// the root has anchored the index and a quorum does not have its data. The proof that an entry lost needs the
+    /// the root has anchored the index and no center has its data. The proof that an entry lost needs the
     /// winner's data too. If the root has closed the epoch below the index and no validator can prove the entry, it
     /// fails with [`ClientError::Orphaned`], which follows from the verified head alone.
     pub async fn get_entry(
@@ -48,7 +48,10 @@ impl Client {
                 leaf_hash.is_none() && matches!(proven.entry.status, EntryStatus::Contested | EntryStatus::Orphaned)
             }
             // The branch may survive only on a mirror.
-            Err(error) => matches!(error, ClientError::EntryNotFound(_) | ClientError::Orphaned(_)),
+            Err(error) => matches!(
+                error,
+                ClientError::EntryNotFound(_) | ClientError::Orphaned(_) | ClientError::HoldersUnread { .. }
+            ),
         };
         if !is_ambiguous {
             return result;
@@ -85,12 +88,11 @@ impl Client {
         let get_log_state = || self.get_session().get_root_log(log);
         let is_cut_off =
             || get_log_state().is_some_and(|state| state.is_tail_orphaned() && location.index >= state.get_size());
-        let mut result = read_entry(self.is_anchored(location)).await;
+        let was_anchored = self.is_anchored(location);
+        let mut result = read_entry(was_anchored).await;
         if matches!(result, Err(ClientError::Refused(Refusal::NotFound))) {
             self.refresh_head_from(log.center).await?;
-            if self.get_trust().get_evidence(log).is_some()
-                || get_log_state().is_some_and(|state| !state.status.is_active())
-            {
+            if !was_anchored && (self.is_anchored(location) || self.get_session().may_have_branches(log)) {
                 result = read_entry(true).await;
             }
         }
@@ -98,6 +100,14 @@ impl Client {
             Err(ClientError::Refused(Refusal::NotFound)) => Err(match leaf_hash {
                 Some(_) if is_cut_off() => ClientError::Orphaned(location),
                 None if self.is_anchored(location) => Refusal::Unavailable.into(),
+                // Only the anchored entry itself shows that it is another one.
+                Some(leaf_hash) if self.is_anchored(location) => {
+                    let winner = Box::pin(self.get_any_entry(location, None)).await?;
+                    if hash_leaf(&winner.proof.leaf_bytes) == leaf_hash {
+                        return Ok(winner);
+                    }
+                    ClientError::EntryNotFound(location)
+                }
                 _ => ClientError::EntryNotFound(location),
             }),
             Err(ClientError::Timeout { .. }) if is_uncertified.load(Relaxed) && is_cut_off() => {
@@ -122,7 +132,7 @@ impl Client {
                     return result;
                 }
                 Ok(answer) => leaf_hash = Some(hash_leaf(&answer.proof.leaf_bytes)),
-                Err(ClientError::Timeout { .. } | ClientError::MirrorEnded(_)) => {}
+                Err(error) if error.is_retryable() => {}
                 Err(ClientError::Refused(Refusal::Unavailable)) => {
                     let deadline = *unavailable_since.get_or_insert(self.get_time()) + WINNER_FETCH_TIMEOUT;
                     if self.get_time() >= deadline {
@@ -239,7 +249,7 @@ impl Client {
                 EntryStatus::Contested => {
                     let index = proof.index;
                     let fetch = |channel: Arc<Channel>| async move { fetch_inclusion(&channel, index, &anchor).await };
-                    self.query_any_branch(tree.log.center, fetch).await.ok_or(Refusal::Unavailable)?
+                    self.query_any_branch(tree.log, fetch).await.ok_or(Refusal::Unavailable)?
                 }
                 _ => fetch_inclusion(channel, proof.index, &anchor).await?,
             };

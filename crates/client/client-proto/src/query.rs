@@ -25,7 +25,7 @@ pub(crate) struct Query {
     pub agreement: Agreement,
     /// How long a validator may hold the request on purpose.
     pub server_wait: Duration,
-    /// Whether a refusal counts only after every validator has answered, failed or timed out.
+    /// Whether a refusal counts only after every validator has answered, failed or timed out. Mirrors are then asked too.
     pub asks_all: bool,
 }
 
@@ -137,19 +137,22 @@ impl Client {
         *self.0.preferred_validators.lock().entry(center).or_insert_with(get_home)
     }
 
-    /// Runs `attempt` once against every validator of a forked center, and returns the first success. A validator that
+    /// Runs `attempt` once against every holder of a forked log, and returns the first success. A validator that
     /// holds another branch fails, and is not at fault.
     pub(crate) async fn query_any_branch<T, Attempt>(
         &self,
-        center: NodeId,
+        log: LogId,
         attempt: impl Fn(Arc<Channel>) -> Attempt,
     ) -> Option<T>
     where
         Attempt: Future<Output = Result<T, ClientError>>,
     {
-        let slots = self.get_session().get_slots(center).ok()?;
+        self.list_holders().next()?;
         let attempt = &attempt;
-        let attempts = slots.iter().map(|slot| Box::pin(async move { attempt(self.get_channel(slot).await?).await }));
+        let attempts = Vec::from_iter(
+            self.list_holders()
+                .map(|slot| Box::pin(async move { attempt(self.connect_holder(log, slot).await?).await })),
+        );
         let result = self.limit_time(self.get_timeouts().failover * 20, select_ok(attempts)).await;
         Some(result?.ok()?.0)
     }

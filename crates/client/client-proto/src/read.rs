@@ -2,23 +2,16 @@
 
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
-use crate::{Client, ClientError, ProvenEntry};
-use futures::StreamExt;
+use crate::{Client, ClientError};
 use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
-use orbital_protocol::ledger::{
-    EntryBatch, EntryLocation, MAX_BATCH_ENTRY_COUNT, MAX_LOCATION_COUNT, Refusal, Request, ValidatorStatus,
-};
+use orbital_protocol::ledger::{EntryBatch, EntryLocation, MAX_BATCH_ENTRY_COUNT, Refusal, Request, ValidatorStatus};
 use orbital_protocol::{CheckpointCertificate, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
-use parking_lot::Mutex;
-use rand::seq::SliceRandom;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a validator may wait for the receipt of an entry that it has just committed.
 const CERTIFICATION_WAIT: Duration = Duration::from_millis(500);
-const MAX_CONCURRENT_PROOF_COUNT: usize = 32;
 
 /// Consecutive entries that are at least ground-final under the session's head.
 #[derive(Clone, Debug)]
@@ -192,80 +185,6 @@ impl Client {
             Some(error) if newest.is_none() || sequence.is_none() => Err(error),
             _ => Ok(newest),
         }
-    }
-
-    /// Returns up to `MAX_LOCATION_COUNT` command, delivery, outcome and governance entries from `start`, in log order.
-    /// The result is empty at the end of the log.
-    pub async fn list_control_entries(&self, start: EntryLocation) -> Result<Vec<(EntryLocation, Leaf)>, ClientError> {
-        let entries = self.collect_control_entries(start).await?;
-        Ok(entries.into_iter().map(|(location, proven)| (location, proven.entry.leaf)).collect())
-    }
-
-    /// Returns the entries of [`Self::list_control_entries`] with their proofs and statuses.
-    pub async fn collect_control_entries(
-        &self,
-        start: EntryLocation,
-    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
-        let request =
-            Request::ListControlEntries { log: start.log, start_index: start.index, max_count: MAX_LOCATION_COUNT };
-        let is_expected = |location: &EntryLocation, leaf: &Leaf| {
-            location.log == start.log && *location >= start && leaf.entry.is_control()
-        };
-        let mut entries = self.collect_entries(start.log, request, is_expected).await?;
-        // Beyond this count, an entry that an honest validator's answer had no room for could be missing.
-        entries.truncate(MAX_LOCATION_COUNT as usize);
-        Ok(entries)
-    }
-
-    /// Sends a request for locations to a quorum, and returns each entry that any of them names and that verifies and
-    /// satisfies `is_expected`. A faulty validator can neither hide an entry nor add one.
-    pub(crate) async fn collect_entries(
-        &self,
-        log: LogId,
-        request: Request,
-        is_expected: impl Fn(&EntryLocation, &Leaf) -> bool,
-    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
-        let entries = &Mutex::new(BTreeMap::new());
-        let request = &request;
-        let is_expected = &is_expected;
-        // Each validator proves the entries that it names, so one that names false ones delays only its own answer.
-        let prove_entry = |channel, location| async move {
-            if entries.lock().contains_key(&location) {
-                return Ok(());
-            }
-            match self.fetch_entry(channel, location, None).await {
-                Ok(proven) if is_expected(&location, &proven.entry.leaf) => {
-                    drop(entries.lock().insert(location, proven))
-                }
-                Ok(_) | Err(ClientError::Refused(Refusal::NotFound)) => {}
-                Err(error) => return Err(error),
-            }
-            Ok(())
-        };
-        let fetch_entries = |channel: Arc<Channel>| async move {
-            let mut locations = expect_response!(channel, request.clone(), Locations);
-            if locations.len() > MAX_LOCATION_COUNT as usize
-                || locations.iter().any(|location| location.log.center != log.center)
-            {
-                return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
-            }
-            // In the same order, all validators would prove the same entries at the same time.
-            locations.shuffle(&mut *self.get_session().0.random.lock());
-            let proofs = futures::stream::iter(locations).map(|location| prove_entry(channel.clone(), location));
-            let mut proofs = proofs.buffer_unordered(MAX_CONCURRENT_PROOF_COUNT);
-            let mut absence = Ok(());
-            while let Some(result) = proofs.next().await {
-                match result {
-                    Err(ClientError::Refused(Refusal::Unavailable)) => absence = result,
-                    result => result?,
-                }
-            }
-            // A validator that names an entry and cannot prove its status must not count toward its absence.
-            if entries.lock().is_empty() { absence } else { Ok(()) }
-        };
-        self.query_with_mirrors(Query::new(log, Agreement::Quorum), fetch_entries, || !entries.lock().is_empty())
-            .await?;
-        Ok(std::mem::take(&mut *entries.lock()).into_iter().collect())
     }
 
     /// Asks each validator of `center` for its own, unproven account of its state, by validator number.

@@ -66,6 +66,7 @@ impl From<ClientError> for ApiError {
     fn from(error: ClientError) -> Self {
         let create_conflict = |code| Self::new(StatusCode::CONFLICT, code, &error);
         match &error {
+            _ if error.is_retryable() => Self::from_temporary_failure(error),
             ClientError::InvalidSubmission(_)
             | ClientError::Campaign(_)
             | ClientError::InvalidCommand(_)

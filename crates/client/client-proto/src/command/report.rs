@@ -1,9 +1,10 @@
 //! Looks up one command at every center.
 
+use crate::listing::Listing;
 use crate::{Client, ClientError, CommandReport};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
-use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Request};
+use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Refusal, Request};
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -117,7 +118,7 @@ impl Client {
             let fetch_page = |log: LogId| async move {
                 let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
                 let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
-                (log, self.limit_optional_read(log.center, page).await.unwrap_or_default())
+                (log, self.limit_optional_read(log.center, page).await.map_or(Vec::new(), |listing| listing.entries))
             };
             for (log, page) in join_all(std::mem::take(&mut logs).into_iter().map(fetch_page)).await {
                 logs.extend((page.len() >= MAX_LOCATION_COUNT as usize).then_some(log));
@@ -146,14 +147,13 @@ impl Client {
     }
 
     /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
-    async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Vec<LoggedEntry>, ClientError> {
+    async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Listing, ClientError> {
         let is_expected = |_: &EntryLocation, leaf: &Leaf| {
             [CommandCatalog::get_command_id(&leaf.entry), CommandCatalog::get_target_id(&leaf.entry)]
                 .contains(&Some(id))
         };
         let log = self.get_session().get_current_log(center)?;
-        let entries = self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await?;
-        Ok(entries.into_iter().map(|(_, proven)| proven.entry.into()).collect())
+        self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await
     }
 }
 
@@ -162,6 +162,8 @@ struct Lookup<'a> {
     home: NodeId,
     /// The centers that have answered every request so far.
     centers: Vec<NodeId>,
+    /// Those of `centers` that have listed an entry that nobody has proven.
+    partial_centers: Vec<NodeId>,
     catalog: CommandCatalog,
     home_error: Option<ClientError>,
 }
@@ -169,11 +171,34 @@ struct Lookup<'a> {
 impl<'a> Lookup<'a> {
     fn new(client: &'a Client, home: NodeId) -> Result<Self, ClientError> {
         client.get_session().get_current_log(home)?;
-        Ok(Self { client, home, centers: client.list_centers(), catalog: Default::default(), home_error: None })
+        Ok(Self {
+            client,
+            home,
+            centers: client.list_centers(),
+            partial_centers: Vec::new(),
+            catalog: Default::default(),
+            home_error: None,
+        })
     }
 
     fn explain_absence(&self, command: CommandId) -> ClientError {
-        self.home_error.clone().unwrap_or(ClientError::CommandNotFound { center: self.home, command })
+        let unread_centers = self.list_unread_centers();
+        match &self.home_error {
+            Some(error) => error.clone(),
+            None if self.partial_centers.contains(&self.home) => Refusal::Unavailable.into(),
+            None => ClientError::CommandNotFound { center: self.home, command, unread_centers },
+        }
+    }
+
+    fn list_unread_centers(&self) -> Vec<NodeId> {
+        let mirrored_logs = self.client.get_session().list_mirrored_logs();
+        let mut centers = self.client.list_centers();
+        centers.retain(|center| {
+            !self.centers.contains(center)
+                || self.partial_centers.contains(center)
+                || mirrored_logs.iter().any(|log| log.center == *center)
+        });
+        centers
     }
 
     fn find_order(&self, id: CommandId) -> Result<(EntryLocation, &CommandOrder), ClientError> {
@@ -196,10 +221,7 @@ impl<'a> Lookup<'a> {
 
     fn get_report(&self, id: CommandId) -> Result<CommandReport, ClientError> {
         let mut report = self.catalog.get_report(id).ok_or_else(|| self.explain_absence(id))?.clone();
-        let mirrored_logs = self.client.get_session().list_mirrored_logs();
-        let is_mirrored = |center: &NodeId| mirrored_logs.iter().any(|log| log.center == *center);
-        report.unread_centers = self.client.list_centers();
-        report.unread_centers.retain(|center| !self.centers.contains(center) || is_mirrored(center));
+        report.unread_centers = self.list_unread_centers();
         Ok(report)
     }
 
@@ -211,14 +233,24 @@ impl<'a> Lookup<'a> {
                 let entries = client.find_command_entries(center, id);
                 if center == home { entries.await } else { client.limit_optional_read(center, entries).await }
             };
-            (center, stream::iter(ids.to_vec()).map(find_entries).buffered(CONCURRENT_LOOKUP_COUNT).try_concat().await)
+            (
+                center,
+                stream::iter(ids.to_vec())
+                    .map(find_entries)
+                    .buffered(CONCURRENT_LOOKUP_COUNT)
+                    .try_collect::<Vec<_>>()
+                    .await,
+            )
         };
         for (center, result) in join_all(std::mem::take(&mut self.centers).into_iter().map(query_center)).await {
             match result {
-                Ok(entries) => {
+                Ok(listings) => {
                     self.centers.push(center);
-                    for entry in entries {
-                        self.catalog.add_entry(entry);
+                    if listings.iter().any(|listing| listing.has_unproven_entry) {
+                        self.partial_centers.push(center);
+                    }
+                    for (_, proven) in listings.into_iter().flat_map(|listing| listing.entries) {
+                        self.catalog.add_entry(proven.entry.into());
                     }
                 }
                 Err(error @ ClientError::ConflictingHeads { .. }) => return Err(error),

@@ -161,7 +161,7 @@ impl Subscription {
         };
         let prefix_root = match prefix.size == tree.size {
             true => Some(tree.root),
-            false => self.client.query_any_branch(anchor.log.center, fetch_root).await,
+            false => self.client.query_any_branch(anchor.log, fetch_root).await,
         };
         match prefix_root {
             Some(root) if root != prefix.root => return Err(self.rewind_log(self.cursor.position)),

@@ -1,5 +1,6 @@
 //! The client against scripted validators, over real TLS connections and with real signatures.
 
+mod absence;
 mod command_reports;
 mod commands;
 mod durable;

@@ -267,12 +267,15 @@ impl World {
             ClientMessage::MirrorRequest { id, log, request } => {
                 let result = validator.mirrored_branch.ok_or(Refusal::NotFound).and_then(|branch| {
                     let mirror = MockValidator { branch, epoch: log.epoch, ..validator };
-                    self.answer_request(log.center, &mirror, request).map_err(|_| Refusal::Unavailable)
+                    self.answer_request((log.center, number), &mirror, request).map_err(|_| Refusal::Unavailable)
                 });
                 vec![ServerMessage::Response { id: *id, result }]
             }
             ClientMessage::Request { id, request } => {
-                vec![ServerMessage::Response { id: *id, result: self.answer_request(center, &validator, request) }]
+                vec![ServerMessage::Response {
+                    id: *id,
+                    result: self.answer_request((center, number), &validator, request),
+                }]
             }
         }
     }
@@ -315,7 +318,7 @@ impl World {
 
     fn answer_request(
         &mut self,
-        center: NodeId,
+        (center, number): (NodeId, u8),
         validator: &MockValidator,
         request: &Request,
     ) -> Result<Response, Refusal> {
@@ -354,7 +357,7 @@ impl World {
             }
             Request::GetStatus => {
                 let log = LogId { center, epoch: validator.epoch };
-                Response::Status(ValidatorStatus { log, ..create_status(center) })
+                Response::Status(ValidatorStatus { log, size: get_view(&log).get_size(), ..create_status(center) })
             }
             Request::GetHead { known_position, known_registry_hash } => {
                 let is_newer = validator.head.head.header.get_position() > *known_position;
@@ -413,7 +416,11 @@ impl World {
             Request::GetSubmissionSignature(location) => Response::SubmissionSignature(
                 self.submissions.get(&(*location, validator.branch)).ok_or(Refusal::Pending)?.signature,
             ),
-            Request::SignNote { .. } => unreachable!("no test of the mock asks for a note"),
+            Request::SignNote { log, size } => {
+                let checkpoint = Checkpoint::read(get_view(log), *log, *size).map_err(|_| Refusal::Pending)?;
+                let keys = create_keys(KeyOwner::Validator(*log, ValidatorId(number)));
+                Response::NoteSignature(CheckpointNote::new(FLEET.context.genesis_hash, &checkpoint).sign_text(&keys))
+            }
             Request::ReportEvidence(evidence) => {
                 self.evidence.push((center, (**evidence).clone()));
                 Response::Done

@@ -100,7 +100,7 @@ async fn find_report(
     };
     drop(catalog);
     match state.client.get_command_report(*center, id).await {
-        Err(ClientError::CommandNotFound { .. }) => Ok(None),
+        Err(error @ ClientError::CommandNotFound { .. }) if !error.is_retryable() => Ok(None),
         result => result.map(Some),
     }
 }

@@ -1,0 +1,138 @@
+//! Reads the entries that validators list. Each entry has a proof, and no list does.
+
+use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, Query};
+use crate::{Client, ClientError, ProvenEntry};
+use futures::StreamExt;
+use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, Refusal, Request};
+use orbital_protocol::{Leaf, LogId};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+const MAX_CONCURRENT_PROOF_COUNT: usize = 32;
+
+/// What several validators have listed.
+pub(crate) struct Listing {
+    /// Each listed entry that has a proof, in log order.
+    pub entries: Vec<(EntryLocation, ProvenEntry)>,
+    /// Whether an honest validator has listed a further entry, which nobody has proven.
+    pub has_unproven_entry: bool,
+    /// The last of `entries` up to which the list of an honest validator is proven without a gap.
+    proven_end: Option<EntryLocation>,
+}
+
+impl Client {
+    /// Returns up to `MAX_LOCATION_COUNT` command, delivery, outcome and governance entries from `start`, in log order and
+    /// without a gap. The result is empty only at the end of the log.
+    pub async fn list_control_entries(&self, start: EntryLocation) -> Result<Vec<(EntryLocation, Leaf)>, ClientError> {
+        let entries = self.collect_control_entries(start).await?;
+        Ok(entries.into_iter().map(|(location, proven)| (location, proven.entry.leaf)).collect())
+    }
+
+    /// Returns the entries of [`Self::list_control_entries`] with their proofs and statuses.
+    pub async fn collect_control_entries(
+        &self,
+        start: EntryLocation,
+    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
+        let log = start.log;
+        let request = Request::ListControlEntries { log, start_index: start.index, max_count: MAX_LOCATION_COUNT };
+        let is_expected = |location: &EntryLocation, leaf: &Leaf| {
+            location.log == log && *location >= start && leaf.entry.is_control()
+        };
+        let mut listing = self.collect_listing(log, &request, &is_expected, Agreement::Quorum).await?;
+        // A contested or orphaned entry may be on a single validator.
+        if listing.proven_end.is_none() && !listing.has_unproven_entry && self.get_session().may_have_branches(log) {
+            return Ok(listing.entries);
+        }
+        if listing.proven_end.is_none() && !listing.has_unproven_entry && !listing.entries.is_empty() {
+            // The entries are ground-final, so three honest validators can list them.
+            listing = self.collect_listing(log, &request, &is_expected, Agreement::OneHonest).await?;
+        }
+        match listing.proven_end {
+            Some(end) => listing.entries.retain(|(location, _)| *location <= end),
+            None if listing.has_unproven_entry || !listing.entries.is_empty() => {
+                return Err(Refusal::Unavailable.into());
+            }
+            None => {}
+        }
+        Ok(listing.entries)
+    }
+
+    /// Sends a request for locations to a quorum, and returns each entry that any of them names and that verifies and
+    /// satisfies `is_expected`. A faulty validator can neither add an entry nor hide one that was ground-final before
+    /// the call. The result can have any of the later ones.
+    pub(crate) async fn collect_entries(
+        &self,
+        log: LogId,
+        request: Request,
+        is_expected: impl Fn(&EntryLocation, &Leaf) -> bool,
+    ) -> Result<Listing, ClientError> {
+        self.collect_listing(log, &request, &is_expected, Agreement::Quorum).await
+    }
+
+    /// Only a quorum can show that there is no entry, so under another `agreement` a list without one does not count.
+    async fn collect_listing(
+        &self,
+        log: LogId,
+        request: &Request,
+        is_expected: &impl Fn(&EntryLocation, &Leaf) -> bool,
+        agreement: Agreement,
+    ) -> Result<Listing, ClientError> {
+        let entries = &Mutex::new(BTreeMap::new());
+        // Each validator proves the entries that it names, so one that names false ones delays only its own answer.
+        // Returns `location` unless it has another kind of entry.
+        let prove_entry = |channel, location| async move {
+            if entries.lock().contains_key(&location) {
+                return Ok(Some(location));
+            }
+            match self.fetch_entry(channel, location, None).await {
+                Ok(proven) if is_expected(&location, &proven.entry.leaf) => {
+                    drop(entries.lock().insert(location, proven))
+                }
+                Ok(_) => return Ok(None),
+                Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {}
+                Err(error) => return Err(error),
+            }
+            Ok(Some(location))
+        };
+        let fetch_list = |channel: Arc<Channel>| async move {
+            let mut locations = expect_response!(channel, request.clone(), Locations);
+            if locations.len() > MAX_LOCATION_COUNT as usize
+                || locations.iter().any(|location| location.log.center != log.center)
+            {
+                return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
+            }
+            // In the same order, all validators would prove the same entries at the same time.
+            locations.shuffle(&mut *self.get_session().0.random.lock());
+            let proofs = futures::stream::iter(locations).map(|location| prove_entry(channel.clone(), location));
+            let mut proofs = proofs.buffer_unordered(MAX_CONCURRENT_PROOF_COUNT);
+            let mut list = Vec::new();
+            while let Some(result) = proofs.next().await {
+                list.extend(result?);
+            }
+            list.sort_unstable();
+            match list.first() {
+                // A validator that names an entry and cannot prove its status must not count toward its absence.
+                Some(_) if entries.lock().is_empty() => Err(Refusal::Unavailable.into()),
+                None if agreement != Agreement::Quorum => Err(Refusal::Pending.into()),
+                _ => Ok(list),
+            }
+        };
+        let lists =
+            self.query_with_mirrors(Query::new(log, agreement), fetch_list, || !entries.lock().is_empty()).await?;
+        let entries = std::mem::take(&mut *entries.lock());
+        let honest_count = Agreement::OneHonest.get_answer_count(&*self.get_voters(log)?);
+        let is_proven = |location: &&EntryLocation| entries.contains_key(*location);
+        let mut ends =
+            Vec::from_iter(lists.iter().filter_map(|list| list.iter().take_while(is_proven).last().copied()));
+        ends.sort_unstable();
+        let gap_count = lists.iter().filter(|list| !list.iter().all(|location| is_proven(&location))).count();
+        Ok(Listing {
+            has_unproven_entry: gap_count >= honest_count,
+            proven_end: ends.into_iter().nth_back(honest_count - 1),
+            entries: entries.into_iter().collect(),
+        })
+    }
+}
