@@ -3,7 +3,8 @@
 //! A proof shows that an entry is in the log, but none shows that a list of entries is complete. So the log's
 //! validators are asked in turn, and a range counts as complete once more of them than can be faulty have listed it.
 //! An entry is stored as soon as one of them proves it, and is proven again under newer anchors until a final head has ruled.
-//! Every validator lists for itself, but the proofs cross the WAN once per center.
+//! Every validator lists for itself, but the proofs cross the WAN once per center. The log's mirrors stand in for a center
+//! that is retired or does not answer.
 //!
 //! The driver contract is that of [`crate::Replicator`].
 
@@ -12,7 +13,11 @@ mod peers;
 use crate::{rotation::SourceRotation, *};
 use orbital_protocol::*;
 use peers::ProofPeers;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The proofs of the entries above the anchor are renewed at most this often. Each renewal costs every validator of every
@@ -51,6 +56,7 @@ enum ExchangeStep {
 
 /// A source's page, reduced to the indexes that need a proof.
 struct Listing {
+    center: NodeId,
     key: Ed25519PublicKey,
     page: ControlPage,
     /// Whether the page was full, and had new entries.
@@ -65,8 +71,10 @@ pub struct ControlFollower {
     root_final_size: u64,
     /// The complete, root-final size at the start.
     stored_size: u64,
-    /// By validator key: the index below which every entry that the validator listed is stored.
-    listed_sizes: BTreeMap<Ed25519PublicKey, u64>,
+    /// By center and validator key: the index below which every entry that the validator listed is stored.
+    listed_sizes: BTreeMap<(NodeId, Ed25519PublicKey), u64>,
+    /// The validators of the log's center whose last request has failed.
+    failed_origins: BTreeSet<SourceId>,
     /// The entries above the final size that need no new proof now, with whether a final head has ruled on each.
     proven_indexes: BTreeMap<u64, bool>,
     /// Whether `record` has changed since the last renewal.
@@ -81,7 +89,7 @@ pub struct ControlFollower {
     /// How long the next page may wait for peers. The pages of one backlog share one timeout.
     remaining_peer_timeout: Duration,
     exchanges: BTreeMap<SourceId, Exchange>,
-    first_source_index: usize,
+    own_id: SourceId,
     rotation: SourceRotation,
     /// How many further sources are asked without a pause, because a full page with new proofs has shown a backlog.
     backlog_poll_count: usize,
@@ -114,11 +122,12 @@ impl ControlFollower {
             root_final_size: 0,
             stored_size,
             listed_sizes: BTreeMap::new(),
+            failed_origins: BTreeSet::new(),
             proven_indexes: BTreeMap::new(),
             has_outdated_proofs: false,
             earliest_renewal_at: Duration::ZERO,
             exchanges: BTreeMap::new(),
-            first_source_index: own_id.number.get_index(),
+            own_id,
             rotation: SourceRotation::new(own_id.center),
             backlog_poll_count: 0,
             poll_at: Duration::ZERO,
@@ -149,6 +158,11 @@ impl ControlFollower {
     /// Takes the answer to the source's request. `None` reports a timeout or a transport error.
     pub fn handle_reply(&mut self, now: Duration, source: SourceId, reply: Option<SourceReply>) {
         let is_answered = reply.is_some();
+        if is_answered {
+            self.failed_origins.remove(&source);
+        } else if source.center == self.get_log().center {
+            self.failed_origins.insert(source);
+        }
         let is_peer = self.peers.finish_request(source);
         let result = match (self.exchanges.remove(&source), reply) {
             (_, Some(reply)) if is_peer => self.handle_peer_proofs(now, source, reply.response),
@@ -182,17 +196,14 @@ impl ControlFollower {
 
     /// Returns `None` once the root has closed the log and every root-final control entry is stored.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let has_honest_list = self.listed_sizes.len() > self.get_fault_count();
-        let is_complete = has_honest_list && self.get_final_size() >= self.record.checkpoint.size;
+        let is_complete = self.find_honest_size().is_some() && self.get_final_size() >= self.record.checkpoint.size;
         let peer_times = self.list_peer_waits().map(|(_, _, deadline)| deadline.min(self.peers.get_poll_time()));
         (!self.record.is_tail_orphaned() || !is_complete).then(|| peer_times.fold(self.poll_at, Duration::min))
     }
 
     /// Returns the index below which every control entry is stored.
     pub fn get_complete_size(&self) -> u64 {
-        let mut sizes: Vec<_> = self.listed_sizes.values().copied().collect();
-        sizes.sort_by(|left, right| right.cmp(left));
-        self.stored_size.max(sizes.get(self.get_fault_count()).copied().unwrap_or(0))
+        self.stored_size.max(self.find_honest_size().unwrap_or(0))
     }
 
     /// Returns the index below which every control entry is stored with a root-final proof.
@@ -231,27 +242,49 @@ impl ControlFollower {
         self.record.checkpoint.log
     }
 
-    /// Returns the set that runs at the center's addresses.
-    fn get_validators(&self) -> &ValidatorSet {
-        self.head.state.registry.centers[&self.get_log().center].epochs.last().expect("a center has an epoch")
+    /// Returns the set that runs at the addresses of `center`.
+    fn get_validators(&self, center: NodeId) -> &ValidatorSet {
+        self.head.state.registry.centers[&center].epochs.last().expect("a center has an epoch")
     }
 
-    fn get_fault_count(&self) -> usize {
-        self.get_validators().members.len() - self.get_validators().get_quorum_size()
+    /// Returns the largest size that more validators of one center than can be faulty have listed.
+    fn find_honest_size(&self) -> Option<u64> {
+        let mut sizes_by_center: BTreeMap<NodeId, Vec<u64>> = BTreeMap::new();
+        for (&(center, _), &size) in &self.listed_sizes {
+            sizes_by_center.entry(center).or_default().push(size);
+        }
+        let select_size = |(center, mut sizes): (NodeId, Vec<u64>)| {
+            let validators = self.get_validators(center);
+            sizes.sort_unstable();
+            sizes.into_iter().nth_back(validators.members.len() - validators.get_quorum_size())
+        };
+        sizes_by_center.into_iter().filter_map(select_size).max()
+    }
+
+    fn list_sources(&self) -> Vec<SourceId> {
+        let registry = &self.head.state.registry;
+        let origin = self.get_log().center;
+        let mut centers = Vec::from_iter(registry.is_center_active(origin).then_some(origin));
+        if centers.is_empty() || self.failed_origins.len() >= self.get_validators(origin).get_quorum_size() {
+            centers.extend(ledger::list_assigned_mirrors(registry, origin));
+        }
+        centers.retain(|center| *center != self.own_id.center);
+        let list_validators = |center| {
+            let source_count = self.get_validators(center).members.len();
+            let indexes = (0..source_count).map(move |offset| (self.own_id.number.get_index() + offset) % source_count);
+            indexes.map(move |index| SourceId { center, number: ValidatorId::from_index(index) })
+        };
+        centers.into_iter().flat_map(list_validators).collect()
     }
 
     /// Each range needs the lists of several sources, so a turn is one page.
     fn request_indexes(&mut self, now: Duration) {
-        let center = self.get_log().center;
-        let source_count = self.get_validators().members.len();
-        let indexes = (0..source_count).map(|offset| (self.first_source_index + offset) % source_count);
-        let mut sources: Vec<_> =
-            indexes.map(|index| SourceId { center, number: ValidatorId::from_index(index) }).collect();
+        let mut sources = self.list_sources();
         sources.iter().for_each(|source| self.rotation.add_source(*source));
         sources.retain(|source| !self.exchanges.contains_key(source));
         let Some(source) = self.rotation.select_source(now, &sources) else { return };
         let late_count = self.exchanges.len() - self.list_peer_waits().count() + 1;
-        let turn_end = now + self.rotation.compute_page_timeout(center, late_count);
+        let turn_end = now + self.rotation.compute_page_timeout(source.center, late_count);
         self.rotation.start_request(now, source);
         self.rotation.end_turn(source);
         // The second half of the turn is for the proofs.
@@ -285,7 +318,7 @@ impl ControlFollower {
                     self.remaining_peer_timeout = self.peers.get_timeout();
                 }
                 let hedge_at = if is_page_full { turn_end } else { Duration::ZERO };
-                let listing = Listing { key, page, shows_backlog };
+                let listing = Listing { center: source.center, key, page, shows_backlog };
                 if listing.page.indexes.is_empty() || self.remaining_peer_timeout.is_zero() {
                     self.request_missing_proofs(source, record, listing, hedge_at);
                 } else {
@@ -327,10 +360,10 @@ impl ControlFollower {
     fn finish_exchange(&mut self, record: &EpochRecord, listing: &Listing) {
         let end_index = listing.page.end_index;
         let listed_size = if *record == self.record { end_index } else { end_index.min(record.checkpoint.size) };
-        let known_size = self.listed_sizes.entry(listing.key).or_default();
+        let known_size = self.listed_sizes.entry((listing.center, listing.key)).or_default();
         *known_size = listed_size.max(*known_size);
         if listing.shows_backlog {
-            self.backlog_poll_count = 2 * self.get_validators().members.len();
+            self.backlog_poll_count = 2 * self.get_validators(listing.center).members.len();
         }
     }
 

@@ -19,14 +19,15 @@ struct ControlNetwork {
     alter_response: fn(&mut LogResponse),
     /// Added to the round trip of those validators.
     faulty_delay: Duration,
+    is_origin_down: bool,
     replies: Vec<(Duration, SourceId, SourceReply)>,
 }
 
 impl ControlNetwork {
     fn new(alter_response: fn(&mut LogResponse)) -> Self {
-        let fleet = TestFleet::create_stand_in(&FleetSpec { finality: FinalityMode::Witness, ..FleetSpec::new(4, 2) });
+        let fleet = TestFleet::create_stand_in(&FleetSpec { finality: FinalityMode::Witness, ..FleetSpec::new(4, 4) });
         let head = Arc::new(fleet.genesis.create_snapshot());
-        let own_id = SourceId { center: NodeId(1002), number: ValidatorId(1) };
+        let own_id = SourceId { center: NodeId(1004), number: ValidatorId(1) };
         let follower = ControlFollower::new(fleet.create_verifier(), head.clone(), LOG, 0, own_id);
         let (log, now, statuses, faulty_delay, replies) = Default::default();
         Self {
@@ -39,6 +40,7 @@ impl ControlNetwork {
             statuses,
             alter_response,
             faulty_delay,
+            is_origin_down: false,
             replies,
         }
     }
@@ -90,7 +92,12 @@ impl ControlNetwork {
             );
             self.now += Duration::from_millis(100);
             for (source, request) in effects.requests {
-                let key = self.fleet.create_signer(KeyOwner::Validator(LOG, source.number)).get_ed25519_key();
+                if self.is_origin_down && source.center == LOG.center {
+                    self.follower.handle_reply(self.now, source, None);
+                    continue;
+                }
+                let owner = KeyOwner::Validator(LogId { center: source.center, epoch: 0 }, source.number);
+                let key = self.fleet.create_signer(owner).get_ed25519_key();
                 let mut response = self.answer_request(request);
                 let mut arrival_time = self.now;
                 if source.number.0 <= 2 {
@@ -141,6 +148,28 @@ fn store_every_control_entry_and_its_root_proof_despite_two_faulty_sources() {
             (network.count_entries(EntryStatus::GroundFinal), network.follower.get_complete_size()),
             (10, 2_100)
         );
+    }
+}
+
+#[test]
+fn copy_from_the_mirrors_of_a_dead_or_retired_center_despite_two_faulty_validators_at_each() {
+    for is_retired in [false, true] {
+        let mut network = ControlNetwork::new(|response| {
+            *response = LogResponse::ControlIndexes(ControlPage { indexes: Vec::new(), end_index: u64::MAX })
+        });
+        network.append_commands(200);
+        let fleet = &network.fleet;
+        let mut head = fleet.finalize_log(&network.head, &network.log, LOG);
+        if is_retired {
+            let actions = head.state.registry.create_retirement_actions(&*fleet.context.scheme, LOG.center).unwrap();
+            let operation = fleet.sign_governance(0, actions);
+            head = fleet.finalize_block(&head, |state| state.apply_governance(&fleet.context, &operation).unwrap());
+        }
+        network.head = Arc::new(head);
+        network.follower.handle_head(network.head.clone());
+        network.is_origin_down = true;
+        network.run_for(Duration::from_secs(60));
+        assert_eq!((network.count_entries(EntryStatus::RootFinal), network.follower.get_final_size()), (200, 2_000));
     }
 }
 
