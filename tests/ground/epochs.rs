@@ -4,7 +4,7 @@ use super::{
     audit::{audit_source, get_data_path},
     center::*,
     load::*,
-    maintenance::commit_records,
+    maintenance::{commit_records, read_log_records, read_stored_records},
 };
 use orbital_client::{ClientError, EntryLocation, Refusal};
 use orbital_cluster::ProcessId;
@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 pub struct TestGateway {
     pub heads: watch::Sender<RootSnapshot>,
     witnessed_anchors: watch::Sender<Vec<RootAnchor>>,
+    pub addresses: watch::Sender<Vec<(NodeId, ValidatorId, std::net::SocketAddr)>>,
     anchors: mpsc::UnboundedReceiver<Anchor>,
     pub evidence: mpsc::UnboundedReceiver<Box<ForkEvidence>>,
     task: tokio::task::JoinHandle<()>,
@@ -28,6 +29,7 @@ impl TestGateway {
         let listener = bind_listener(center.cluster.get_address(ProcessId::Gateway(CENTER)).unwrap()).unwrap();
         let (heads, head_receiver) = watch::channel(center.head.clone());
         let (witnessed_anchors, witnessed_receiver) = watch::channel(Vec::new());
+        let (addresses, address_receiver) = watch::channel(Vec::new());
         let (anchor_sender, anchors) = mpsc::unbounded_channel();
         let (evidence_sender, evidence) = mpsc::unbounded_channel();
         let serve_validator = move |Connection { mut reader, mut writer, .. }, ()| {
@@ -35,6 +37,7 @@ impl TestGateway {
             let anchor_sender = anchor_sender.clone();
             let evidence_sender = evidence_sender.clone();
             let mut witnessed_anchors = witnessed_receiver.clone();
+            let mut addresses = address_receiver.clone();
             heads.mark_changed();
             async move {
                 loop {
@@ -45,6 +48,10 @@ impl TestGateway {
                         }
                         Ok(()) = witnessed_anchors.changed() => {
                             let message = FromGateway::Witnessed(witnessed_anchors.borrow_and_update().clone());
+                            let _closed = writer.write_message(&message).await;
+                        }
+                        Ok(()) = addresses.changed() => {
+                            let message = FromGateway::ValidatorAddresses(addresses.borrow_and_update().clone());
                             let _closed = writer.write_message(&message).await;
                         }
                         message = reader.read_message() => match message {
@@ -60,6 +67,7 @@ impl TestGateway {
         Self {
             heads,
             witnessed_anchors,
+            addresses,
             anchors,
             evidence,
             task: tokio::spawn(endpoint.serve_connections(listener, |_, _| Ok(()), serve_validator)),
@@ -328,4 +336,42 @@ async fn vote_on_an_empty_disk_only_with_the_closed_epoch_or_without_a_quorum() 
     assert!(!center.get_status(7).await.has_incomplete_epoch());
     let request = orbital_net::ledger::Request::ReadEntries { log: LOG, start_index: 300, max_count: 1, wait_ms: 0 };
     center.connect_client(FleetSpec::AUDITOR, 7).await.send_request(request).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    commit_records(&center, 3, 100).await;
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+
+    // The new validator reaches no peer.
+    let mut ports = orbital_cluster::PortReservation::default();
+    let mut config = center.read_config(1);
+    config.listen.set_port(ports.allocate_port().unwrap());
+    config.validators.iter_mut().for_each(|peer| peer.address.set_port(ports.allocate_port().unwrap()));
+    let directory = center.cluster.get_directory().join("new-validator");
+    std::fs::create_dir(&directory).unwrap();
+    config.node.key = directory.join("secret.key");
+    config.node.data_directory = directory.join("data");
+    let seed = center.fleet.fleet.derive_seed(KeyOwner::Validator(next_log, ValidatorId(1)));
+    orbital_config::write_key_file(&config.node.key, &seed).unwrap();
+    gateway.addresses.send_replace(vec![(CENTER, ValidatorId(1), config.listen)]);
+    let log_path = orbital_validator::get_log_directory(&config.node.data_directory, LOG);
+    let data = orbital_storage::Directory::open(&config.node.data_directory).unwrap();
+    let (stop_signal, stopped) = tokio::sync::oneshot::channel::<()>();
+    let thread = std::thread::spawn(move || {
+        orbital_validator::run_validator_until(config, data, async { stopped.await.or(Ok(())) })
+    });
+    wait_until("the new validator has stored the closed epoch", async || {
+        read_log_records(&log_path)
+            .is_some_and(|records| records.len() == 4 && Some(records) == read_stored_records(&center, 2))
+    })
+    .await;
+    drop(stop_signal);
+    thread.join().unwrap().unwrap();
 }

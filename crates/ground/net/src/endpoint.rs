@@ -43,6 +43,8 @@ pub enum Service {
     GatewayClient,
     /// Client to validator, while the revocation of the client's key is pending: only the results of its submissions.
     Receipts,
+    /// Replaced validator to a successor at another address. It carries [`Self::CatchUp`] in reverse: the listener requests.
+    ReverseCatchUp,
 }
 
 impl Service {
@@ -50,7 +52,12 @@ impl Service {
     pub fn get_max_request_bytes(self) -> usize {
         match self {
             Self::Ledger | Self::Receipts => 2 * orbital_protocol::MAX_SUBMISSION_BYTES,
-            Self::Consensus | Self::CatchUp | Self::Anchoring | Self::Wan | Self::GatewayClient => MAX_FRAME_BYTES,
+            Self::Consensus
+            | Self::CatchUp
+            | Self::ReverseCatchUp
+            | Self::Anchoring
+            | Self::Wan
+            | Self::GatewayClient => MAX_FRAME_BYTES,
         }
     }
 }

@@ -17,9 +17,17 @@ pub struct SourceId {
     pub number: ValidatorId,
 }
 
+impl SourceId {
+    /// The `center` of the replaced validators of the own center that run at other addresses than their successors.
+    pub const PREDECESSOR_CENTER: NodeId = NodeId(0);
+}
+
 impl fmt::Display for SourceId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "validator-{}-{}", self.center, self.number)
+        match self.center {
+            Self::PREDECESSOR_CENTER => write!(formatter, "replaced-validator-{}", self.number),
+            center => write!(formatter, "validator-{center}-{}", self.number),
+        }
     }
 }
 

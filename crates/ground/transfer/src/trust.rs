@@ -54,7 +54,10 @@ impl CopyTally {
         let is_superseded = registry.get_current_log(log.center) != Some(log) || registry.is_center_retired(log.center);
         let centers = registry.centers.values().filter(|center| is_superseded || !center.is_retired());
         let newest_sets = centers.filter_map(|center| center.epochs.last());
-        Ok(match (newest_sets.chain(registry.get_validators(log)).any(has_honest_sender), is_signed) {
+        // So can any later set of the log's own center, once that has moved to other machines.
+        let own_sets =
+            registry.centers.get(&log.center).into_iter().flat_map(|center| &center.epochs).skip(log.epoch as usize);
+        Ok(match (newest_sets.chain(own_sets).any(has_honest_sender), is_signed) {
             (true, _) => CopyVerdict::Confirmed,
             (false, true) => CopyVerdict::Signed,
             (false, false) => CopyVerdict::Unconfirmed,

@@ -135,6 +135,12 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         get_copy(&mut self.epochs, end.log).transfer.push_input(Origin::Local, TransferInput::Damage { start, end });
     }
 
+    /// Reports that a replaced validator, whose last log is `last_log`, can be asked as [`SourceId::PREDECESSOR_CENTER`].
+    pub fn handle_predecessor(&mut self, last_log: LogId) {
+        let logs = LogId { epoch: 0, ..last_log }..=last_log;
+        self.epochs.range_mut(logs).for_each(|(_, epoch)| epoch.add_predecessors());
+    }
+
     /// `None` reports a timeout or a transport error.
     pub fn handle_source_reply(&mut self, log: LogId, kind: CopyKind, source: SourceId, reply: Option<SourceReply>) {
         match kind {

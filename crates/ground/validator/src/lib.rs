@@ -139,6 +139,7 @@ async fn serve_center(node: &Arc<Node>, listener: tokio::net::TcpListener) -> an
             }
         }
     }
+    tokio::spawn(transfer::offer_logs(node.clone()));
     Ok(tokio::spawn(listener::accept_connections(node.clone(), listener)).await?)
 }
 

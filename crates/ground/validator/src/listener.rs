@@ -2,7 +2,7 @@
 
 use crate::{clients, driver, node::Node, transfer};
 use orbital_net::{Connection, Endpoint, PeerKey, Service};
-use orbital_protocol::PrincipalId;
+use orbital_protocol::{LogId, PrincipalId, ValidatorId};
 use std::sync::Arc;
 use tokio::net::TcpListener;
 
@@ -10,6 +10,8 @@ enum Caller {
     Client(PrincipalId),
     /// A member of a validator set. Its first message names the epoch.
     Validator,
+    /// A replaced validator of the center, with its last log and its number there.
+    Predecessor(LogId, ValidatorId),
 }
 
 pub(crate) async fn accept_connections(node: Arc<Node>, listener: TcpListener) {
@@ -36,6 +38,11 @@ fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Calle
             let is_member = view.identify_validator(center, key).is_some();
             is_member.then_some(Caller::Validator).ok_or(format!("key {key} is not a validator of center {center}"))
         }
+        Service::ReverseCatchUp => {
+            let caller =
+                transfer::identify_predecessor(node, key).map(|(log, number)| Caller::Predecessor(log, number));
+            caller.ok_or(format!("key {key} is not a replaced validator of center {center}"))
+        }
         _ => Err(format!("a validator does not offer the service {service:?}")),
     }
 }
@@ -48,6 +55,9 @@ async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Calle
             transfer::serve_peer(node, connection).await
         }
         (Ok(connection), Caller::Validator) => driver::accept_peer(&node, connection).await,
+        (Ok(connection), Caller::Predecessor(last_log, number)) => {
+            return transfer::accept_predecessor(&node, last_log, number, connection);
+        }
         (Err(error), _) => Err(error),
     };
     if let Err(error) = result {

@@ -9,7 +9,7 @@ use crate::{
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
     spill::create_spill_storage,
-    transfer::AddressBook,
+    transfer::{AddressBook, Predecessors},
 };
 use anyhow::Context;
 use orbital_config::{GatewayAddress, MissionClock, ValidatorConfig};
@@ -68,6 +68,7 @@ pub(crate) struct Node {
     /// Replaces `config.gateways`, since it follows the file.
     pub gateway_addresses: watch::Sender<Vec<GatewayAddress>>,
     pub addresses: AddressBook,
+    pub predecessors: Predecessors,
     /// Where root-final records are copied, if anywhere.
     pub archive: Option<Archive>,
     pub scrub_error_count: AtomicU64,
@@ -118,6 +119,7 @@ impl Node {
             epochs: RwLock::default(),
             gateways: Gateways::default(),
             addresses: AddressBook::default(),
+            predecessors: Predecessors::default(),
             stop_signal: CancellationToken::new(),
             failure: Mutex::default(),
             failure_signal: Notify::new(),

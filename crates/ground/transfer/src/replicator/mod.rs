@@ -167,7 +167,7 @@ impl Replicator {
         for source in sources {
             if self.config.is_member
                 && source.center != self.config.own_center
-                && !registry.is_center_retired(source.center)
+                && registry.is_center_active(source.center)
             {
                 self.mirrors.add_source(source, mirror_centers.contains(&source.center));
             }

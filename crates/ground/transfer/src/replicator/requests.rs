@@ -207,17 +207,21 @@ impl Replicator {
 
     /// Returns whether a quorum of every center that could hold a copy, this validator included, has stated that it lacks
     /// a tree of `size` entries. Validators that are only unreachable may still have the original signatures, except
-    /// those of a retired center, which may be gone for good.
+    /// those of a retired center and replaced ones, which may be gone for good.
     fn is_missing_at_quorum(&self, size: u64) -> bool {
         let own_center = self.config.own_center;
         self.sources.list.iter().map(|source| source.id.center).chain([own_center]).all(|center| {
-            let is_retired = self.head.state.registry.is_center_retired(center);
+            let is_retired = !self.head.state.registry.is_center_active(center);
             let lacks_tree = |source: &&Source| {
                 let has_answered = source.summary.is_some() || (is_retired && source.has_failed());
                 source.id.center == center && has_answered && source.get_size() < size
             };
             let lacking_count = usize::from(center == own_center) + self.sources.list.iter().filter(lacks_tree).count();
-            let validators = self.head.state.registry.centers.get(&center).and_then(|center| center.epochs.last());
+            let registry = &self.head.state.registry;
+            let validators = match center {
+                SourceId::PREDECESSOR_CENTER => registry.get_validators(self.config.log),
+                _ => registry.centers.get(&center).and_then(|center| center.epochs.last()),
+            };
             validators.is_some_and(|set| lacking_count >= set.get_quorum_size())
         })
     }

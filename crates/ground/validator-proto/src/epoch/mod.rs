@@ -53,6 +53,7 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     mirror_survey: SurveyPhase,
     survey_result: SurveyResult,
     has_caught_up_with_peers: bool,
+    has_predecessors: bool,
     /// The last one that the finality stage was given.
     anchor_limit: AnchorLimit,
     due_anchor_size: u64,
@@ -112,6 +113,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             mirror_survey: SurveyPhase::NotStarted,
             survey_result: SurveyResult::default(),
             has_caught_up_with_peers: false,
+            has_predecessors: false,
             anchor_limit: AnchorLimit::Suspended,
             due_anchor_size: 0,
             durable_size: size,
@@ -349,6 +351,13 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         view.has_whole_tail = output.has_whole_tail;
         view.lag = output.lag;
         view.mirror_progress = output.mirror_progress;
+    }
+
+    pub fn add_predecessors(&mut self) {
+        if !self.has_predecessors {
+            self.has_predecessors = true;
+            self.transfer.push_input(Origin::Local, TransferInput::AddPredecessors);
+        }
     }
 
     /// Returns whether this is a log of the own center that is fetched outside consensus, and the peers may hold more of it.

@@ -21,6 +21,8 @@ pub(crate) enum TransferInput<Log> {
     Writer(Log),
     Reply(SourceId, Option<SourceReply>),
     StartMirrorSurvey,
+    /// The replaced validators offer the log from other addresses.
+    AddPredecessors,
     /// Fetch the records that extend `start` to `end`. It replaces an unfinished repair.
     Damage {
         start: CompactRange,
@@ -115,10 +117,7 @@ impl<Log: EpochLog> TransferStage<Log> {
             config.peers.iter().map(|&number| SourceId { center: config.center, number }).collect();
         for (&center, keys) in &registry.centers {
             if registry.parameters.has_wan && center != config.center {
-                let validator_count = keys.epochs.last().map_or(0, |validators| validators.members.len());
-                sources.extend(
-                    (0..validator_count).map(|index| SourceId { center, number: ValidatorId::from_index(index) }),
-                );
+                sources.extend(list_validators(center, keys.epochs.last()));
             }
         }
         sources
@@ -263,6 +262,10 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             match input {
                 TransferInput::Writer(writer) => self.writer = Some(writer),
                 TransferInput::Reply(source, reply) => self.machine.handle_reply(now, &self.reader, source, reply),
+                TransferInput::AddPredecessors => {
+                    let validators = epoch.get_head().state.registry.get_validators(epoch.log);
+                    self.machine.handle_sources(list_validators(SourceId::PREDECESSOR_CENTER, validators));
+                }
                 TransferInput::StartMirrorSurvey => self.machine.start_mirror_survey(now),
                 TransferInput::Damage { start, end } => self.machine.handle_damage(now, start, end),
             }
@@ -294,6 +297,14 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             deadline: self.machine.get_deadline().map(|deadline| self.started_at + deadline),
         }
     }
+}
+
+fn list_validators(
+    center: NodeId,
+    validators: Option<&Hashed<ValidatorSet>>,
+) -> impl Iterator<Item = SourceId> + use<> {
+    let validator_count = validators.map_or(0, |validators| validators.members.len());
+    (0..validator_count).map(move |index| SourceId { center, number: ValidatorId::from_index(index) })
 }
 
 pub(crate) fn log_source_fault(log: LogId, source: SourceId, fault: &SourceFault) {

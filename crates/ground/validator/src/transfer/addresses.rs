@@ -23,6 +23,16 @@ impl AddressBook {
         self.0.send_modify(|announced| drop(announced.insert(gateway, addresses)));
     }
 
+    /// Lists the addresses that this center's gateway announces for the center's validators, and that `config` lacks.
+    pub fn list_new_peer_addresses(&self, config: &ValidatorConfig) -> Vec<SocketAddr> {
+        let announced = self.0.borrow();
+        let peers = announced.get(&config.center).into_iter().flatten().filter(|(id, _)| id.center == config.center);
+        let is_configured = |address: &SocketAddr| {
+            *address == config.listen || config.validators.iter().any(|peer| peer.address == *address)
+        };
+        peers.map(|(_, address)| *address).filter(|address| !is_configured(address)).take(MAX_VALIDATOR_COUNT).collect()
+    }
+
     /// Returns the configured address of `source`. Without one, it returns those that this center's gateway and the
     /// source's gateway announce, so that neither gateway alone can cut off the source.
     pub async fn list_addresses(&self, config: &ValidatorConfig, source: SourceId) -> Vec<SocketAddr> {

@@ -111,6 +111,9 @@ impl SourceLinks {
         source: SourceId,
         preferred_key: Option<PeerKey>,
     ) -> anyhow::Result<Connection> {
+        if source.center == SourceId::PREDECESSOR_CENTER {
+            return node.predecessors.take_connection(source.number).await;
+        }
         let mut error = anyhow!("no address is configured, and no gateway has announced one");
         for address in node.addresses.list_addresses(&node.config, source).await {
             error = match node.get_identity().endpoint.connect_address(address, preferred_key, Service::CatchUp).await {

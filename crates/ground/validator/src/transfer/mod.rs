@@ -2,8 +2,10 @@
 
 mod addresses;
 mod links;
+mod predecessors;
 mod server;
 
 pub(crate) use addresses::AddressBook;
 pub(crate) use links::SourceLinks;
+pub(crate) use predecessors::{Predecessors, accept_predecessor, identify_predecessor, offer_logs};
 pub(crate) use server::serve_peer;
