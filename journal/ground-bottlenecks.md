@@ -93,8 +93,8 @@ the final series' warm-up gave 1,404 in `saturation`.
 - **The release profile's overflow checks slow the curve arithmetic.** The difference was within the noise.
 - **Messages per block dominate, since `nominal` takes a whole core.** Under load they share system calls, and larger blocks gained little.
 
-## Open: an unloaded latency near the target
+## An unloaded latency near the target
 
-A window learns the unloaded latency only at its minimum size. If that latency is just below the target, the window settles slightly above the minimum instead. On virtual
+[bug-send-window](bug-send-window.md) has the later fix. A window learns the unloaded latency only at its minimum size. If that latency is just below the target, the window settles slightly above the minimum instead. On virtual
 time, with 1,000 submissions of 10 kB offered per second, one-way delays up to 4 ms and from 6.5 ms commit at least 988. A delay of 5 ms commits 255, and one of 6 ms 903; before this round, 336 and 100.
 Adding to the window only while it is on time changed nothing in the one variant tried. Taking the first commit's latency as unloaded was not built: after a start under load, it would keep a queue on a slow link for good.

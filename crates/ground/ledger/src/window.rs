@@ -22,6 +22,9 @@ const INCREASE_WEIGHT: usize = 4 << 10;
 const MIN_FAIR_SHARE: f64 = 0.8;
 /// The leader's own submissions need one message less. With the same target it would fill the link that every proposal takes.
 const LEADER_TARGET_FACTOR: f64 = 0.75;
+/// A latency beyond this multiple of the target shrinks the window to its minimum, where it is measured again. The bound
+/// keeps one late commit, such as the first after a view change, from raising the target further.
+const MAX_EMPTY_LATENCY_FACTOR: f64 = 4.0 / 3.0;
 /// A window leaves in this many bursts, each of which shares one message and one signature batch.
 const BURST_COUNT: usize = 6;
 /// Pacing is this much faster than one window per latency, so that the window stays the limit.
@@ -57,8 +60,10 @@ pub(crate) struct SendWindow {
     next_release_at: Duration,
     /// The mean of the last round.
     latency: Duration,
-    /// The latency that remained at the smallest window, and so is not caused by this validator.
+    /// The latency that remained at the smallest or an empty window, and so is not caused by this validator.
     base_latency: Duration,
+    /// The time of the newest release into an empty window, and the weight of all blocks since, until its first commit.
+    empty_release: Option<(Duration, usize)>,
     round: Round,
 }
 
@@ -76,6 +81,7 @@ impl SendWindow {
             next_release_at: Duration::ZERO,
             latency: target_latency / 16,
             base_latency: Duration::ZERO,
+            empty_release: None,
             round: Round::default(),
         }
     }
@@ -100,6 +106,9 @@ impl SendWindow {
     }
 
     pub fn record_release(&mut self, now: Duration, weight: usize) {
+        if self.weight == 0 {
+            self.empty_release = Some((now, 0));
+        }
         if self.weight >= self.max_weight {
             self.weight = 0;
             self.counted_since = now;
@@ -127,12 +136,20 @@ impl SendWindow {
     pub fn record_block(&mut self, weight: usize, origins: ValidatorMask) {
         self.round.committed_weight = self.round.committed_weight.saturating_add(weight);
         self.round.origins.insert_validators(origins);
+        if let Some((_, committed_weight)) = &mut self.empty_release {
+            *committed_weight = committed_weight.saturating_add(weight);
+        }
     }
 
     pub fn record_latency(&mut self, now: Duration, released_at: Duration) {
         self.round.latency_sum += now - released_at;
         self.round.sample_count += 1;
         self.expiry_count = 0;
+        // Behind a greater weight, the submission may have waited in the other validators' queue.
+        if let Some((_, ..=INITIAL_WEIGHT)) = self.empty_release.take_if(|(time, _)| *time == released_at) {
+            let max_latency = self.min_target.mul_f64(MAX_EMPTY_LATENCY_FACTOR);
+            self.base_latency = self.base_latency.max(max_latency.min(now - released_at));
+        }
         if released_at < self.round.started_at {
             return;
         }

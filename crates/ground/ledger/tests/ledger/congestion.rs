@@ -169,3 +169,15 @@ fn keep_leader_beside_two_slow_followers() {
     load.run_load(4_000, &VALIDATORS, 1_000, 10);
     assert_eq!(load.get_view(), 1);
 }
+
+#[test]
+fn open_window_although_unloaded_latency_is_near_target_latency() {
+    for delay_us in (4_000..=6_500).step_by(500) {
+        let mut load = Load::new(0);
+        load.network.links.iter_mut().for_each(|link| link.extra_delay = Duration::from_micros(delay_us));
+        load.run_load(2_000, &VALIDATORS[2..3], 10_000, 1);
+        load.run_load(1_000, &VALIDATORS[2..3], 10_000, 1);
+        let commit_count = load.latencies[&CLIENTS[0]].len();
+        assert!(commit_count > 900, "commit_count is {commit_count} at delay_us {delay_us}");
+    }
+}
