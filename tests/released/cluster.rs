@@ -66,6 +66,11 @@ fn continue_cluster_of_version_2_without_loss_or_repeat() {
     continue_cluster(2);
 }
 
+#[test]
+fn continue_cluster_of_version_3_without_loss_or_repeat() {
+    continue_cluster(3);
+}
+
 fn continue_cluster(version: u8) {
     let data = ReleasedData::unpack_archive(version);
     assign_free_ports(&data);
@@ -105,9 +110,13 @@ fn continue_cluster(version: u8) {
     let issued = data.run_json("command issue --satellite 4 --apid 16 --data 09 --as operator-2 --timeout 120s");
     std::fs::write(data.get_path("commands/new"), issued["id"].as_str().unwrap()).unwrap();
 
-    // No counter proves these disks current.
+    // Only version 3 has counters that prove its disks current.
     // An order of version 1 has no time of issue, and counts from its approval.
-    let held_names: &[&str] = if version == 1 { &["timed-load"] } else { &["timed-load", "unapproved"] };
+    let held_names: &[&str] = match version {
+        1 => &["timed-load"],
+        2 => &["timed-load", "unapproved"],
+        _ => &[],
+    };
     for name in held_names {
         wait_for_stage(name, "held");
         for operator in ["operator-1", "operator-2"] {

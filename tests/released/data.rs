@@ -6,7 +6,7 @@ use std::process::Command;
 use tempfile::TempDir;
 
 pub const CURRENT_BINARY: &str = env!("CARGO_BIN_EXE_orbital");
-pub const FORMAT_VERSIONS: [u8; 2] = [1, 2];
+pub const FORMAT_VERSIONS: [u8; 3] = [1, 2, 3];
 
 pub fn get_released_binary() -> String {
     let path = std::env::var("ORBITAL_RELEASED_BINARY").expect("ORBITAL_RELEASED_BINARY names the binary of 10e8ad4");
