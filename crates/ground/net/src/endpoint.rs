@@ -1,6 +1,7 @@
 //! Dialing and accepting connections, and the handshake inside TLS.
 
 use crate::frame::{BufferedSocket, prepare_socket};
+use crate::handshakes::PendingHandshakes;
 use crate::{FrameReader, FrameWriter, MAX_FRAME_BYTES, NetError, PeerKey, decode_message, tls};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Hash, SecretKeys};
@@ -12,7 +13,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -20,8 +20,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 pub const WIRE_VERSION: u16 = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
-/// Further connections wait in the listen backlog.
-const MAX_PENDING_HANDSHAKES: usize = 512;
 const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -194,9 +192,9 @@ impl Endpoint {
         HandlerFuture: Future<Output = ()> + Send + 'static,
     {
         let server = Arc::new((self, authorize_peer, handle_connection));
-        let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+        let mut handshakes = PendingHandshakes::default();
         let mut tasks = JoinSet::new();
-        while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+        loop {
             while tasks.try_join_next().is_some() {}
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -206,11 +204,17 @@ impl Endpoint {
                     continue;
                 }
             };
+            let Some(slot) = handshakes.acquire_slot(std::time::Instant::now(), address.ip()) else {
+                tracing::debug!(%address, "closed a connection, because every handshake slot is taken");
+                continue;
+            };
             let server = server.clone();
             tasks.spawn(async move {
                 let (endpoint, authorize_peer, handle_connection) = &*server;
-                let accepted = endpoint.accept_peer(socket, authorize_peer).await;
-                drop(permit);
+                let accepted = tokio::select! {
+                    accepted = endpoint.accept_peer(socket, authorize_peer) => accepted,
+                    _evicted = slot => return,
+                };
                 match accepted {
                     Ok((connection, role)) => handle_connection(connection, role).await,
                     Err(error) => tracing::debug!(%address, %error, "handshake failed"),

@@ -19,6 +19,7 @@ mod budget;
 mod endpoint;
 mod error;
 mod frame;
+mod handshakes;
 mod head_probe;
 mod peer;
 mod queue;

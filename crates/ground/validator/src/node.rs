@@ -9,7 +9,7 @@ use crate::{
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
     spill::create_spill_storage,
-    transfer::{AddressBook, Predecessors},
+    transfer::{AddressBook, PeerLimits, Predecessors},
 };
 use anyhow::Context;
 use orbital_config::{GatewayAddress, MissionClock, ValidatorConfig};
@@ -64,6 +64,7 @@ pub(crate) struct Node {
     pub epochs: RwLock<BTreeMap<LogId, Arc<Epoch>>>,
     pub operations: KnownOperations,
     pub client_limits: ClientLimits,
+    pub peer_limits: PeerLimits,
     pub gateways: Gateways,
     /// Replaces `config.gateways`, since it follows the file.
     pub gateway_addresses: watch::Sender<Vec<GatewayAddress>>,
@@ -100,6 +101,7 @@ impl Node {
             archive: config.archive.as_ref().map(|archive| Archive::open(archive, &directory)).transpose()?,
             operations: KnownOperations::open(&directory)?,
             client_limits: ClientLimits::new(),
+            peer_limits: PeerLimits::default(),
             scrub_error_count: AtomicU64::new(0),
             client_registry: watch::Sender::new(head.state.registry.clone()),
             gateway_addresses: watch::Sender::new(config.gateways.clone()),

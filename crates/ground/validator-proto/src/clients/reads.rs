@@ -144,7 +144,19 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
 
     /// An epoch that is still being fetched delays the answer, unless a later one holds the command itself.
     fn find_command(&mut self, command: CommandId) -> Plan {
-        self.require_complete_log(self.view.get_newest_epoch())?;
+        let newest_epoch = self.view.get_newest_epoch();
+        // A full disk can keep a later epoch from opening.
+        if self
+            .view
+            .snapshot
+            .state
+            .chain
+            .logs
+            .contains_key(&LogId { epoch: newest_epoch.log.epoch + 1, ..newest_epoch.log })
+        {
+            return Err(Refusal::NotReady.into());
+        }
+        self.require_complete_log(newest_epoch)?;
         let query = IndexQuery::Command(command);
         let mut has_command = false;
         for epoch in self.view.list_epochs().rev() {

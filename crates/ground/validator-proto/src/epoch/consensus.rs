@@ -20,6 +20,8 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Without more frequent heartbeats, a validator that may not sign asks its peers for theirs at this interval.
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETIRED_PROCESS_COUNT: usize = 8;
+/// An older process with a peer's key is accepted again once the newer one has been disconnected for this long.
+const NEWER_PROCESS_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct PeerLink {
     received_at: Duration,
@@ -31,6 +33,7 @@ struct PeerState {
     link: Option<PeerLink>,
     /// The processes that have dialed with the peer's key, the current one last.
     process_ids: VecDeque<u64>,
+    disconnected_at: Duration,
     has_reported_newer_process: bool,
 }
 
@@ -144,11 +147,14 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         process_id: Option<u64>,
         effects: &mut Effects<Log, ReplyAddress>,
     ) -> Result<(), InputRejection> {
-        let PeerState { link, process_ids, .. } = &mut self.peers[peer.get_index()];
+        let PeerState { link, process_ids, disconnected_at, .. } = &mut self.peers[peer.get_index()];
         if let Some(process_id) = process_id.filter(|process_id| process_ids.back() != Some(process_id)) {
-            if process_ids.contains(&process_id) {
+            let has_newer_process =
+                link.is_some() || self.clocks.monotonic_time < *disconnected_at + NEWER_PROCESS_TIMEOUT;
+            if has_newer_process && process_ids.contains(&process_id) {
                 return Err(InputRejection::SupersededProcess);
             }
+            process_ids.retain(|known_id| *known_id != process_id);
             process_ids.push_back(process_id);
             process_ids.drain(..process_ids.len().saturating_sub(MAX_RETIRED_PROCESS_COUNT));
         }
@@ -160,6 +166,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
 
     pub fn disconnect_peer(&mut self, peer: ValidatorId) {
         self.peers[peer.get_index()].link = None;
+        self.peers[peer.get_index()].disconnected_at = self.clocks.monotonic_time;
         self.ledger.set_peer_connected(peer, false);
     }
 
@@ -171,7 +178,9 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
 
     /// Stops the validator once more peers than can be faulty have seen a newer process with its key.
     pub fn handle_superseded(&mut self, peer: ValidatorId, effects: &mut Effects<Log, ReplyAddress>) {
-        self.peers[peer.get_index()].has_reported_newer_process = true;
+        if !std::mem::replace(&mut self.peers[peer.get_index()].has_reported_newer_process, true) {
+            tracing::warn!(log = %self.log, %peer, "a peer is connected to a newer process with this validator's key");
+        }
         let report_count = self.peers.iter().filter(|peer| peer.has_reported_newer_process).count();
         if report_count > self.peers.len() - compute_quorum_size(self.peers.len()) {
             effects.failure = Some(NodeFailure::Superseded);
@@ -185,6 +194,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         heartbeat: Heartbeat,
         effects: &mut Effects<Log, ReplyAddress>,
     ) {
+        self.peers[peer.get_index()].has_reported_newer_process = false;
         let link = self.peers[peer.get_index()].link.as_mut().expect("record_message found the connection");
         let previous = link.newest_heartbeat.replace(heartbeat);
         self.lease.record_heartbeat(self.clocks.lease_time, peer, heartbeat);

@@ -8,13 +8,14 @@ use super::{
 };
 use crate::{
     clients::ReplyAddress,
-    epoch::{Epoch, StoredLog},
+    epoch::{DISK_FULL_RETRY_INTERVAL, Epoch, StoredLog},
     mirror::ControlFile,
     node::Node,
     transfer::SourceLinks,
 };
 use orbital_net::Frame;
 use orbital_protocol::{LogId, NodeId};
+use orbital_storage::StorageError;
 use orbital_validator_proto::{CopyKind, Effects, Job, JobKind, LogEffect, Query, ReadResult, ValidatorNode};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
@@ -175,8 +176,17 @@ impl Driver {
         let worker = if is_mirror { Worker::Mirrors } else { Worker::Transfer(log) };
         self.workers.spawn_task(&self.node, worker, move || {
             let result = match kind {
-                CopyKind::Full => Epoch::open(&node, log)
-                    .map(|opened| node.driver.send_event(|driver| driver.machine.handle_log_opened(opened))),
+                CopyKind::Full => {
+                    let opened = match is_mirror {
+                        true => Epoch::open(&node, log).map(Some),
+                        false => retry_on_full_disk(&node, log, || Epoch::open(&node, log)),
+                    };
+                    opened.map(|opened| {
+                        node.driver.send_event(|driver| {
+                            opened.into_iter().for_each(|opened| driver.machine.handle_log_opened(opened))
+                        })
+                    })
+                }
                 CopyKind::ControlEntries => ControlFile::open(&node, log).map(|copy| {
                     node.driver.send_event(move |driver| driver.machine.handle_control_store_opened(log, copy))
                 }),
@@ -196,7 +206,8 @@ impl Driver {
         self.consensus.insert(log, None);
         let node = self.node.clone();
         self.workers.spawn_task(&self.node, Worker::Transfer(log), move || {
-            let (wal, records) = WalWriter::open(&node, &node.get_epoch(log))?;
+            let open_wal = || WalWriter::open(&node, &node.get_epoch(log));
+            let Some((wal, records)) = retry_on_full_disk(&node, log, open_wal)? else { return Ok(()) };
             node.driver.send_event(move |driver| {
                 if let Some(consensus) = driver.consensus.get_mut(&log) {
                     driver.machine.handle_wal_opened(log, records, rand::random());
@@ -234,4 +245,25 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+/// Repeats `open_files` for as long as the disk is full. Returns `None` if the validator stops meanwhile.
+fn retry_on_full_disk<T>(
+    node: &Node,
+    log: LogId,
+    open_files: impl Fn() -> anyhow::Result<T>,
+) -> anyhow::Result<Option<T>> {
+    let mut is_reported = false;
+    while !node.stop_signal.is_cancelled() {
+        match open_files() {
+            Err(error) if error.downcast_ref().is_some_and(StorageError::is_retryable) => {
+                if !std::mem::replace(&mut is_reported, true) {
+                    tracing::error!(%log, %error, "cannot open the epoch until the disk has space");
+                }
+                std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
+            }
+            result => return result.map(Some),
+        }
+    }
+    Ok(None)
 }

@@ -20,7 +20,7 @@ use std::{
 const SYNC_INTERVAL_MS: std::ops::Range<u64> = 1_500..2_500;
 /// Each sync delays the write-ahead log on the same disk, and a mirror can fetch its unsynced entries again.
 const MIRROR_SYNC_INTERVAL_MS: std::ops::Range<u64> = 3_000..4_000;
-const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct LogSync {
     /// The size of the active branch that a restart would find.
@@ -124,7 +124,7 @@ pub(super) fn spawn_worker(
             match if is_sync_due { log_sync.sync_epoch(&thread_node) } else { log_sync.syncer.write_records() } {
                 Ok(()) if is_sync_due => (sync_at, is_disk_full) = (Instant::now() + draw_interval(), false),
                 Ok(()) => {}
-                Err(error) if error.is_retryable() => {
+                Err(error) if error.is_retryable() && !is_stopping => {
                     if !std::mem::replace(&mut is_disk_full, true) {
                         tracing::error!(log = %epoch.log, %error, "cannot write the entry log");
                     }

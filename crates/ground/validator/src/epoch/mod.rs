@@ -4,6 +4,7 @@ mod log_sync;
 mod store;
 mod stored_head;
 
+pub(crate) use log_sync::DISK_FULL_RETRY_INTERVAL;
 pub(crate) use store::StoredLog;
 pub use stored_head::{
     read_matching_head, read_stored_head, read_stored_state, read_witnessed_anchor, write_matching_head,
@@ -17,7 +18,7 @@ use crate::{
 use anyhow::Context;
 use log_sync::LogSync;
 use orbital_protocol::{LogId, codec};
-use orbital_storage::{Directory, EntryLog, LogOptions, StateStore, StoredState};
+use orbital_storage::{Directory, EntryLog, LogOptions, StateStore, StorageError, StoredState};
 use orbital_validator_proto::{EpochState, OpenedLog};
 use parking_lot::Mutex;
 use std::{
@@ -34,6 +35,7 @@ const MATCHING_HEAD_NAME: &str = "matching-head";
 const MIRROR_CACHE_DIVISOR: usize = 8;
 const EPOCH_DIRECTORY_PREFIX: &str = "epoch-";
 const LOG_DIRECTORY_NAME: &str = "log";
+const DAMAGED_LOG_PREFIX: &str = "damaged-log-";
 pub(crate) const WAL_DIRECTORY_NAME: &str = "wal";
 
 /// Returns where a validator with `data_directory` keeps the entries of `log`.
@@ -94,7 +96,7 @@ impl Epoch {
             options.recent_leaf_count /= MIRROR_CACHE_DIVISOR;
             options.recent_record_bytes /= MIRROR_CACHE_DIVISOR as u64;
         }
-        let writer = EntryLog::open(&directory.open_subdirectory(LOG_DIRECTORY_NAME)?, log, options)?;
+        let writer = open_entry_log(&directory, log, options)?;
         let archives = node.archive.as_ref().map(|archive| archive.get_log_archives(log, is_mirror));
         if let Some(archives) = &archives {
             writer.get_reader().attach_archive(archives.reads.clone());
@@ -136,6 +138,22 @@ impl Epoch {
     pub fn stop_threads(&self) {
         self.log_sync.request_stop();
         std::mem::take(&mut *self.threads.lock()).into_iter().for_each(join_thread);
+    }
+}
+
+/// Keeps the files of a log whose manifest is beyond repair under another name, and starts empty, as on a new disk.
+fn open_entry_log(epoch_directory: &Directory, log: LogId, options: LogOptions) -> anyhow::Result<EntryLog> {
+    let open_log = || EntryLog::open(&epoch_directory.open_subdirectory(LOG_DIRECTORY_NAME)?, log, options);
+    match open_log() {
+        Err(error @ StorageError::Corrupt { .. }) => {
+            let path = epoch_directory.get_path();
+            let number = list_numbered_directories::<u32>(path, DAMAGED_LOG_PREFIX)?.last().map_or(1, |last| last + 1);
+            let damaged_path = path.join(format!("{DAMAGED_LOG_PREFIX}{number}"));
+            std::fs::rename(path.join(LOG_DIRECTORY_NAME), &damaged_path).with_context(|| error.to_string())?;
+            tracing::error!(%log, %error, "moved the entry log to {}; peers will supply it", damaged_path.display());
+            Ok(open_log()?)
+        }
+        result => Ok(result?),
     }
 }
 

@@ -8,4 +8,4 @@ mod server;
 pub(crate) use addresses::AddressBook;
 pub(crate) use links::SourceLinks;
 pub(crate) use predecessors::{Predecessors, accept_predecessor, identify_predecessor, offer_logs};
-pub(crate) use server::serve_peer;
+pub(crate) use server::{PeerLimits, serve_peer};
