@@ -1,6 +1,6 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
-use crate::{CommandIndex, Prover, SpillSet, SpillStorage};
+use crate::{CommandIndex, Prover, SpillSet, SpillStorage, outcome_keys::OutcomeKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
 use orbital_protocol::*;
@@ -85,6 +85,7 @@ pub(crate) struct CommandTracker {
     first_awaiting_index: Option<u64>,
     /// The latest `delivery_end` of an expired command.
     latest_expiry: Option<MissionTime>,
+    outcome_keys: OutcomeKeys,
 }
 
 impl CommandTracker {
@@ -109,6 +110,7 @@ impl CommandTracker {
         index: u64,
         leaf: &Leaf,
     ) {
+        self.outcome_keys.add_leaf(verifier, registry, now, leaf);
         let entry = &leaf.entry;
         match entry {
             Entry::Command(command) if !command.signatures.is_empty() => {
@@ -131,7 +133,7 @@ impl CommandTracker {
                         && self.open.get(&index).is_some_and(|open| {
                             open.satellite == satellite && (open.is_cancellable || kind != OutcomeKind::Cancelled)
                         })
-                        && entry.verify_satellite_signature(verifier).is_ok_and(|status| status != KeyStatus::Replaced)
+                        && self.outcome_keys.is_authentic(verifier, registry, satellite, leaf)
                     {
                         self.remove_command(index);
                     }

@@ -19,6 +19,7 @@ mod fork_detector;
 mod gateway_entries;
 mod machine;
 mod operations;
+mod outcome_keys;
 mod prover;
 mod schedule;
 mod spill_set;

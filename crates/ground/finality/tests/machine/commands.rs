@@ -10,6 +10,19 @@ fn list_classes(branch: &Branch, messages: &[ToGateway], snapshot: &RootSnapshot
     messages.iter().filter_map(verify).collect()
 }
 
+/// A validator that starts reads the log first, and then its receipt.
+fn restart_validator(branch: &Branch, snapshot: &RootSnapshot) -> Branch {
+    let mut restarted = Branch { log: branch.log.clone(), now: branch.now, ..Branch::new(&branch.fleet, &[1]) };
+    let mut leaves = Vec::from_iter(branch.log.list_leaves(0).map(|(index, leaf)| (index, leaf.clone())));
+    leaves.retain(|(_, leaf)| leaf.entry.is_control());
+    restarted.apply_input(|machine, log, now| {
+        machine.handle_snapshot(log, now, snapshot.clone().into())?;
+        machine.handle_commit(log, now, log.get_size(), now, &leaves)?;
+        machine.handle_receipt(log, now, branch.receipt.clone().unwrap())
+    });
+    restarted
+}
+
 #[test]
 fn release_hazardous_command_only_when_root_final() {
     let fleet = create_fleet();
@@ -114,18 +127,50 @@ fn release_unanchored_cancellation_of_closed_epoch_before_its_command() {
     let closing = fleet.sign_governance(0, vec![GovernanceAction::CloseEpoch { log: LOG }]);
     let snapshot = fleet.finalize_block(&snapshot, |state| state.apply_governance(&fleet.context, &closing).unwrap());
 
-    // A validator that starts now reads the log first, and then its receipt.
-    let mut restarted = Branch { log: branch.log.clone(), ..Branch::new(&fleet, &[1]) };
-    let mut leaves = Vec::from_iter(branch.log.list_leaves(0).map(|(index, leaf)| (index, leaf.clone())));
-    leaves.retain(|(_, leaf)| leaf.entry.is_control());
-    restarted.apply_input(|machine, log, _| {
-        machine.handle_snapshot(log, branch.now, snapshot.clone().into())?;
-        machine.handle_commit(log, branch.now, log.get_size(), branch.now, &leaves)?;
-        machine.handle_receipt(log, branch.now, branch.receipt.clone().unwrap())
-    });
+    let restarted = restart_validator(&branch, &snapshot);
     let repeated = restarted.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
     for messages in [restarted.gateway_messages, repeated] {
         let get_index = |message| if let ToGateway::Command(bundle) = message { Some(bundle.index) } else { None };
         assert_eq!(Vec::from_iter(messages.into_iter().filter_map(get_index)), [cancellation_index, burn_index]);
     }
+}
+
+#[test]
+fn keep_a_command_closed_whose_outcome_precedes_the_replacement_of_its_key() {
+    let fleet = create_fleet();
+    let satellite = NodeId(1);
+    let old_signer = fleet.create_signer(KeyOwner::Satellite(satellite));
+    let new_signer = orbital_fixtures::create_stand_in_signer([7; 32]);
+    let action = GovernanceAction::SetSatellite { id: satellite, keys: new_signer.get_node_keys() };
+    let operation = fleet.sign_governance(0, vec![action]);
+    let genesis = fleet.genesis.create_snapshot();
+    let snapshot = fleet.finalize_block(&genesis, |state| state.apply_governance(&fleet.context, &operation).unwrap());
+    let create_order = |nonce| TestFleet::create_order(satellite, HOUSEKEEPING_APID, nonce);
+    let create_outcome = |nonce, signer: &dyn Signer| {
+        let command = create_order(nonce).compute_id();
+        let outcome =
+            Outcome { command, center: LOG.center, satellite, kind: OutcomeKind::Executed, time: MissionTime::ZERO };
+        Entry::Outcome(Box::new(outcome.sign(&fleet.context, signer)))
+    };
+    let list_open_indexes = |branch: &Branch| {
+        let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap().into_iter();
+        Vec::from_iter(
+            messages
+                .filter_map(|message| if let ToGateway::Command(bundle) = message { Some(bundle.index) } else { None }),
+        )
+    };
+    let mut branch = Branch::new(&fleet, &ALL);
+    let indexes = [0, 1, 2].map(|nonce| {
+        branch.commit_entry(50, Entry::Command(Box::new(fleet.sign_command(create_order(nonce), &[PrincipalId(1)]))))
+    });
+    branch.commit_entry(60, create_outcome(0, &*old_signer));
+    branch.receive_snapshot(&snapshot);
+    branch.commit_entry(70, create_outcome(2, &*old_signer));
+    assert_eq!(list_open_indexes(&branch), indexes[1..]);
+    branch.commit_entry(80, create_outcome(2, &*new_signer));
+    branch.commit_entry(90, create_outcome(1, &*old_signer));
+    assert_eq!(list_open_indexes(&branch), [indexes[1]]);
+
+    branch.now = MissionTime::from_seconds(100);
+    assert_eq!(list_open_indexes(&restart_validator(&branch, &snapshot)), [indexes[1]]);
 }
