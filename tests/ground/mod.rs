@@ -11,6 +11,7 @@ mod epochs;
 mod events;
 mod formats;
 mod load;
+mod losing_branches;
 mod maintenance;
 mod mirror_audit;
 mod mirror_faults;

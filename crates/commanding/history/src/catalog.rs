@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 pub struct CommandCatalog {
     entries: BTreeMap<EntryLocation, LoggedEntry>,
     locations_by_command: BTreeMap<CommandId, BTreeSet<EntryLocation>>,
+    /// The orders of forked logs outside the root's anchor. `entries` can have another entry at such a location.
+    branch_orders: BTreeMap<CommandId, Vec<LoggedEntry>>,
     /// The cancellations and confirmations of each command, and the inverse.
     requests_by_target: HashMap<CommandId, BTreeSet<CommandId>>,
     targets_by_request: HashMap<CommandId, CommandId>,
@@ -83,6 +85,20 @@ impl CommandCatalog {
         self.invalidate_report(id);
     }
 
+    /// Adds an order from any branch of a forked log, or updates its status. It replaces no other entry, and is never evicted.
+    pub fn add_branch_order(&mut self, entry: LoggedEntry) {
+        let Entry::Command(command) = &entry.leaf.entry else { return };
+        let id = command.order.compute_id();
+        if let Some(target) = command.order.compute_target_id() {
+            self.requests_by_target.entry(target).or_default().insert(id);
+            self.targets_by_request.insert(id, target);
+        }
+        let orders = self.branch_orders.entry(id).or_default();
+        orders.retain(|order| !is_same_entry(order, &entry));
+        orders.push(entry);
+        self.invalidate_report(id);
+    }
+
     pub fn remove_entries(&mut self, range: std::ops::Range<EntryLocation>) {
         let entry_locations = self.entries.range(range.clone()).map(|(location, _)| *location);
         let locations: Vec<_> =
@@ -115,13 +131,19 @@ impl CommandCatalog {
 
     /// Lists the entries that name `command`, in order of location.
     pub fn list_entries(&self, command: &CommandId) -> impl Iterator<Item = &LoggedEntry> {
-        self.locations_by_command.get(command).into_iter().flatten().map(|location| &self.entries[location])
+        let locations = self.locations_by_command.get(command).into_iter().flatten();
+        let mut entries = Vec::from_iter(locations.map(|location| &self.entries[location]));
+        for order in self.branch_orders.get(command).into_iter().flatten() {
+            if !entries.iter().any(|entry| is_same_entry(entry, order)) {
+                entries.insert(entries.partition_point(|entry| entry.location <= order.location), order);
+            }
+        }
+        entries.into_iter()
     }
 
     /// Returns the order of `command` and the first entry that holds it.
     pub fn find_order(&self, command: CommandId) -> Option<(EntryLocation, &CommandOrder)> {
-        let mut entries = self.locations_by_command.get(&command)?.iter().map(|location| &self.entries[location]);
-        let entry = entries.find(|entry| holds_order(&entry.leaf.entry, command))?;
+        let entry = self.list_entries(&command).find(|entry| holds_order(&entry.leaf.entry, command))?;
         Some((entry.location, get_order(&entry.leaf.entry)?))
     }
 
@@ -167,7 +189,7 @@ impl CommandCatalog {
     pub fn update_reports(&mut self, keys: FleetKeys<'_>) {
         if self.registries.as_ref() != Some(keys.registries) {
             self.registries = Some(keys.registries.clone());
-            self.stale_commands.extend(self.locations_by_command.keys());
+            self.stale_commands.extend(self.locations_by_command.keys().chain(self.branch_orders.keys()));
         }
         for id in std::mem::take(&mut self.stale_commands) {
             let Some(report) = self.create_report(keys, id) else {
@@ -251,6 +273,9 @@ impl CommandCatalog {
     fn remove_command(&mut self, id: CommandId) {
         self.locations_by_command.remove(&id);
         self.authors.remove(&id);
+        if self.branch_orders.contains_key(&id) {
+            return;
+        }
         self.reports.remove(&id);
         self.stale_commands.remove(&id);
         if let Some(target) = self.targets_by_request.remove(&id) {
@@ -265,9 +290,15 @@ impl CommandCatalog {
     fn invalidate_report(&mut self, command: CommandId) {
         self.stale_commands.insert(command);
         let target = self.targets_by_request.get(&command);
-        self.stale_commands.extend(target.filter(|target| self.locations_by_command.contains_key(target)));
+        self.stale_commands.extend(target.filter(|target| {
+            self.locations_by_command.contains_key(target) || self.branch_orders.contains_key(target)
+        }));
         self.stale_commands.extend(self.requests_by_target.get(&command).into_iter().flatten());
     }
+}
+
+fn is_same_entry(left: &LoggedEntry, right: &LoggedEntry) -> bool {
+    left.location == right.location && left.leaf == right.leaf
 }
 
 fn get_order(entry: &Entry) -> Option<&CommandOrder> {

@@ -133,6 +133,8 @@ pub enum Request {
     GetWitnessedAnchors { known_sizes: Vec<(LogId, u64)> },
     /// Answered by [`Response::BranchSubmissions`], from any branch that holds `tree`.
     ReadBranchSubmissions { tree: Checkpoint, start_index: u64 },
+    /// Answered by [`Response::BranchOrders`], from any branch that holds `tree`.
+    ListBranchOrders { tree: Checkpoint, start_index: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -154,6 +156,15 @@ pub enum Response {
     BranchEntries(LeafRange),
     WitnessedAnchors(Vec<RootAnchor>),
     BranchSubmissions(SubmissionRange),
+    BranchOrders(OrderPage),
+}
+
+/// The command entries of a tree from the requested index up to `end_index`. Nothing in it is proven.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderPage {
+    /// Each with its index and its leaf hash.
+    pub orders: Vec<(u64, Hash)>,
+    pub end_index: u64,
 }
 
 /// Consecutive submissions of a tree that the client knows, from the one that holds the requested entry.

@@ -46,6 +46,8 @@ struct LogProgress {
     /// The log's root state and whether a fork was known, before the other entries were read. Their status holds until
     /// either changes.
     ruling: Option<(LogState, bool)>,
+    /// The trees of a forked log whose orders are in the catalog, with their status under `ruling`.
+    branch_trees: Option<Vec<Checkpoint>>,
 }
 
 impl Client {
@@ -170,6 +172,22 @@ impl CommandFollower {
             }
             start = end;
         }
+        self.read_branch_orders(log).await
+    }
+
+    async fn read_branch_orders(&self, log: LogId) -> Result<(), ClientError> {
+        if !self.client.get_session().has_forked(log) {
+            return Ok(());
+        }
+        let certified = self.client.collect_certified_trees(log).await?;
+        let known_trees = self.logs.lock().get(&log).and_then(|progress| progress.branch_trees.clone());
+        if known_trees.is_some_and(|known_trees| certified.trees.iter().all(|tree| known_trees.contains(tree))) {
+            return Ok(());
+        }
+        let orders = self.client.collect_branch_orders(&certified).await?;
+        let mut catalog = self.catalog.lock().await;
+        orders.into_iter().for_each(|order| catalog.add_branch_order(order));
+        self.logs.lock().entry(log).or_default().branch_trees = Some(certified.trees);
         Ok(())
     }
 
@@ -189,6 +207,7 @@ impl CommandFollower {
                 catalog.set_tail_status(EntryLocation { log, index: state.get_size() }, status);
             }
             progress.ruling = ruling;
+            progress.branch_trees = None;
             progress.next_index = progress.final_index;
         }
         EntryLocation { log, index: progress.next_index }

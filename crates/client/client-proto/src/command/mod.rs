@@ -1,5 +1,6 @@
 //! Issues commands, and reports what became of them.
 
+mod branch_orders;
 mod chains;
 mod checks;
 mod explanation;

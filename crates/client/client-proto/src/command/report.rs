@@ -166,6 +166,8 @@ struct Lookup<'a> {
     partial_centers: Vec<NodeId>,
     catalog: CommandCatalog,
     home_error: Option<ClientError>,
+    /// `None` while every order has been found on an active branch.
+    has_read_branches: Option<bool>,
 }
 
 impl<'a> Lookup<'a> {
@@ -178,6 +180,7 @@ impl<'a> Lookup<'a> {
             partial_centers: Vec::new(),
             catalog: Default::default(),
             home_error: None,
+            has_read_branches: None,
         })
     }
 
@@ -196,6 +199,7 @@ impl<'a> Lookup<'a> {
         centers.retain(|center| {
             !self.centers.contains(center)
                 || self.partial_centers.contains(center)
+                || (*center == self.home && self.has_read_branches == Some(false))
                 || mirrored_logs.iter().any(|log| log.center == *center)
         });
         centers
@@ -257,6 +261,27 @@ impl<'a> Lookup<'a> {
                 Err(error) if center == home => self.home_error = Some(error),
                 Err(error) => tracing::debug!(%center, %error, "cannot look up a command"),
             }
+        }
+        if self.has_read_branches.is_none() && ids.iter().any(|id| self.catalog.find_order(*id).is_none()) {
+            self.has_read_branches = Some(self.add_branch_orders().await.is_ok());
+        }
+        Ok(())
+    }
+
+    /// Adds the orders that have lost a fork at the home center, or may still lose it.
+    async fn add_branch_orders(&mut self) -> Result<(), ClientError> {
+        let client = self.client;
+        let head = client.get_session().get_head();
+        let logs = head
+            .state
+            .chain
+            .logs
+            .keys()
+            .filter(|log| log.center == self.home && client.get_session().has_forked(**log));
+        for log in Vec::from_iter(logs.copied()) {
+            let orders =
+                Box::pin(async { client.collect_branch_orders(&client.collect_certified_trees(log).await?).await });
+            orders.await?.into_iter().for_each(|order| self.catalog.add_branch_order(order));
         }
         Ok(())
     }

@@ -4,8 +4,10 @@ use super::{Plan, answer_in_job, batches::read_leaves, tree::describe_storage_fa
 use crate::storage::holds_checkpoint;
 use crate::{BranchReader, EpochView};
 use orbital_merkle::RangeProof;
-use orbital_protocol::Checkpoint;
-use orbital_protocol::ledger::{MAX_BATCH_BYTES, MAX_BRANCH_COUNT, Refusal, Response, SubmissionRange};
+use orbital_protocol::ledger::{
+    MAX_BATCH_BYTES, MAX_BRANCH_COUNT, MAX_LOCATION_COUNT, OrderPage, Refusal, Response, SubmissionRange,
+};
+use orbital_protocol::{Checkpoint, Entry};
 use std::sync::Arc;
 
 pub(super) fn list_receipts<Reader>(epoch: &EpochView<Reader>) -> Plan {
@@ -38,6 +40,18 @@ pub(super) fn read_branch_submissions(
         let proof = RangeProof::read(reader, indexes, tree.size).map_err(describe_storage_failure)?;
         let submissions = records.into_iter().map(|record| (record.time, record.signed)).collect();
         Ok(Response::BranchSubmissions(SubmissionRange { submissions, proof }))
+    })
+}
+
+pub(super) fn list_branch_orders(epoch: Arc<EpochView<impl BranchReader>>, tree: Checkpoint, start_index: u64) -> Plan {
+    answer_from_branch(epoch, tree, start_index, move |reader| {
+        let max_count = MAX_LOCATION_COUNT as usize;
+        let leaves = reader.read_control_leaves(start_index, max_count).map_err(describe_storage_failure)?;
+        let end_index = leaves.get(max_count - 1).map_or(tree.size, |(index, _)| tree.size.min(index + 1));
+        let orders =
+            leaves.iter().filter(|(index, leaf)| *index < end_index && matches!(leaf.entry, Entry::Command(_)));
+        let orders = orders.map(|(index, leaf)| (*index, leaf.compute_hash())).collect();
+        Ok(Response::BranchOrders(OrderPage { orders, end_index }))
     })
 }
 

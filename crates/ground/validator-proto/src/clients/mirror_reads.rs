@@ -48,6 +48,9 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ReadBranchSubmissions { tree, start_index } => {
                 branches::read_branch_submissions(get_epoch(tree.log)?, tree, start_index)
             }
+            Request::ListBranchOrders { tree, start_index } => {
+                branches::list_branch_orders(get_epoch(tree.log)?, tree, start_index)
+            }
             Request::FindCommand { command } => {
                 list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
                 self.locate_entries(list_logs(newest_log), IndexQuery::Command(command))

@@ -70,6 +70,9 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ReadBranchSubmissions { tree, start_index } => {
                 branches::read_branch_submissions(get_epoch(tree.log)?, tree, start_index)
             }
+            Request::ListBranchOrders { tree, start_index } => {
+                branches::list_branch_orders(get_epoch(tree.log)?, tree, start_index)
+            }
             Request::FindCommand { command } => self.find_command(command),
             Request::FindGovernance { log, skip_count } => {
                 self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
