@@ -111,9 +111,9 @@ def format_plan():
     )
 
 
-def run_deployment(directory, center_count=1, speed=600, has_planner=False):
+def run_deployment(directory, center_count=1, speed=600, has_planner=False, plan=None):
     deployment = Deployment(directory)
-    (deployment.directory / "plan.ionrc").write_text(format_plan())
+    (deployment.directory / "plan.ionrc").write_text(plan or format_plan())
     fleet = ("--satellite-count", len(SATELLITES), "--center-count", center_count, "--finality", "witness")
     dictionary = ("--dictionary", REPOSITORY / "docs/example-dictionary.xml")
     planner = ("--opportunities", "plan.ionrc") if has_planner else ()

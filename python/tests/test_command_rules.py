@@ -12,7 +12,7 @@ def test_refuse_late_approval_on_every_route(deployment: Deployment, operator: C
     with deployment.create_client("operator-2") as approver:
         status = approver.get_command(command_id)
         action = status.actions["approve"]
-        assert (status.stage, action["is_allowed"], action["reason"]) == ("awaiting-approval", False, "expired")
+        assert (status.stage, action["is_allowed"], action["reason"]) == ("window-ended", False, "expired")
         signed = status.command.entry
         for path in (f"commands/{command_id}/approvals", "commands", "entries"):
             with pytest.raises(ApiError, match=f"too-late: {action['text']}"):

@@ -308,6 +308,7 @@ paths:
         - { name: class, in: query, schema: { enum: [routine, hazardous] } }
         - { name: id_prefix, in: query, description: The first digits of the identifier. Several commands can share them., schema: { type: string, pattern: "^[0-9a-fA-F]{1,64}$" } }
         - { name: is_terminal, in: query, description: "`false` selects the commands in flight.", schema: { type: boolean } }
+        - { name: condition, in: query, description: "`approvable`: it lacks an approval that it can still get. `run-unknown`: its explanation has `is_run_unknown`.", schema: { enum: [approvable, run-unknown] } }
         - { name: kind, in: query, description: Any other kind of entry is an error., schema: { enum: [command] } }
         - { name: client, in: query, description: The principal that logged the order or its approval., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
         - { name: from_ms, in: query, description: Inclusive; the time of that entry., schema: { $ref: "#/components/schemas/Count" } }
@@ -426,7 +427,7 @@ paths:
       summary: The newest 1,000 campaigns of all centers.
       responses:
         "200":
-          description: Each with its id, name, command_count, stage_counts, cancellation_request_count, center, signers and issued_at_ms.
+          description: Each with its id, name, command_count, stage_counts, cancellation_request_count, authorized_cancellation_count, center, signers and issued_at_ms.
           content:
             application/json:
               schema: { type: object, required: [items, total_count, is_complete, unread_logs] }
@@ -441,7 +442,7 @@ paths:
           description: The campaign.
           content:
             application/json:
-              schema: { type: object, required: [id, name, stage_counts, cancellation_request_count, actions, commands],
+              schema: { type: object, required: [id, name, stage_counts, cancellation_request_count, authorized_cancellation_count, actions, commands],
                         properties: { actions: { $ref: "#/components/schemas/Actions" },
                                       commands: { type: array, items: { $ref: "#/components/schemas/Command", required: [order_hex] } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -669,10 +670,11 @@ components:
         explanation:
           description: What is known about the command, what it waits for and until when.
           type: object
-          required: [awaited, expected_ms, text]
+          required: [awaited, expected_ms, is_run_unknown, text]
           properties:
             awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, image-upload, start, confirmation, cancellation, outcome] }
             expected_ms: { type: [integer, "null"] }
+            is_run_unknown: { type: boolean, description: "It may have taken effect, and its target has not signed that it has." }
             text: { type: string }
         cancellation_request: { type: [object, "null"], description: The item of `cancellations` that may still stop the command. }
         author: { type: [string, "null"], description: The name of the order's owner. Null if the owner has not signed. }
@@ -693,7 +695,7 @@ components:
               type: [object, "null"]
               description: Why `executed` has no expected time. A `quorum` also has `available_count` and `quorum_size`.
               required: [kind]
-              properties: { kind: { enum: [quorum, target, station, planned-passes, predecessor] } }
+              properties: { kind: { enum: [quorum, center, target, station, planned-passes, predecessor] } }
     Decoding:
       type: [object, "null"]
       description: The packet under the dictionary that its order names. Null for any other action.
@@ -773,7 +775,7 @@ components:
               items:
                 type: object
                 required: [id, satellite, kind, on_time_probability]
-                properties: { kind: { enum: [held, at-risk, cancellation-at-risk, overdue, missed] } }
+                properties: { kind: { enum: [held, at-risk, cancellation-at-risk, cancellation-requested, overdue, missed] } }
         health: { $ref: "#/components/schemas/FleetHealth" }
         time_ms: { $ref: "#/components/schemas/Count" }
         age_ms: { type: integer, description: Wall milliseconds since the collection of the nodes' reports began. }

@@ -191,6 +191,9 @@ def test_confirm_held_burn_with_two_signers(private_deployment, page):
     start_review(page, deployment, "operator-1", command_id, "Confirm")
     page.expect_text("#stage .status", "held")
     confirmation_id = sign_draft(page, deployment, "operator-1")
+    page.open_command(confirmation_id)
+    page.expect_text("#actions", "cannot be cancelled")
+    assert page.list_texts("#actions button") == []
     start_review(page, deployment, "operator-2", confirmation_id, "Approve")
     page.expect_text("#target .status", "held")
     sign_draft(page, deployment, "operator-2")

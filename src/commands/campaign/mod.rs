@@ -8,7 +8,7 @@ use super::history_file::format_signers;
 use super::input::{parse_hash, read_image};
 use super::progress::start_spinner;
 use anyhow::{Context, ensure};
-use orbital_client::CommandReport;
+use orbital_client::{CampaignRefusals, CommandReport};
 use orbital_orders::CampaignFile;
 use orbital_protocol::{CommandId, OutcomeKind, Role, quote_text};
 use review::print_campaign;
@@ -104,7 +104,11 @@ async fn issue_campaign(session: &ClientSession, path: &Path, is_dry_run: bool) 
 async fn read_reports(session: &ClientSession, id: CommandId) -> anyhow::Result<Vec<CommandReport>> {
     let mut reports = session.client.get_campaign_reports(session.center, id).await?;
     let now = session.get_time()?;
-    reports.iter_mut().for_each(|report| report.apply_time(now));
+    let refusals = CampaignRefusals::from_campaign(reports.iter(), &session.client.get_session().get_head().state, now);
+    for report in &mut reports {
+        report.apply_time(now);
+        report.apply_campaign_refusals(&refusals);
+    }
     Ok(reports)
 }
 

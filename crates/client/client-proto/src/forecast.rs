@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
 /// A silent gateway delays a forecast by no more than this.
 const PENDING_STATE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+/// The same for a center without a quorum.
+const QUORUM_PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
 /// A gate keeps no more commands waiting, so a longer chain cannot be on board at once.
 const MAX_PREDECESSOR_COUNT: usize = 256;
 
@@ -37,9 +39,9 @@ pub struct CommandProgress {
     /// When the command's cancellation is expected on board.
     #[serde(skip)]
     pub cancellation_arrival: Option<MissionTime>,
-    /// When the command is expected to start unless its cancellation arrives first.
+    /// The start in a forecast that was removed. It assumes that the command has not run and is not cancelled.
     #[serde(skip)]
-    pub uncancelled_start: Option<MissionTime>,
+    pub hypothetical_start: Option<MissionTime>,
     /// When the target is expected to be heard next.
     #[serde(skip)]
     pub next_downlink: Option<MissionTime>,
@@ -58,7 +60,7 @@ impl CommandProgress {
             && self.forecast.is_some_and(|forecast| forecast.on_time_probability == 0.0);
         if report.may_have_run_given(self.evidence, now) || (obstacle.is_some() && !shows_miss) {
             let start = self.forecast.take().and_then(|forecast| forecast.executed.expected);
-            self.uncancelled_start = self.uncancelled_start.or(start);
+            self.hypothetical_start = self.hypothetical_start.or(start);
             self.miss_probability = None;
         }
     }
@@ -203,8 +205,11 @@ impl Client {
     ) -> Result<BTreeMap<CommandId, CommandProgress>, ClientError> {
         let head = self.get_session().get_head();
         let registry = &head.state.registry;
-        let (reports, link_reports) =
-            futures::join!(self.sort_with_predecessors(reports, &other_subjects), self.fetch_link_reports());
+        let (stopped_centers, reports, link_reports) = futures::join!(
+            self.list_stopped_centers(reports),
+            self.sort_with_predecessors(reports, &other_subjects),
+            self.fetch_link_reports()
+        );
         let reports = reports?;
         let reports = Vec::from_iter(reports.iter().map(Cow::as_ref));
         let gateways = self.fetch_gateway_view(&reports, plan, &link_reports, now).await;
@@ -218,8 +223,12 @@ impl Client {
         for subject in &pending {
             if let btree_map::Entry::Vacant(entry) = votes.entry(subject.get_vote_key(registry)) {
                 let (.., is_routine) = *entry.key();
-                let mut progress = self.fetch_votes(subject.location, &link_reports).await?;
-                progress.is_final |= is_routine || subject.stage == CommandStage::Reported(OutcomeKind::Accepted);
+                let mut progress = match self.fetch_votes(subject.location, &link_reports).await {
+                    Err(_) if stopped_centers.contains(&subject.location.log.center) => VoteProgress::default(),
+                    result => result?,
+                };
+                progress.is_final |=
+                    is_routine || !matches!(subject.stage, CommandStage::AwaitingApproval | CommandStage::AwaitingRoot);
                 entry.insert(progress);
             }
         }
@@ -236,7 +245,9 @@ impl Client {
             let target = order.satellite;
             let not_after = order.get_start_deadline();
             let input = ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, health };
+            let is_unanchored = stage == CommandStage::AwaitingRoot && !progress.is_final && progress.height.is_none();
             let prerequisites = Prerequisites {
+                awaits_center: is_unanchored && stopped_centers.contains(&center),
                 predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
                 is_blocked: order.predecessor.is_some_and(|id| !runnable_ids.contains(&id)),
                 is_accepted: stage == CommandStage::Reported(OutcomeKind::Accepted),
@@ -265,12 +276,26 @@ impl Client {
                 is_image_missing: gateways.is_image_missing(&subject.order),
                 is_voiding_pending: false,
                 cancellation_arrival: None,
-                uncancelled_start: None,
+                hypothetical_start: None,
                 next_downlink: downlinks.get(&subject.order.satellite).map(|contact| contact.start.max(now)),
                 missing_quorum: lacks_quorum.then_some(health.quorum),
             }
         };
         Ok(subjects.iter().map(|subject| (subject.id, create_progress(subject))).collect())
+    }
+
+    /// Lists the centers of those `reports` that await the root, if they were not read and lack a quorum of validators.
+    async fn list_stopped_centers(&self, reports: &[&CommandReport]) -> Vec<NodeId> {
+        let is_unread = |report: &&&CommandReport| {
+            report.stage == CommandStage::AwaitingRoot && report.unread_centers.contains(&report.location.log.center)
+        };
+        let logs = BTreeSet::from_iter(reports.iter().filter(is_unread).map(|report| report.location.log));
+        let probe_center = |log: LogId| async move {
+            let answer =
+                self.limit_time(QUORUM_PROBE_TIMEOUT, self.find_submission(log, PrincipalId::LEDGER, None)).await;
+            answer.is_none_or(|result| result.is_err()).then_some(log.center)
+        };
+        futures::future::join_all(logs.into_iter().map(probe_center)).await.into_iter().flatten().collect()
     }
 
     /// Lists those of `reports` that the operations which are pending at the gateways void.

@@ -58,7 +58,9 @@ pub use orbital_forecast::{
     Awaited, Estimate, FleetHealth, Forecast, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState,
     WindowWarning,
 };
-pub use orbital_history::{CommandRefusal, Permission, RunEvidence, SignatureEffect, SignerContext, StartObstacle};
+pub use orbital_history::{
+    CampaignRefusals, CommandRefusal, Permission, RunEvidence, SignatureEffect, SignerContext, StartObstacle,
+};
 pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;

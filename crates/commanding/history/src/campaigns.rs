@@ -1,9 +1,9 @@
 //! Finds campaigns among the reports of a catalog.
 
-use crate::{CommandCatalog, CommandReport, CommandSigner, CommandStage};
+use crate::{CommandCatalog, CommandRefusal, CommandReport, CommandSigner, CommandStage};
 use orbital_protocol::*;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 #[derive(Clone, Debug, Serialize)]
@@ -13,6 +13,8 @@ pub struct CampaignSummary {
     pub command_count: usize,
     pub stage_counts: StageCounts,
     pub cancellation_request_count: usize,
+    /// How many of those cancellations have all their signatures.
+    pub authorized_cancellation_count: usize,
     // The remaining fields are those of the last command.
     pub center: NodeId,
     pub signers: Vec<CommandSigner>,
@@ -38,6 +40,29 @@ impl fmt::Display for StageCounts {
     }
 }
 
+/// For each command of a campaign that can no longer be approved, the cause.
+#[derive(Default)]
+pub struct CampaignRefusals(BTreeMap<CommandId, CommandRefusal>);
+
+impl CampaignRefusals {
+    pub fn contains_command(&self, id: CommandId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// `reports` are those of one campaign.
+    pub fn from_campaign<'a>(
+        reports: impl Iterator<Item = &'a CommandReport> + Clone,
+        state: &RootState,
+        now: MissionTime,
+    ) -> Self {
+        let mut refusals = reports.clone().filter_map(|report| report.check_approvability(state, now).err());
+        let Some(cause) = refusals.find(|refusal| !matches!(refusal, CommandRefusal::AlreadyApproved { .. })) else {
+            return Self::default();
+        };
+        Self(reports.map(|report| (report.id, CommandRefusal::CampaignBlocked(Box::new(cause.clone())))).collect())
+    }
+}
+
 impl CommandCatalog {
     /// Returns the reports of campaign `id` in order, as of the last [`Self::update_reports`].
     pub fn get_campaign(&self, id: CommandId) -> Result<Vec<&CommandReport>, CampaignError> {
@@ -50,19 +75,61 @@ impl CommandCatalog {
         Ok(reports)
     }
 
+    /// Returns the commands whose campaigns can no longer be approved, each with the cause. Anyone can log another campaign
+    /// that shares commands with a genuine one, so a command is listed only if all of its campaigns are blocked.
+    pub fn find_campaign_refusals(&self, state: &RootState, now: MissionTime) -> CampaignRefusals {
+        let mut refusals = CampaignRefusals::default();
+        let mut approvable_ids = BTreeSet::new();
+        let is_unapproved_end =
+            |last: &&CommandReport| !last.was_approved && last.command.order.get_final_campaign_link().is_some();
+        for last in self.list_reports().filter(is_unapproved_end) {
+            let get_previous =
+                |report: &&CommandReport| self.get_report(report.command.order.extensions.campaign.as_ref()?.previous?);
+            let reports =
+                Vec::from_iter(std::iter::successors(Some(last), get_previous).take(MAX_CAMPAIGN_COMMAND_COUNT));
+            if reports.iter().all(|report| report.get_stage_at(now).1) {
+                continue;
+            }
+            let campaign_refusals = CampaignRefusals::from_campaign(reports.iter().copied(), state, now);
+            if campaign_refusals.0.is_empty() {
+                approvable_ids.extend(reports.iter().map(|report| report.id));
+            }
+            refusals.0.extend(campaign_refusals.0);
+        }
+        refusals.0.retain(|id, _| !approvable_ids.contains(id));
+        refusals
+    }
+
+    /// Lists the commands that have not ended, and that need `command` to run first, directly or through others.
+    pub fn list_dependent_commands(&self, command: CommandId, now: MissionTime) -> Vec<CommandId> {
+        let mut successors = BTreeMap::<_, BTreeSet<_>>::new();
+        for report in self.list_reports().filter(|report| !report.get_stage_at(now).1) {
+            if let Some(predecessor) = report.command.order.predecessor {
+                successors.entry(predecessor).or_default().insert(report.id);
+            }
+        }
+        let mut dependents = Vec::from_iter(successors.remove(&command).unwrap_or_default());
+        let mut index = 0;
+        while let Some(id) = dependents.get(index) {
+            dependents.extend(successors.remove(id).unwrap_or_default());
+            index += 1;
+        }
+        dependents
+    }
+
     /// Lists the complete campaigns, oldest first.
     pub fn list_campaigns(&self, now: MissionTime) -> Vec<CampaignSummary> {
         let summarize_campaign = |last: &CommandReport| {
             let name = last.command.order.get_final_campaign_link()?.name.clone();
             let reports = self.get_campaign(last.id).ok()?;
+            let open_reports = reports.iter().copied().filter(|report| !report.get_stage_at(now).1);
             Some(CampaignSummary {
                 id: last.id,
                 name,
                 command_count: reports.len(),
                 stage_counts: reports.iter().map(|report| report.get_stage_at(now).0).collect(),
-                cancellation_request_count: CommandReport::count_cancellation_requests(
-                    reports.iter().copied().filter(|report| !report.get_stage_at(now).1),
-                ),
+                cancellation_request_count: CommandReport::count_cancellation_requests(open_reports.clone()),
+                authorized_cancellation_count: CommandReport::count_authorized_cancellations(open_reports),
                 center: last.location.log.center,
                 signers: last.signers.clone(),
                 issued_at: last.issued_at,
@@ -75,6 +142,16 @@ impl CommandCatalog {
 }
 
 impl CommandReport {
+    /// Makes [`Self::find_start_obstacle`] account for the other commands of its campaign.
+    pub fn apply_campaign_refusals(&mut self, refusals: &CampaignRefusals) {
+        self.campaign_refusal = refusals.0.get(&self.id).cloned();
+    }
+
+    /// Counts the commands that have an open cancellation with all its signatures.
+    pub fn count_authorized_cancellations<'a>(reports: impl IntoIterator<Item = &'a Self>) -> usize {
+        reports.into_iter().filter_map(Self::find_effective_cancellation).count()
+    }
+
     /// Counts the commands that have an open cancellation.
     pub fn count_cancellation_requests<'a>(reports: impl IntoIterator<Item = &'a Self>) -> usize {
         reports.into_iter().filter_map(Self::find_open_cancellation).count()

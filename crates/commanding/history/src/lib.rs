@@ -20,7 +20,7 @@ mod versions;
 mod voiding;
 
 pub use authorization::CommandSigner;
-pub use campaigns::{CampaignSummary, StageCounts};
+pub use campaigns::{CampaignRefusals, CampaignSummary, StageCounts};
 pub use catalog::CommandCatalog;
 pub use proof::*;
 pub use prospect::{RunEvidence, StartObstacle};

@@ -72,7 +72,8 @@ impl CommandReport {
         } else if matches!(stage, CommandStage::Contested | CommandStage::Orphaned) {
             Some(StartObstacle::Fork)
         } else if !self.was_approved {
-            self.check_approvability(state, now).err().map(StartObstacle::Unapprovable)
+            let refusal = self.check_approvability(state, now).err().or_else(|| self.campaign_refusal.clone());
+            refusal.map(StartObstacle::Unapprovable)
         } else if now > self.command.order.get_start_deadline() {
             Some(StartObstacle::DeadlinePassed)
         } else if self.is_for_earlier_incarnation(state) {

@@ -2,13 +2,15 @@
 
 use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
 use crate::outcomes::{OutcomeSequence, SatelliteStatements};
-use crate::{CommandSigner, CommandStage, FleetKeys, LoggedEntry};
+use crate::{CommandRefusal, CommandSigner, CommandStage, FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::collections::BTreeSet;
 
 /// How long after the window a terminal outcome is overdue. Delivery to the target ends at the same time.
 const OUTCOME_TIMEOUT_MS: u64 = 2 * 86_400_000;
+/// The first satellite software that judges a cancellation against every authorized copy of its command.
+const ANY_COPY_SOFTWARE_VERSION: u8 = 4;
 
 /// Everything that the centers have logged about a command.
 #[derive(Clone, Debug, Serialize)]
@@ -68,6 +70,12 @@ pub struct CommandReport {
     /// Set for a cancellation or confirmation that lacks its approval: the command that it names, and how that has ended.
     #[serde(skip)]
     pub(crate) finished_target: Option<(CommandId, OutcomeKind)>,
+    /// Why its campaign can no longer be approved. See [`Self::apply_campaign_refusals`].
+    #[serde(skip)]
+    pub(crate) campaign_refusal: Option<CommandRefusal>,
+    /// The other authorized copies, whose signers may cancel it too. Empty unless its target's software is known to agree.
+    #[serde(skip)]
+    pub(crate) other_copies: Vec<(SignedCommand, Vec<CommandSigner>)>,
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     #[serde(skip)]
     former_authorization: Option<Authorization>,
@@ -252,6 +260,17 @@ impl CommandReport {
         // A gateway can hold a root proof that this reader's head lacks.
         let was_uplinked = release.is_authorized
             && deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
+        let mut other_copies = Vec::<(SignedCommand, _)>::new();
+        if sequence.find_software_version() >= Some(ANY_COPY_SOFTWARE_VERSION) {
+            for other in copies.iter().filter(|other| !is_orphaned(other) && other.command != copy.command) {
+                let is_new = other_copies.iter().all(|(known, _)| known != other.command);
+                if is_new
+                    && other.command.authorize(keys.verifier.get_context(), keys.registries.get_head_registry()).is_ok()
+                {
+                    other_copies.push((other.command.clone(), keys.list_signers(other)));
+                }
+            }
+        }
         let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
         let holding_boots = if has_ended { Vec::new() } else { sequence.list_holding_boots() };
         Some(Self {
@@ -282,6 +301,8 @@ impl CommandReport {
             earliest_run_time: if is_recovery { MissionTime::ZERO } else { order.get_start_time() },
             holding_boots,
             finished_target: None,
+            campaign_refusal: None,
+            other_copies,
             former_authorization,
         })
     }
@@ -326,7 +347,8 @@ impl CommandReport {
         let mut registries = keys.registries.list_registries_around(logged_at);
         let signed_registry = registries.find(|registry| request.authorize(context, registry).is_ok());
         let registry = signed_registry.unwrap_or(keys.registries.get_registry_at(logged_at));
-        request.order.compute_cancelled_id().is_some() && request.may_cancel(&self.command, context, registry)
+        let mut copies = std::iter::once(&self.command).chain(self.other_copies.iter().map(|(copy, _)| copy));
+        request.order.compute_cancelled_id().is_some() && copies.any(|copy| request.may_cancel(copy, context, registry))
     }
 
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.

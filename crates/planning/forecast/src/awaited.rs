@@ -10,6 +10,8 @@ use std::fmt;
 pub enum Awaited {
     /// Only `available_count` satellites are neither silent nor without votes.
     Quorum { available_count: usize, quorum_size: usize },
+    /// Its center has no quorum of validators, and no root block holds its entry.
+    Center,
     /// The target is silent.
     Target,
     /// The passes that it needs are at silent stations.
@@ -26,6 +28,7 @@ impl fmt::Display for Awaited {
             Self::Quorum { available_count, quorum_size } => {
                 write!(formatter, "a quorum of satellites: {available_count} can vote, and {quorum_size} are needed")
             }
+            Self::Center => formatter.write_str("its center, which has no quorum of validators to anchor it"),
             Self::Target => formatter.write_str("its satellite, which is silent"),
             Self::Station => formatter.write_str("a pass at a station that is not silent"),
             Self::PlannedPasses => formatter.write_str("passes that the plan of the next week lacks"),

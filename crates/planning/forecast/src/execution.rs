@@ -21,6 +21,8 @@ pub struct Prerequisites {
     pub is_accepted: bool,
     /// Whether it has a predecessor that has neither run nor is under way.
     pub is_blocked: bool,
+    /// Whether its center cannot anchor its entry.
+    pub awaits_center: bool,
 }
 
 impl Prerequisites {
@@ -64,6 +66,8 @@ pub fn compute_forecasts(commands: &[(ForecastInput<'_>, Prerequisites)]) -> Vec
         let mut forecast = summarize_runs(&runs, index, input.not_after);
         forecast.awaited = if forecast.executed.expected.is_some() {
             None
+        } else if prerequisites.awaits_center {
+            Some(Awaited::Center)
         } else if prerequisites.is_blocked {
             Some(Awaited::Predecessor)
         } else if forecast.root_final.expected.is_none() {
@@ -108,6 +112,9 @@ struct Run {
 
 impl Run {
     fn add_command(&mut self, trial: &Trial, input: &ForecastInput<'_>, prerequisites: &Prerequisites) {
+        if prerequisites.awaits_center {
+            return self.times.push(Times { root_final: None, uplinked: None, executed: None, is_too_late: true });
+        }
         let uplinked =
             if prerequisites.is_accepted { Some(input.now) } else { trial.arrivals.get(&input.target).copied() };
         let loaded = prerequisites.image.map_or(uplinked, |image| self.transfer_image(trial, input, image, uplinked));

@@ -1,11 +1,11 @@
 //! The hazardous commands that need an operator, for the metrics and the console.
 
 use crate::{
-    routes::{add_evicted_logs, forecast_reports},
+    routes::{add_evicted_logs, apply_campaign_refusals, forecast_reports},
     state::ServerState,
 };
-use orbital_client::{CommandProgress, CommandReport, CommandStage, UnreadLog};
-use orbital_protocol::{CommandClass, CommandId, MissionTime, NodeId, OutcomeKind};
+use orbital_client::{CommandProgress, CommandReport, CommandStage, StartObstacle, UnreadLog};
+use orbital_protocol::{CommandClass, CommandId, MissionTime, NodeId, OutcomeKind, RootState};
 use serde::Serialize;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -31,6 +31,8 @@ pub(crate) enum AlertKind {
     AtRisk,
     /// Its cancellation is not expected on board before it starts, or has failed.
     CancellationAtRisk,
+    /// Its cancellation awaits a second signature. The command can have another alert too.
+    CancellationRequested,
     /// Its last start time has passed, and its target has reported neither that it has it nor an outcome.
     Overdue,
     /// Its target has reported that it did not start in time.
@@ -70,13 +72,16 @@ async fn collect_alerts(state: &ServerState) -> CommandAlerts {
     add_evicted_logs(&mut unread_logs, &catalog);
     let now = state.clock.get_time();
     let mut reports = Vec::from_iter(catalog.list_reports().filter(|report| is_watched(report, now)).cloned());
+    apply_campaign_refusals(state, &catalog, &mut reports, now);
     drop(catalog);
+    let unread_centers = UnreadLog::list_centers(&unread_logs);
+    reports.iter_mut().for_each(|report| report.unread_centers.clone_from(&unread_centers));
     reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));
     let due_count = reports.partition_point(|report| report.command.order.get_start_deadline() < now);
     let get_author = |report: &CommandReport| report.signers.first().map(|signer| signer.principal);
     let results =
         forecast_reports(state, &select_round_robin(&reports[due_count..], get_author, MAX_FORECAST_COUNT)).await;
-    let unread_centers = UnreadLog::list_centers(&unread_logs);
+    let head = state.client.get_session().get_head();
     let mut alerts = CommandAlerts { items: Vec::new(), unread_centers, probabilities: Vec::new() };
     for report in &reports {
         let progress = results.get(&report.id).copied().unwrap_or_default();
@@ -85,7 +90,10 @@ async fn collect_alerts(state: &ServerState) -> CommandAlerts {
         if report.is_authorized {
             alerts.probabilities.extend(on_time_probability.map(|probability| (satellite, probability)));
         }
-        if let Some(kind) = classify_command(report, &progress, now) {
+        let is_requested = report.find_open_cancellation().is_some_and(|request| !request.is_authorized)
+            && now <= report.command.order.get_start_deadline();
+        let request_kind = is_requested.then_some(AlertKind::CancellationRequested);
+        for kind in classify_command(report, &progress, &head.state, now).into_iter().chain(request_kind) {
             alerts.items.push(CommandAlert { id: report.id, satellite, kind, on_time_probability });
         }
     }
@@ -121,10 +129,15 @@ fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
         && order.compute_target_id().is_none()
 }
 
-fn classify_command(report: &CommandReport, progress: &CommandProgress, now: MissionTime) -> Option<AlertKind> {
+fn classify_command(
+    report: &CommandReport,
+    progress: &CommandProgress,
+    state: &RootState,
+    now: MissionTime,
+) -> Option<AlertKind> {
     let order = &report.command.order;
     let deadline = order.get_start_deadline();
-    if let Some(cancellation) = report.find_open_cancellation().filter(|request| request.is_authorized) {
+    if let Some(cancellation) = report.find_effective_cancellation() {
         let is_late = match progress.cancellation_arrival {
             Some(arrival) => arrival > order.execute_at?,
             None => order.execute_at?.get_ms_since(now) < WARNING_PERIOD_MS,
@@ -138,12 +151,19 @@ fn classify_command(report: &CommandReport, progress: &CommandProgress, now: Mis
         return is_open.then_some(AlertKind::CancellationAtRisk);
     }
     let is_near = deadline.get_ms_since(now) < WARNING_PERIOD_MS;
+    let is_voided =
+        matches!(report.find_start_obstacle(state, now), Some(StartObstacle::Voided | StartObstacle::WrongIncarnation));
+    let may_have_run = report.may_have_run_given(progress.evidence, now);
     match report.stage {
         CommandStage::Reported(OutcomeKind::Held) => Some(AlertKind::Held),
         CommandStage::Reported(OutcomeKind::Missed | OutcomeKind::Expired) => Some(AlertKind::Missed),
+        _ if is_voided => Some(AlertKind::AtRisk),
         CommandStage::Reported(_) if progress.forecast.is_none() => None,
         CommandStage::AwaitingApproval if !is_near || deadline < now => None,
         _ if deadline < now => Some(AlertKind::Overdue),
+        // If it has not run yet, it is expected to start in time.
+        _ if may_have_run && progress.hypothetical_start.is_some_and(|start| start <= deadline) => None,
+        _ if may_have_run && progress.hypothetical_start.is_some() => Some(AlertKind::AtRisk),
         _ => {
             let probability = progress.forecast.map(|forecast| forecast.on_time_probability);
             probability
@@ -185,7 +205,12 @@ mod tests {
         let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &registry, []);
         let keys = FleetKeys { verifier: &fleet.create_verifier(), registries: &registries };
         let report = catalog.create_report(keys, burn.compute_id()).unwrap();
-        classify_command(&report, &CommandProgress::default(), MissionTime::ZERO)
+        classify_command(
+            &report,
+            &CommandProgress::default(),
+            &fleet.genesis.create_snapshot().state,
+            MissionTime::ZERO,
+        )
     }
 
     #[test]

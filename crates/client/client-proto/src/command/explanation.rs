@@ -37,12 +37,14 @@ pub struct Explanation {
     /// When `awaited` is expected, if that can be forecast.
     #[serde(rename = "expected_ms")]
     pub expected_at: Option<MissionTime>,
+    /// Whether the command may have taken effect, and its target has not signed that it has.
+    pub is_run_unknown: bool,
     pub text: String,
 }
 
 impl Explanation {
     fn from_result(text: impl Into<String>) -> Self {
-        Self { awaited: None, expected_at: None, text: text.into() }
+        Self { awaited: None, expected_at: None, is_run_unknown: false, text: text.into() }
     }
 
     fn from_event(awaited: AwaitedEvent, text: impl Into<String>) -> Self {
@@ -58,6 +60,7 @@ impl Client {
         let state = &session.get_head().state;
         let may_have_run = report.may_have_run_given(progress.evidence, now);
         let mut explanation = Explainer { report, progress, now, state, may_have_run, utc }.explain_command();
+        explanation.is_run_unknown = report.is_run_unknown(progress.evidence, now);
         if progress.is_voiding_pending {
             explanation.text +=
                 " WARNING: a pending governance operation voids it, unless it runs before that takes effect.";
@@ -162,7 +165,7 @@ impl Explainer<'_> {
             return self.await_outcome(delivery);
         }
         let arrival = self.progress.cancellation_arrival;
-        let prospect = match (arrival, self.progress.uncancelled_start) {
+        let prospect = match (arrival, self.progress.hypothetical_start) {
             _ if request.stage != CommandStage::AwaitingUplink => "Until then, the command may still run.",
             (Some(arrival), Some(start)) if arrival <= start => "It is expected to arrive in time.",
             (Some(_), Some(_)) => "It is expected to arrive TOO LATE, after the command has run.",

@@ -54,7 +54,8 @@ impl SignerContext {
         let order = &report.command.order;
         let has_authority = !order.needs_two_signers(&self.state.registry)
             || order.extensions.owner == Some(self.principal)
-            || self.is_signer(&report.signers);
+            || self.is_signer(&report.signers)
+            || report.other_copies.iter().any(|(_, signers)| self.is_signer(signers));
         if has_authority && self.has_role(Role::Operator) {
             return Ok(Permission { effect: SignatureEffect::Cancel, report, request: None });
         }

@@ -49,6 +49,16 @@ impl fmt::Display for Permission<'_> {
             formatter.write_str(" Your signature has no effect until a second person approves.")?;
         }
         let is_cancellation = matches!(self.effect, SignatureEffect::Cancel | SignatureEffect::RequestCancellation);
+        if is_cancellation
+            && !self.report.was_approved
+            && let Some(link) = command.order.extensions.campaign.as_deref().filter(|link| link.command_count > 1)
+        {
+            let other_count = link.command_count - 1;
+            write!(
+                formatter,
+                " Its campaign can then never be approved, which stops its other commands ({other_count})."
+            )?;
+        }
         if !is_cancellation && let Some(request) = self.report.find_open_cancellation() {
             write!(formatter, " {} has requested its cancellation.", request.format_signer_names())?;
         }

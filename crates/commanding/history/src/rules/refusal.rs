@@ -13,6 +13,8 @@ pub enum CommandRefusal {
     AlreadyApproved { command: CommandId, stage: CommandStage },
     #[error("command {0} belongs to a campaign, which is approved as a whole")]
     PartOfCampaign(CommandId),
+    #[error("its campaign is approved only as a whole, and {0}")]
+    CampaignBlocked(Box<CommandRefusal>),
     #[error("command {0} has no valid signature of an operator, whose key or role was revoked; issue a new one")]
     AuthorRevoked(CommandId),
     #[error("command {command} is {stage} and is never replayed; issue a new one")]
@@ -59,6 +61,7 @@ impl CommandRefusal {
             Self::AlreadySigned(_) => "already-signed",
             Self::AlreadyApproved { .. } => "already-approved",
             Self::PartOfCampaign(_) => "part-of-campaign",
+            Self::CampaignBlocked(cause) => cause.get_reason(),
             Self::AuthorRevoked(_) => "author-revoked",
             Self::Orphaned { .. } => "orphaned",
             Self::Expired(_) => "expired",

@@ -2,7 +2,7 @@
 
 use crate::ledger::*;
 use crate::proofs::start_ledger;
-use orbital_history::CommandStage::*;
+use orbital_history::{CommandStage::*, SignatureEffect, SignerContext};
 use orbital_protocol::{OutcomeKind::*, *};
 
 const DEPUTY: PrincipalId = PrincipalId(50);
@@ -35,7 +35,7 @@ fn log_outcome_with_copy(ledger: &mut Ledger, location: EntryLocation, kind: Out
 
 fn add_deputy(ledger: &mut Ledger) {
     let key = ledger.fleet.create_signer(KeyOwner::Principal(DEPUTY)).get_ed25519_key();
-    let principal = Principal { name: "deputy".into(), key, roles: vec![Role::Approver] };
+    let principal = Principal { name: "deputy".into(), key, roles: vec![Role::Operator, Role::Approver] };
     ledger.apply_governance(GovernanceAction::SetPrincipal { id: DEPUTY, principal });
 }
 
@@ -173,4 +173,21 @@ fn accept_cancellation_under_key_whose_rotation_was_pending() {
     ledger.log_order(HOME, &cancellation, &[OPERATOR]);
     ledger.log_outcome(&cancellation, Executed);
     assert!(ledger.create_report(&burn).cancellations[0].is_authorized);
+}
+
+#[test]
+fn let_signer_of_second_copy_cancel_alone_only_on_software_that_agrees() {
+    for (version, expected) in [(3, SignatureEffect::RequestCancellation), (4, SignatureEffect::Cancel)] {
+        let mut ledger = Ledger::new();
+        ledger.chain.boot = BootId::derive(&[0; 32]);
+        ledger.chain.boot.0[15] = version;
+        add_deputy(&mut ledger);
+        let burn = ledger.log_burn(HOME);
+        ledger.log_order(HOME, &burn, &[OPERATOR, DEPUTY]);
+        ledger.log_outcome(&burn, Accepted);
+        let signer = SignerContext { principal: DEPUTY, state: ledger.head.state.clone(), now: ledger.now };
+        assert_eq!(signer.check_cancellation(&ledger.create_report(&burn)).unwrap().effect, expected);
+        ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[DEPUTY]);
+        assert_eq!(ledger.create_report(&burn).cancellations[0].is_authorized, version == 4);
+    }
 }

@@ -1,4 +1,5 @@
 import type { VNode } from "preact";
+import { useState } from "preact/hooks";
 import { CampaignList } from "./commands/Campaigns";
 import { CommandAlerts } from "./commands/CommandAlerts";
 import { CommandDialog } from "./commands/CommandDialog";
@@ -10,6 +11,7 @@ import { CenterTable, ForkReport, SatelliteTable } from "./fleet/tables";
 import { VoteChart } from "./fleet/VoteChart";
 import { Lookup } from "./lookup/Lookup";
 import { OverviewContext, useOverview, usePolledQuery, useSession } from "./session";
+import { FailureAlerts, FailureContext } from "./signing/Failures";
 import type { Overview } from "./types";
 import { Alert, Fields } from "./ui/elements";
 import { Panel, Placeholder, useLastError } from "./ui/Panel";
@@ -21,12 +23,14 @@ const PLAN_END_WARNING_MS = 48 * 3_600_000;
 export function Dashboard(): VNode {
   const query = usePolledQuery<Overview>("overview", { refetchInterval: OVERVIEW_INTERVAL_MS });
   const error = useLastError(query);
+  const [failures, setFailures] = useState<string[]>([]);
   if (!query.data) return <Placeholder error={error} />;
   const { age_ms, head, head_age_ms, forks, planner, outages } = query.data;
   const source = { query, sourceAgeMs: age_ms };
   return (
     <OverviewContext.Provider value={query}>
       <main>
+        <FailureAlerts failures={failures} onDismiss={() => setFailures([])} />
         <Panel id="summary" title="Fleet" query={query} sourceAgeMs={Math.max(age_ms, head_age_ms ?? Infinity)}>
           <Summary />
         </Panel>
@@ -60,7 +64,9 @@ export function Dashboard(): VNode {
         </Panel>
         <PassChart />
       </main>
-      <CommandDialog />
+      <FailureContext.Provider value={(description) => setFailures((earlier) => [...earlier, description])}>
+        <CommandDialog />
+      </FailureContext.Provider>
     </OverviewContext.Provider>
   );
 }

@@ -41,7 +41,7 @@ export interface PlannerInstance {
 export interface CommandAlert {
   id: string;
   satellite: number;
-  kind: "held" | "at-risk" | "cancellation-at-risk" | "overdue" | "missed";
+  kind: "held" | "at-risk" | "cancellation-at-risk" | "cancellation-requested" | "overdue" | "missed";
   on_time_probability: number | null;
 }
 
@@ -143,7 +143,7 @@ export interface Estimate {
 }
 
 export interface Awaited {
-  kind: "quorum" | "target" | "station" | "planned-passes" | "predecessor";
+  kind: "quorum" | "center" | "target" | "station" | "planned-passes" | "predecessor";
 }
 
 /** The server's answer on whether the signed-in principal may take an action. */
@@ -159,7 +159,7 @@ export interface Permission {
 
 export interface Command extends CommandRequest {
   actions: Record<"approve" | "cancel" | "confirm", Permission>;
-  explanation: { awaited: string | null; text: string };
+  explanation: { awaited: string | null; is_run_unknown: boolean; text: string };
   cancellation_request: CommandRequest | null;
   class: "routine" | "hazardous";
   is_terminal: boolean;
@@ -199,6 +199,7 @@ export interface CampaignSummary {
   name: string;
   stage_counts: Record<string, number>;
   cancellation_request_count: number;
+  authorized_cancellation_count: number;
   signers: CommandSigner[];
   issued_at_ms: number;
 }
@@ -206,6 +207,7 @@ export interface CampaignSummary {
 export interface Campaign {
   actions: Record<"approve" | "cancel", Permission>;
   cancellation_request_count: number;
+  authorized_cancellation_count: number;
   stage_counts: Record<string, number>;
   commands: (Command & { order_hex: string })[];
 }

@@ -10,6 +10,8 @@ use orbital_history::{CommandRefusal, Permission, SignatureEffect, SignerContext
 use orbital_protocol::*;
 use serde::Serialize;
 
+const MAX_NAMED_DEPENDENT_COUNT: usize = 8;
+
 #[derive(Default, Serialize)]
 struct ActionBody {
     is_allowed: bool,
@@ -75,6 +77,22 @@ impl CommandActions {
             approve: ActionBody::from_check(signer.check_approval(report, target)),
             cancel: ActionBody::from_check(signer.check_cancellation(report)),
             confirm: ActionBody::from_check(signer.check_confirmation(report)),
+        }
+    }
+
+    /// Names in each action that cancels a command the `dependents`, which need that command to run.
+    pub fn add_dependents(&mut self, dependents: &[CommandId]) {
+        if dependents.is_empty() {
+            return;
+        }
+        let mut names = Vec::from_iter(dependents.iter().take(MAX_NAMED_DEPENDENT_COUNT).map(|id| format!("{id:.12}")));
+        names.extend((dependents.len() > names.len()).then(|| "...".to_owned()));
+        let note =
+            format!(" It also stops the commands that wait for it ({}): {}.", dependents.len(), names.join(", "));
+        for action in [&mut self.approve, &mut self.cancel] {
+            if matches!(action.effect, Some(SignatureEffect::Cancel | SignatureEffect::RequestCancellation)) {
+                action.text += &note;
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::{
 };
 use axum::{Extension, Json, extract::State};
 use orbital_client::{CommandReport, UnreadLog};
-use orbital_history::{CampaignSummary, StageCounts};
+use orbital_history::{CampaignRefusals, CampaignSummary, StageCounts};
 use orbital_protocol::*;
 use serde::Serialize;
 
@@ -34,6 +34,7 @@ pub(super) struct CampaignBody {
     name: Option<String>,
     stage_counts: StageCounts,
     cancellation_request_count: usize,
+    authorized_cancellation_count: usize,
     actions: CampaignActions,
     commands: Vec<CampaignCommand>,
 }
@@ -67,11 +68,20 @@ pub(super) async fn get_campaign(
     let name = reports[0].command.order.extensions.campaign.as_ref().map(|link| link.name.clone());
     let stage_counts = reports.iter().map(|report| report.stage).collect();
     let cancellation_request_count = CommandReport::count_cancellation_requests(&reports);
+    let authorized_cancellation_count = CommandReport::count_authorized_cancellations(&reports);
     let actions = CampaignActions::new(&caller.create_signer_context(&state), &reports);
     let encodings = Vec::from_iter(reports.iter().map(|report| hex::encode(codec::encode(&report.command.order))));
     let bodies = describe_commands(&state, caller, reports).await.into_iter().zip(encodings);
     let commands = bodies.map(|(body, order_hex)| CampaignCommand { body, order_hex }).collect();
-    Ok(Json(CampaignBody { id, name, stage_counts, cancellation_request_count, actions, commands }))
+    Ok(Json(CampaignBody {
+        id,
+        name,
+        stage_counts,
+        cancellation_request_count,
+        authorized_cancellation_count,
+        actions,
+        commands,
+    }))
 }
 
 /// If the server's catalog may lack entries of the campaign, the validators are asked instead.
@@ -87,7 +97,12 @@ async fn read_reports(state: &ServerState, id: CommandId) -> ApiResult<Vec<Comma
     if reports.is_empty() {
         reports = state.client.get_campaign_reports(state.home_center, id).await?;
     }
-    reports.iter_mut().for_each(|report| report.apply_time(state.clock.get_time()));
+    let now = state.clock.get_time();
+    let refusals = CampaignRefusals::from_campaign(reports.iter(), &state.client.get_session().get_head().state, now);
+    for report in &mut reports {
+        report.apply_time(now);
+        report.apply_campaign_refusals(&refusals);
+    }
     Ok(reports)
 }
 

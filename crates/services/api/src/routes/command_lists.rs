@@ -2,7 +2,8 @@
 
 use super::{
     Caller, Path, Query, SharedState, attach_permit,
-    commands::{CommandBody, describe_commands},
+    commands::{CommandBody, complete_reports, describe_commands},
+    conditions::{Condition, ConditionFilter},
     search::{MAX_PAGE_SIZE, check_limit},
 };
 use crate::{
@@ -35,6 +36,7 @@ pub(super) struct ListParameters {
     stage: Option<String>,
     class: Option<CommandClass>,
     is_terminal: Option<bool>,
+    condition: Option<Condition>,
     kind: Option<EntryKind>,
     client: Option<PrincipalId>,
     from_ms: Option<MissionTime>,
@@ -141,9 +143,18 @@ impl PageRequest {
     }
 
     /// Returns the reports of the page, the key after which the next page starts, and the number of matches.
-    fn select_page(&self, catalog: &CommandCatalog, now: MissionTime) -> (Vec<CommandReport>, Option<SortKey>, usize) {
+    fn select_page(
+        &self,
+        catalog: &CommandCatalog,
+        condition: Option<&ConditionFilter>,
+        now: MissionTime,
+    ) -> (Vec<CommandReport>, Option<SortKey>, usize) {
         let mut matches = Vec::new();
-        for report in catalog.list_reports().filter(|report| self.matches_report(catalog, report, now)) {
+        let is_selected = |report: &&CommandReport| {
+            self.matches_report(catalog, report, now)
+                && condition.is_none_or(|filter| filter.matches_report(report, now))
+        };
+        for report in catalog.list_reports().filter(is_selected) {
             let issued_at = if self.center.is_some() { MissionTime::ZERO } else { report.issued_at };
             let location = catalog.find_first_location(report, self.center);
             matches.extend(location.map(|location| (SortKey { issued_at, location }, report)));
@@ -197,11 +208,17 @@ pub(crate) fn add_evicted_logs(unread_logs: &mut Vec<UnreadLog>, catalog: &Comma
 }
 
 async fn read_page(state: &ServerState, caller: Caller, parameters: ListParameters) -> ApiResult<CommandPage> {
+    let condition = parameters.condition;
     let request = PageRequest::from_parameters(parameters).map_err(ApiError::from_invalid_request)?;
     let current_log = request.center.map(|center| state.client.get_session().get_current_log(center)).transpose()?;
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
+    add_evicted_logs(&mut unread_logs, &*state.commands.lock_catalog().await);
+    let unread_centers = UnreadLog::list_centers(&unread_logs);
+    let condition = match condition {
+        Some(condition) => Some(ConditionFilter::from_condition(state, condition, &unread_centers).await),
+        None => None,
+    };
     let catalog = state.commands.lock_catalog().await;
-    add_evicted_logs(&mut unread_logs, &catalog);
     let indexed_until = current_log.map(|current_log| {
         let first_unread = unread_logs.iter().find(|unread| unread.log.center == current_log.center);
         let log = first_unread.map_or(current_log, |unread| unread.log);
@@ -209,12 +226,10 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
         Position { epoch: log.epoch, index: if has_evictions { 0 } else { state.commands.get_next_index(log) } }
     });
     let now = state.clock.get_time();
-    let (mut reports, next_key, total_count) = tokio::task::block_in_place(|| request.select_page(&catalog, now));
+    let (mut reports, next_key, total_count) =
+        tokio::task::block_in_place(|| request.select_page(&catalog, condition.as_ref(), now));
+    complete_reports(state, &catalog, &mut reports, &unread_centers, now);
     drop(catalog);
-    for report in &mut reports {
-        report.apply_time(now);
-        report.unread_centers = UnreadLog::list_centers(&unread_logs);
-    }
     Ok(CommandPage {
         items: describe_commands(state, caller, reports).await,
         next_cursor: next_key.map(|key| key.format_cursor(request.center)),

@@ -14,7 +14,7 @@ use crate::{
 use axum::{Extension, Json, extract::State};
 use futures::{FutureExt, StreamExt, stream};
 use orbital_client::{CommandProgress, CommandReport, CommandStage, Explanation};
-use orbital_history::CommandRequest;
+use orbital_history::{CommandCatalog, CommandRequest};
 use orbital_orders::Decoding;
 use orbital_protocol::*;
 use serde::Serialize;
@@ -38,8 +38,46 @@ pub(super) struct CommandBody {
     progress: CommandProgress,
 }
 
+/// Adds to `reports`, which are of `catalog`, what their own entries do not show.
+pub(crate) fn complete_reports(
+    state: &ServerState,
+    catalog: &CommandCatalog,
+    reports: &mut [CommandReport],
+    unread_centers: &[NodeId],
+    now: MissionTime,
+) {
+    apply_campaign_refusals(state, catalog, reports, now);
+    for report in reports {
+        report.apply_time(now);
+        report.unread_centers = unread_centers.to_vec();
+    }
+}
+
+pub(crate) fn apply_campaign_refusals(
+    state: &ServerState,
+    catalog: &CommandCatalog,
+    reports: &mut [CommandReport],
+    now: MissionTime,
+) {
+    if reports.iter().any(|report| !report.is_authorized && report.command.order.extensions.campaign.is_some()) {
+        let refusals = catalog.find_campaign_refusals(&state.client.get_session().get_head().state, now);
+        reports.iter_mut().for_each(|report| report.apply_campaign_refusals(&refusals));
+    }
+}
+
+/// Does what [`describe_commands`] does, and names the commands that a cancellation would stop too.
 pub(super) async fn describe_command(state: &ServerState, caller: Caller, report: CommandReport) -> CommandBody {
-    describe_commands(state, caller, vec![report]).await.swap_remove(0)
+    let now = state.clock.get_time();
+    let mut reports = vec![report];
+    let catalog = state.commands.lock_catalog().await;
+    apply_campaign_refusals(state, &catalog, &mut reports, now);
+    let cancelled_id = reports[0].command.order.compute_cancelled_id().unwrap_or(reports[0].id);
+    let dependents =
+        if reports[0].is_terminal { Vec::new() } else { catalog.list_dependent_commands(cancelled_id, now) };
+    drop(catalog);
+    let mut body = describe_commands(state, caller, reports).await.swap_remove(0);
+    body.actions.add_dependents(&dependents);
+    body
 }
 
 /// Adds the decoded packet, the actions of `caller` and the forecast to each report.

@@ -6,6 +6,7 @@ mod campaigns;
 mod command_detail;
 mod command_lists;
 mod commands;
+mod conditions;
 mod drafts;
 mod entries;
 mod events;
@@ -34,7 +35,7 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 pub(crate) use command_lists::add_evicted_logs;
-pub(crate) use commands::forecast_reports;
+pub(crate) use commands::{apply_campaign_refusals, forecast_reports};
 use events::EventFormat;
 use orbital_config::get_unix_time;
 use orbital_net::{PrincipalQuota, QuotaPermit};

@@ -51,8 +51,13 @@ const StageCounts = ({ campaign }: { campaign: Campaign | CampaignSummary }): VN
     {Object.entries(campaign.stage_counts).map(([stage, count]) => (
       <Status key={stage} severity={STAGE_SEVERITIES[stage] ?? "bad"} text={`${count} ${stage}`} />
     ))}
-    {campaign.cancellation_request_count > 0 && (
-      <strong class="bad">cancellation requested for {campaign.cancellation_request_count}</strong>
+    {campaign.cancellation_request_count > campaign.authorized_cancellation_count && (
+      <strong class="bad">
+        cancellation requested for {campaign.cancellation_request_count - campaign.authorized_cancellation_count}
+      </strong>
+    )}
+    {campaign.authorized_cancellation_count > 0 && (
+      <strong class="bad">cancellation under way for {campaign.authorized_cancellation_count}</strong>
     )}
   </span>
 );

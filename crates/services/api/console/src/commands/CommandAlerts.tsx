@@ -11,6 +11,7 @@ const MAX_LINK_COUNT = 8;
 
 const HEADINGS: Record<CommandAlert["kind"], string> = {
   "cancellation-at-risk": "The cancellation may arrive too late",
+  "cancellation-requested": "A cancellation awaits its second signature",
   held: "Held until confirmed",
   "at-risk": "At risk of starting late",
   overdue: "Past its time, and not known to be on board",

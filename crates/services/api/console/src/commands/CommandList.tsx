@@ -27,12 +27,13 @@ const COUNT_INTERVAL_MS = 4000;
 const STAGE_GROUPS: Record<string, Record<string, string>> = {
   "in progress": { is_terminal: "false" },
   finished: { is_terminal: "true" },
-  "may have run": { stage: "outcome-unknown,effect-unknown,failed,wrong-incarnation" },
+  "needs approval": { condition: "approvable" },
+  "may have run": { condition: "run-unknown" },
 };
 const EMPTY_FILTER = { class: "", stage: "", satellite: "", center: "" };
 const DEFAULT_FILTER = { ...EMPTY_FILTER, class: "hazardous", stage: "in progress" };
 /** The stages that need an operator. Their counts cover both classes, whatever the filter. */
-const COUNTED_STAGES = ["awaiting-approval", "held", "may have run"];
+const COUNTED_STAGES = ["needs approval", "held", "may have run"];
 
 type Filter = typeof EMPTY_FILTER;
 

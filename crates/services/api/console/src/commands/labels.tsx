@@ -41,9 +41,14 @@ export function Stage({ command }: { command: Command | CommandRequest }): VNode
   const text = stage === "window-ended" && !is_authorized ? "window-ended, not approved in time" : stage;
   const request = "cancellation_request" in command && stage !== "withdrawn" && command.cancellation_request;
   const isImageMissing = "explanation" in command && command.explanation.awaited === "image-upload";
+  const explanation = "explanation" in command && !command.is_terminal ? command.explanation : null;
   return (
     <>
       <Status severity={STAGE_SEVERITIES[stage] ?? "bad"} text={text} />
+      {stage === "awaiting-approval" && explanation?.awaited === null && (
+        <strong class="request bad">cannot be approved</strong>
+      )}
+      {explanation?.is_run_unknown && <strong class="request pending">may have run</strong>}
       {isImageMissing && <strong class="request bad">no gateway has its image</strong>}
       {request && <strong class="request bad">cancellation {request.is_authorized ? "under way" : "requested"}</strong>}
     </>
@@ -99,8 +104,12 @@ export function UnreadCentersAlert({ centers }: { centers: number[] }): VNode | 
 
 const FORECAST_STAGES = ["awaiting-approval", "awaiting-root", "awaiting-uplink", "uplinked", "accepted"];
 
+/** A command that awaits one of these may have run, or is not expected to. */
+const EVENTS_WITHOUT_FORECAST = [null, "outcome", "cancellation"];
+
 const AWAITED_TEXTS: Record<Awaited["kind"], string> = {
   quorum: "awaits a quorum of satellites",
+  center: "awaits its center",
   target: "awaits its silent satellite",
   station: "awaits a working station",
   "planned-passes": "not in plan",
@@ -121,7 +130,8 @@ export function Forecast({
   if (event === "root_final" && command.is_authorized && command.status === "root-final") return <>reached</>;
   if (event === "root_final" && command.class === "routine") return <>not needed</>;
   if (event === "uplinked" && command.stage === "accepted") return <>reached</>;
-  if (!command.forecast) return <>unknown</>;
+  if (!command.forecast)
+    return <>{EVENTS_WITHOUT_FORECAST.includes(command.explanation.awaited) ? "none" : "unknown"}</>;
   const timeMs = command.forecast[event].expected_ms;
   const { awaited, warning, on_time_probability } = command.forecast;
   return (

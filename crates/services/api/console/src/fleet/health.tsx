@@ -56,7 +56,7 @@ export function QuorumStatus(): VNode {
 
 /** Says what each outage means for commands. */
 export function OutageAlerts(): VNode {
-  const { health, planner } = useOverview();
+  const { health, planner, centers } = useOverview();
   const { quorum, satellites, stations } = health;
   const listDownNodes = (nodes: Record<number, NodeHealth>): string =>
     Object.entries(nodes)
@@ -65,8 +65,19 @@ export function OutageAlerts(): VNode {
   const quorumEffect = QUORUM_STATES[quorum.state][1];
   const downSatellites = listDownNodes(satellites);
   const downStations = listDownNodes(stations);
+  const stoppedCenters = centers.filter(({ state }) => state === "stopped" || state === "unknown");
+  const hasAcceptingCenter = centers.some(({ state }) => state === "accepting");
   return (
     <>
+      {stoppedCenters.length > 0 && (
+        <Alert>
+          Centers without a known quorum: {stoppedCenters.map(({ center }) => center).join(", ")}. Their hazardous
+          commands wait unless they are anchored.{" "}
+          {hasAcceptingCenter
+            ? "Log new commands and cancellations at another center."
+            : "No command, approval, cancellation or outcome can be logged. Commands on board still run."}
+        </Alert>
+      )}
       {quorumEffect && <Alert>{quorumEffect}</Alert>}
       {downSatellites && <Alert>Silent satellites: {downSatellites}. Commands and cancellations for them wait.</Alert>}
       {downStations && (

@@ -2,7 +2,7 @@
 
 import { useMutation, useQueryClient } from "@tanstack/preact-query";
 import type { VNode } from "preact";
-import { useContext, useRef, useState } from "preact/hooks";
+import { useContext, useEffect, useRef, useState } from "preact/hooks";
 import { hasErrorCode } from "../api";
 import { CancellationAlert } from "../commands/labels";
 import { OrderView } from "../commands/OrderView";
@@ -10,6 +10,7 @@ import { useOverview, useSession } from "../session";
 import type { LoggedEntry } from "../types";
 import { Alert, Select } from "../ui/elements";
 import { StaleContext } from "../ui/Panel";
+import { FailureContext } from "./Failures";
 import { importKeyFile, KeyContext } from "./key";
 import type { Operation } from "./operations";
 import { submitDraft, type Draft } from "./submission";
@@ -34,11 +35,29 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
   const [center, setCenter] = useState(
     accepting.find((center) => center === preferredCenter) ?? accepting[0] ?? preferredCenter,
   );
+  const reportFailure = useContext(FailureContext);
+  const isClosed = useRef(false);
+  useEffect(
+    () => () => {
+      isClosed.current = true;
+    },
+    [],
+  );
+  const describeFailure = (error: Error): string =>
+    hasErrorCode(error, "retry", "unreachable")
+      ? `${error.message} The ${operation.noun} may have been logged. Signing it again is safe.`
+      : error.message;
   const { mutate, error, isPending } = useMutation({
     mutationFn: (signingKey: CryptoKey) => submitDraft(session, signingKey, center, draft),
     onSuccess: (entry) => {
       onEnd(entry);
       void queryClient.invalidateQueries();
+    },
+    onError: (error) => {
+      if (!isClosed.current) return;
+      const ids = operation.commands.map(({ id }) => id.slice(0, 12));
+      const subject = ids.length === 1 ? `command ${ids.join()}` : `${ids.length} commands from ${ids[0]}`;
+      reportFailure(`Your ${operation.noun} of ${subject} has no receipt. ${describeFailure(error)}`);
     },
   });
   function handleKey(loadedKey: CryptoKey): void {
@@ -57,13 +76,7 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
         <CancellationAlert key={command.id} command={command} />
       ))}
       {!isCurrent && !isPending && <Alert>The command's state has changed. Go back and check its stage.</Alert>}
-      {error && (
-        <Alert>
-          {error.message}{" "}
-          {hasErrorCode(error, "retry", "unreachable") &&
-            `The ${operation.noun} may have been logged. Signing it again is safe.`}
-        </Alert>
-      )}
+      {error && <Alert>{describeFailure(error)}</Alert>}
       {!key && <KeyInput onLoad={handleKey} />}
       <div class="controls">
         <Select
