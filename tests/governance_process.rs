@@ -24,7 +24,7 @@ impl Fixture {
     fn new() -> Self {
         let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
         let start = MissionTime::ZERO;
-        let end = MissionTime::from_seconds(86_400);
+        let end = MissionTime::from_seconds(120_000);
         let contacts = (pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]))
             .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 100_000 });
         let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
@@ -287,7 +287,7 @@ fn change_plan_as_planner_until_revocation() {
     let utc = orbital_config::UtcScale::new(fixture.cluster.read_clock().unwrap().get_origin_unix_ms());
     let format_rows = |satellites: &[&str], interval_s: u64| {
         let format_row = |(satellite, index): (&&str, u64)| {
-            let times = [400_000, 400_480].map(|time_s| MissionTime::from_seconds(time_s + index * interval_s));
+            let times = [200_000, 200_480].map(|time_s| MissionTime::from_seconds(time_s + index * interval_s));
             format!("{satellite},Kiruna,{}\n", times.map(|time| utc.format_time(time)).join(","))
         };
         format!("satellite,station,AOS,LOS\n{}", String::from_iter(satellites.iter().zip(0..).map(format_row)))

@@ -17,6 +17,12 @@ const HOUR_MS: u64 = 3_600_000;
 impl TestCluster {
     /// Four satellites and two centers, each of which sees another satellite every 10 minutes. A sixth is booked.
     fn start_with_planners() -> Self {
+        let cluster = Self::create_with_planners();
+        get_stdout(cluster.run_orbital("cluster up"));
+        cluster
+    }
+
+    fn create_with_planners() -> Self {
         let cluster = Self { directory: tempfile::tempdir().unwrap() };
         let create_pass = |slot: u16, station: u16| {
             let start = MissionTime::from_seconds(600 * u64::from(slot));
@@ -32,7 +38,6 @@ impl TestCluster {
         get_stdout(cluster.run_orbital(
             "cluster init --finality witness --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc --speed 600",
         ));
-        get_stdout(cluster.run_orbital("cluster up"));
         cluster
     }
 
@@ -195,4 +200,69 @@ fn renew_plan_from_elements_after_invalid_file() {
         status["ends_at"].as_u64() >= Some(66 * HOUR_MS) && status["planner"]["instances"][0]["input_error"].is_null()
     });
     cluster.wait_for_plan(|passes| (1..=4).all(|satellite| has_pass(passes, satellite, 48..72)));
+}
+
+#[test]
+fn keep_added_pass_that_the_plan_already_had() {
+    let cluster = TestCluster::start_with_planners();
+    cluster.wait_for_plan_status(|status| status["planner"]["state"] == "active");
+    cluster.write_file("added.ionrc", "a contact +288000 +288480 1001 1 2000\na contact +288000 +288480 1 1001 2000\n");
+    assert_eq!(cluster.run_json("plan update --add added.ionrc --as planner")["added_pass_count"], 0);
+    cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 81..88));
+    assert!(has_pass(&cluster.read_current_plan().list_passes(), 1001, 80..81));
+}
+
+#[test]
+fn tell_station_of_pass_that_is_added_within_lead_time() {
+    let cluster = TestCluster::create_with_planners();
+    for instance in 1..=2 {
+        let path = cluster.directory.path().join(format!("cluster/planner-{instance}/node.toml"));
+        let config = PlannerConfig { lead_s: Some(43_200), ..read_toml(&path).unwrap() };
+        std::fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    }
+    get_stdout(cluster.run_orbital("cluster up"));
+    cluster.wait_for_plan_status(|status| status["planner"]["state"] == "active");
+    cluster.write_file("added.ionrc", "a contact +43800 +44280 1001 2 2000\na contact +43800 +44280 2 1001 2000\n");
+    cluster.run_json("plan update --add added.ionrc --as planner");
+    let is_held = || cluster.read_station_passes().iter().any(|pass| pass.start == MissionTime::from_seconds(43_800));
+    assert!(wait_until(Duration::from_secs(60), is_held));
+}
+
+#[test]
+fn take_over_from_instance_whose_cycle_hangs() {
+    let cluster = TestCluster::create_with_planners();
+    let get_input_path = |instance: &str| cluster.directory.path().join(format!("cluster/{instance}/own.ionrc"));
+    for instance in ["planner-1", "planner-2"] {
+        std::fs::copy(cluster.directory.path().join("offered.ionrc"), get_input_path(instance)).unwrap();
+        let path = get_input_path(instance).with_file_name("node.toml");
+        let config = PlannerConfig { opportunities: Some("own.ionrc".into()), ..read_toml(&path).unwrap() };
+        std::fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+    }
+    get_stdout(cluster.run_orbital("cluster up"));
+    let get_active = |status: &Value| status["planner"]["instances"][0]["instance"].clone();
+    let first = get_active(&cluster.wait_for_plan_status(|status| has_instances(status, 2)));
+    // A read of a pipe without a writer blocks, as one of a hung network mount does.
+    let pipe_path = cluster.directory.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe_path, rustix::fs::Mode::RWXU).unwrap();
+    std::fs::rename(pipe_path, get_input_path(first.as_str().unwrap())).unwrap();
+    cluster.wait_for_plan_status(|status| has_instances(status, 1) && get_active(status) != first);
+    cluster.signal_node(&first, Signal::KILL);
+}
+
+#[test]
+fn stay_at_center_that_gives_receipts() {
+    let cluster = TestCluster::start_with_planners();
+    cluster.wait_for_plan_status(|status| has_instances(status, 2));
+    for number in 1..=3 {
+        cluster.signal_node(&format!("validator-1001-{number}").into(), Signal::KILL);
+    }
+    let count_heartbeats = || get_stdout(cluster.run_client("log --center 1002")).matches("plan").count();
+    assert!(wait_until(TIMEOUT, || count_heartbeats() >= 12));
+    let count_failures = |instance: u8| {
+        let path = cluster.directory.path().join(format!("cluster/planner-{instance}/output.log"));
+        std::fs::read_to_string(path).unwrap().matches("cannot log at center 1001").count()
+    };
+    // The heartbeat task and the planning cycle of an instance can each find the failure once.
+    assert!([1, 2].map(count_failures).iter().all(|count| *count <= 2), "{:?}", [1, 2].map(count_failures));
 }

@@ -159,9 +159,10 @@ async fn draft_action(
     preconditions::check_urgent_actions(&operation)?;
     preconditions::check_transition(&operation, before, &after)?;
     preconditions::check_remaining_principals(&operation, &head.state.registry, &pending_state.registry)?;
-    // A further action of the same file can still open an epoch.
-    if let Err(error) = preconditions::check_open_epochs(before, &after) {
-        eprintln!("warning: `submit` will refuse this file as it is: {error}");
+    // A further action of the same file can still open an epoch or set a plan.
+    let share_result = preconditions::check_planner_shares(session, &before.registry, &after.registry).await;
+    if let Err(error) = preconditions::check_open_epochs(before, &after).and(share_result) {
+        eprintln!("warning: `submit` will refuse this file as it is: {error:#}");
     }
     versions::check_versions(session, before, &after).await?;
     let open_commands = CommandScanner::new(session, before, &after).list_open_commands(keeps_commands).await?;

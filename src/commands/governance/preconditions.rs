@@ -2,7 +2,8 @@
 //!
 //! Satellites of every release must compute the same registry, so the root's rules cannot become stricter.
 
-use anyhow::{bail, ensure};
+use crate::commands::client_session::ClientSession;
+use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
 
 /// Checks the `sequence` of an operation that is not queued, and so applies only to the registry from which it was drafted.
@@ -73,6 +74,22 @@ pub fn check_remaining_principals(
     ensure!(
         !operation.has_revocation() || !remaining.principals.is_empty(),
         "no principal would remain to log a further operation; keep one of any role until a new one is in effect"
+    );
+    Ok(())
+}
+
+/// Checks that further planners do not shrink a planner's share of changes below what the plan needs.
+pub async fn check_planner_shares(session: &ClientSession, before: &Registry, after: &Registry) -> anyhow::Result<()> {
+    let [previous_share, share] = [before, after].map(|registry| PlanChangeSet::new(registry).get_share());
+    if share >= previous_share {
+        return Ok(());
+    }
+    let plan = session.client.get_fleet_plan().await.context("cannot check what a new planner does to the plan")?;
+    let pass_count = plan.count_evicted_passes(after, session.get_time()?);
+    ensure!(
+        pass_count == 0,
+        "each planner would keep only {share} changes, which reverts the changes to {pass_count} passes; the operation also \
+         needs `set-contact-plan` with the file of `orbital plan status --output`"
     );
     Ok(())
 }

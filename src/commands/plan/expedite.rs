@@ -9,7 +9,7 @@ use crate::commands::progress::start_spinner;
 use anyhow::{Context, bail, ensure};
 use orbital_client::NodeState;
 use orbital_config::{UtcScale, format_duration};
-use orbital_contact_plan::{ContactPlan, PlanContext};
+use orbital_contact_plan::{ContactPlan, FleetPlan, NoticeSummary, PlanContext};
 use orbital_orders::{TimeArgument, parse_time};
 use orbital_planner::{
     Booking, CastVotes, DEFAULT_MISS_PROBABILITY, ExpediteOptions, ExpediteReport, Fleet, ForecastInput,
@@ -124,7 +124,7 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
     let client = &session.client;
     let mut loader = arguments.plan_options.name_options.create_fleet_loader(session.utc)?;
     let opportunities = loader.read_plan(&arguments.opportunities)?;
-    let plan = client.get_contact_plan().await?;
+    let FleetPlan { current: plan, changes, .. } = client.get_fleet_plan().await?;
     let mut report = client.get_command_report(session.center, id).await?;
     let now = session.get_time()?;
     report.apply_time(now);
@@ -143,6 +143,8 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
     }
     let command =
         WaitingCommand::from_progress(registry, progress.clone(), &health, now, clock_speed, center, order.satellite)?;
+    let notices = NoticeSummary::from_changes(&changes, now);
+    let [plan, opportunities] = [plan, opportunities].map(|passes| notices.select_available_passes(&passes));
     let request = Request { loader, plan, opportunities, command };
     let forecast_input = ForecastInput {
         now,

@@ -30,7 +30,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             loader.write_plan(path, &remaining)?;
         }
         let registry = &session.client.get_session().get_head().state.registry;
-        let ends_at = plan.current.compute_quorum_end(&registry.committee);
+        let ends_at = plan.current.compute_coverage_end(&registry.committee, now);
         let pass_count = remaining.list_contact_pairs().count();
         let change_count = plan.list_differences().count();
         let health = session.client.get_fleet_health(&plan.current, now).await;

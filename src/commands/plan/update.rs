@@ -85,7 +85,13 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let changes = plan.draft_changes(&target, client.get_principal()?, now)?;
     if !arguments.dry_run {
         session.require_role(Role::Planner)?;
-        let notices = create_notices(&plan, &listed, &added, &removed, now);
+        let notices = create_notices(
+            &plan,
+            &listed,
+            &added.merge_plan(&listed.subtract_plan(&listed.subtract_plan(&target))),
+            &removed,
+            now,
+        );
         if !notices.is_empty() {
             log_notices(session, &plan, &notices).await?;
         }
@@ -93,7 +99,7 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     }
     let [added_count, removed_count] = [added, removed].map(|plan| plan.list_contact_pairs().count());
     let byte_count: usize = changes.iter().map(|change| change.difference.len()).sum();
-    let ends_at = target.compute_quorum_end(&registry.committee);
+    let ends_at = target.compute_coverage_end(&registry.committee, now);
     let result = serde_json::json!({
         "added_pass_count": added_count, "removed_pass_count": removed_count, "change_count": changes.len(),
         "difference_bytes": byte_count, "is_logged": !arguments.dry_run && !changes.is_empty(), "ends_at": ends_at,
@@ -108,7 +114,7 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
 }
 
 /// Returns the requests that keep the planner service from reverting the changes to `listed` passes, and that replace
-/// earlier requests for any changed pass.
+/// earlier requests for any changed pass. `added` includes the listed passes that the plan already has.
 fn create_notices(
     plan: &FleetPlan,
     listed: &ContactPlan,

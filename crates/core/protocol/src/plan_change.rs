@@ -61,7 +61,7 @@ pub enum PlanChangeError {
 /// A gateway's unproven account of the plan that it uses.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct PlanStatus {
-    /// From this time on, fewer than a quorum of the satellites have a contact.
+    /// For a day from this time on, the fleet has no ground pass, or fewer than a quorum of the satellites have a contact.
     pub ends_at: MissionTime,
     pub change_count: u32,
     /// Gateways with the same changes report the same digest.

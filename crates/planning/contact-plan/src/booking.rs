@@ -102,8 +102,10 @@ pub struct ScheduleRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScheduleResponse {
     /// Requested passes that it does not hold.
+    #[serde(default, deserialize_with = "deserialize_nullable_list")]
     pub refused: Vec<StationRefusal>,
     /// Passes that the request omits, and that it does not cancel.
+    #[serde(default, deserialize_with = "deserialize_nullable_list")]
     pub retained: Vec<StationRefusal>,
 }
 
@@ -142,6 +144,13 @@ impl ScheduleRequest {
     pub fn parse_start(&self, utc: UtcScale) -> Result<MissionTime, String> {
         parse_utc_field("from_utc", &self.from_utc, utc)
     }
+}
+
+/// Go encodes an empty list as `null`.
+fn deserialize_nullable_list<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<StationRefusal>, D::Error> {
+    Ok(<Option<_> as Deserialize>::deserialize(deserializer)?.unwrap_or_default())
 }
 
 fn parse_utc_field(name: &str, text: &str, utc: UtcScale) -> Result<MissionTime, String> {

@@ -5,7 +5,7 @@ use crate::notice::is_notice;
 use crate::{
     Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, PlanDifference,
 };
-use orbital_protocol::{Hash, PlanChange, PlanChangeSet, PrincipalId};
+use orbital_protocol::{Hash, PlanChange, PlanChangeSet, PrincipalId, Registry};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -62,19 +62,47 @@ impl FleetPlan {
         self.changes.list_changes().map(|(_, signed)| &signed.change).filter(|change| !is_notice(change))
     }
 
-    /// Checks that `added_count` more notices of `planner` evict no difference that matters. Half of the reserve stays
-    /// free for heartbeats.
+    /// Checks that `added_count` more notices of `planner` evict no difference that matters. Notices have an eighth of the
+    /// share, and up to half of it while differences leave that free.
     pub fn check_notice_count(&self, planner: PrincipalId, added_count: usize) -> Result<(), NoticeError> {
-        let changes = self.changes.list_changes().map(|(_, signed)| &signed.change);
-        let notices = changes.filter(|change| change.planner == planner).filter_map(Notice::from_change);
-        let held_count = notices.filter(|(notice, _)| !matches!(notice, Notice::Heartbeat(_))).count();
-        let max_count = self.get_notice_reserve() / 2;
-        if held_count + added_count <= max_count { Ok(()) } else { Err(NoticeError::TooMany(max_count)) }
+        let share = self.changes.get_share();
+        let difference_count = self.list_differences().filter(|change| change.planner == planner).count();
+        let free_count = (share - self.get_heartbeat_reserve()).saturating_sub(difference_count);
+        let max_count = free_count.clamp(share / 8, share / 2);
+        if self.count_notices(planner) + added_count <= max_count {
+            Ok(())
+        } else {
+            Err(NoticeError::TooMany(max_count))
+        }
     }
 
-    /// Returns the part of a planner's share on which its differences never rely.
-    fn get_notice_reserve(&self) -> usize {
-        self.changes.get_share() / 4
+    /// Counts the notices other than heartbeats, also those that a later one has withdrawn or replaced.
+    fn count_notices(&self, planner: PrincipalId) -> usize {
+        let changes = self.changes.list_changes().map(|(_, signed)| &signed.change);
+        let notices = changes.filter(|change| change.planner == planner).filter_map(Notice::from_change);
+        notices.filter(|(notice, _)| !matches!(notice, Notice::Heartbeat(_))).count()
+    }
+
+    fn get_heartbeat_reserve(&self) -> usize {
+        self.changes.get_share() / 4 - self.changes.get_share() / 8
+    }
+
+    /// Returns on how many differences of `planner` the plan may rely.
+    fn get_difference_capacity(&self, planner: PrincipalId) -> usize {
+        let share = self.changes.get_share();
+        (share - self.get_heartbeat_reserve()).saturating_sub(self.count_notices(planner).max(share / 8))
+    }
+
+    /// Counts the unfinished passes that would change under `registry` only because it gives each planner a smaller share.
+    pub fn count_evicted_passes(&self, registry: &Registry, now: MissionTime) -> usize {
+        let mut kept = self.changes.clone();
+        kept.set_registry(registry);
+        let planners = BTreeSet::from_iter(kept.list_changes().map(|(_, signed)| signed.change.planner));
+        let mut valid = self.changes.clone();
+        valid.retain_changes(|change| planners.contains(&change.planner));
+        let [before, after] =
+            [valid, kept].map(|changes| self.base.0.apply_changes(&changes).select_unfinished_contacts(now));
+        before.subtract_plan(&after).merge_plan(&after.subtract_plan(&before)).list_contact_pairs().count()
     }
 
     /// Returns the changes after which the contacts that end after `now` are those of `target`, in the order
@@ -101,7 +129,7 @@ impl FleetPlan {
         if edited.remove_excess_contacts(&self.base.0) != target {
             requested.removed = unlimited.subtract_plan(&target);
         }
-        let capacity = self.changes.get_share() - self.get_notice_reserve();
+        let capacity = self.get_difference_capacity(planner);
         let held = self.list_needed_edits(&target, planner, MissionTime(now.0.saturating_sub(RETENTION_MS / 2)));
         let differences = split_edits(&requested, held, capacity).ok_or(DraftError::TooLarge(capacity))?;
         self.wrap_differences(differences, planner, now)

@@ -94,7 +94,9 @@ pub enum NoticeError {
     ZeroRate,
     #[error("the request has {0} passes; expected 1 to {MAX_NOTICE_PASS_COUNT}")]
     PassCount(usize),
-    #[error("the principal already has {0} outages and requests in force, which is its limit; use another planner")]
+    #[error(
+        "the principal has reached its limit of {0} outages, withdrawals and requests whose periods have not ended; use another planner"
+    )]
     TooMany(usize),
 }
 

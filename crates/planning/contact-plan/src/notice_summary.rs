@@ -68,6 +68,15 @@ pub enum BookingState {
     Cancelled,
 }
 
+impl BookingRequest {
+    /// A cancellation concerns every pass that overlaps it, and a booking only one that covers it.
+    pub fn concerns_pass(&self, pass: &Pass) -> bool {
+        let requested = &self.booking.pass;
+        requested.overlaps_pass(pass)
+            && (self.is_cancellation || pass.start <= requested.start && requested.end <= pass.end)
+    }
+}
+
 impl NoticeSummary {
     pub fn from_changes(changes: &PlanChangeSet, now: MissionTime) -> Self {
         let mut summary = Self::default();
@@ -115,19 +124,35 @@ impl NoticeSummary {
         self.requests.get(&pass.get_nodes())?.iter().rfind(|request| request.booking.pass.overlaps_pass(pass))
     }
 
-    /// Lists by start the passes of `plan`, and the requests that overlap none of them.
+    /// Returns `plan` without the passes that are in a declared outage, or that an operator has cancelled.
+    pub fn select_available_passes(&self, plan: &ContactPlan) -> ContactPlan {
+        plan.filter_contacts(|contact| {
+            let pass = contact.into();
+            !self.outages.iter().any(|outage| outage.affects_pass(&pass))
+                && !self.find_request(&pass).is_some_and(|request| request.is_cancellation)
+        })
+    }
+
+    /// Lists by start the passes of `plan`, and the requests that concern none of them.
     pub fn list_statuses(&self, plan: &ContactPlan) -> Vec<BookingStatus> {
-        let bookings = plan.list_bookings();
-        let requested = ContactPlan::from_bookings(self.list_requests().map(|request| request.booking));
-        let unplanned = requested.subtract_overlapping(&ContactPlan::from_bookings(bookings.iter().copied()));
-        let mut statuses = Vec::from_iter(bookings.into_iter().map(|booking| self.create_status(booking, true)));
-        statuses.extend(unplanned.list_bookings().into_iter().map(|booking| self.create_status(booking, false)));
+        let mut statuses = Vec::new();
+        let mut unplanned = BTreeMap::from_iter(self.list_requests().map(|request| (request.booking, request)));
+        for booking in plan.list_bookings() {
+            let mut request = None;
+            let requests = self.requests.get(&booking.pass.get_nodes()).into_iter().flatten();
+            for concerning in requests.filter(|request| request.concerns_pass(&booking.pass)) {
+                unplanned.remove(&concerning.booking);
+                request = Some(concerning);
+            }
+            statuses.push(self.create_status(booking, request, true));
+        }
+        statuses
+            .extend(unplanned.into_iter().map(|(booking, request)| self.create_status(booking, Some(request), false)));
         statuses.sort_by_key(|status| status.booking);
         statuses
     }
 
-    fn create_status(&self, booking: PassBooking, is_planned: bool) -> BookingStatus {
-        let request = self.find_request(&booking.pass);
+    fn create_status(&self, booking: PassBooking, request: Option<&BookingRequest>, is_planned: bool) -> BookingStatus {
         let open_request = request.filter(|request| request.is_cancellation == is_planned);
         let reason = open_request.and_then(|request| {
             let mut refusals = self.service.get_active_instance()?.report.refusals.iter();

@@ -5,6 +5,8 @@ use orbital_protocol::{Committee, compute_quorum_size};
 
 /// A plan on which nothing can become root-final within this many days is for another period or another epoch.
 const MAX_IDLE_DAY_COUNT: u64 = 14;
+/// Passes after a gap of this length do not postpone the end of a plan.
+const MAX_GAP_MS: u64 = 24 * 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnusablePlan {
@@ -47,6 +49,25 @@ impl ContactPlan {
         }
         last_ends.sort_unstable();
         last_ends[last_ends.len() - committee.get_quorum_size()]
+    }
+
+    /// Returns the first time from which the fleet has no ground pass, or a quorum of `committee` no contact, for a day.
+    /// It precedes `now` if that is so already.
+    pub fn compute_coverage_end(&self, committee: &Committee, now: MissionTime) -> MissionTime {
+        let mut last_ends = vec![MissionTime::ZERO; committee.members.len()];
+        let mut ground_end = MissionTime::ZERO;
+        for contact in self.get_contacts() {
+            let Some(index) = committee.get_index(contact.sender) else { continue };
+            for end in
+                [&mut last_ends[index]].into_iter().chain(contact.receiver.is_center().then_some(&mut ground_end))
+            {
+                if contact.start <= now.max(*end).add_ms(MAX_GAP_MS) {
+                    *end = contact.end.max(*end);
+                }
+            }
+        }
+        last_ends.sort_unstable();
+        last_ends[last_ends.len() - committee.get_quorum_size()].min(ground_end)
     }
 
     /// Checks that an entry which some center logs at `now` can become root-final on this plan.

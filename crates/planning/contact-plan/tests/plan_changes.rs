@@ -394,3 +394,89 @@ fn keep_edits_that_two_processes_with_one_key_evict_together() {
         assert_eq!(fixture.get_plan().current, expected);
     }
 }
+
+#[test]
+fn end_coverage_before_distant_bookings_and_crosslinks() {
+    let committee = &Fixture::new(ContactPlan::default(), 0).keys.genesis.registry.committee.clone();
+    let near = create_plan(8, 1000, 0);
+    let distant = create_plan(4, 1000, 30 * 86_400);
+    let ground_passes = create_plan(100, 3000, 0);
+    let crosslinks = ContactPlan::new(
+        ground_passes
+            .get_contacts()
+            .iter()
+            .filter(|contact| contact.sender.is_satellite())
+            .map(|contact| Contact { receiver: NodeId(contact.sender.0 % 4 + 1), ..*contact }),
+    );
+    for (later, expected_s) in [(&distant, 5480), (&crosslinks, 7480)] {
+        let end = near.merge_plan(later).compute_coverage_end(committee, MissionTime::ZERO);
+        assert_eq!(end, MissionTime::from_seconds(expected_s));
+    }
+    let now = MissionTime::from_seconds(30 * 86_400);
+    assert_eq!(near.merge_plan(&distant).compute_coverage_end(committee, now), now.add_ms(1_480_000));
+}
+
+fn insert_notice(fixture: &mut Fixture, notice: Notice, time_ms: u64) {
+    let change = notice.create_change(PLANNERS[0], fixture.get_plan().get_base_digest(), MissionTime(time_ms));
+    fixture.insert_signed_change(change, PLANNERS[0]).unwrap();
+}
+
+#[test]
+fn admit_notices_into_unused_share_without_evicting_differences() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 4);
+    let period = NodePeriod { node: NodeId(1), start: MissionTime::ZERO, end: MissionTime::MAX };
+    let mut notice_count = 0;
+    while fixture.get_plan().check_notice_count(PLANNERS[0], 1).is_ok() {
+        notice_count += 1;
+        insert_notice(&mut fixture, Notice::OutageWithdrawal(period), notice_count);
+    }
+    assert_eq!(notice_count, 64);
+    for pass_count in 1..200 {
+        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+}
+
+#[test]
+fn report_request_as_booked_only_if_a_pass_covers_it() {
+    let mut fixture = Fixture::new(create_plan(1, 0, 1000), 1);
+    let own = fixture.base.list_bookings()[0];
+    let list_states = |fixture: &Fixture| {
+        let statuses = NoticeSummary::from_changes(&fixture.changes, MissionTime::ZERO).list_statuses(&fixture.base);
+        Vec::from_iter(statuses.into_iter().map(|status| (status.booking, status.state, status.requested_by)))
+    };
+    let overlapping = create_plan(1, 0, 1420).list_bookings()[0];
+    insert_notice(&mut fixture, Notice::Book(vec![overlapping]), 1);
+    let requested = (overlapping, BookingState::Requested, Some(PLANNERS[0]));
+    assert_eq!(list_states(&fixture), [(own, BookingState::Booked, None), requested]);
+    let covered = PassBooking { pass: Pass { start: overlapping.pass.start, ..own.pass }, ..own };
+    insert_notice(&mut fixture, Notice::Book(vec![covered]), 2);
+    assert_eq!(list_states(&fixture), [(own, BookingState::Booked, Some(PLANNERS[0]))]);
+}
+
+#[test]
+fn remove_passes_that_outages_and_cancellations_make_unavailable() {
+    let mut fixture = Fixture::new(create_plan(4, 1000, 0), 1);
+    let bookings = fixture.base.list_bookings();
+    insert_notice(
+        &mut fixture,
+        Notice::Outage(NodePeriod { node: NodeId(2), start: MissionTime::ZERO, end: MissionTime::MAX }),
+        1,
+    );
+    insert_notice(&mut fixture, Notice::Cancel(vec![bookings[2]]), 2);
+    let available =
+        NoticeSummary::from_changes(&fixture.changes, MissionTime::ZERO).select_available_passes(&fixture.base);
+    assert_eq!(available.list_bookings(), [bookings[0], bookings[3]]);
+}
+
+#[test]
+fn detect_passes_that_a_smaller_share_would_evict() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 1);
+    for pass_count in 1..=150 {
+        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+    let count_lost_passes = |planner_count| {
+        let registry = Fixture::new(ContactPlan::default(), planner_count).keys.genesis.registry;
+        fixture.get_plan().count_evicted_passes(&registry, MissionTime::ZERO)
+    };
+    assert_eq!([2, 4].map(count_lost_passes), [0, 22]);
+}

@@ -10,8 +10,19 @@ use std::collections::BTreeSet;
 pub(crate) const EARTH_RADIUS_KM: f64 = 6378.137;
 const FLATTENING: f64 = 1.0 / 298.257_223_563;
 const MAX_STATION_COUNT: usize = 1000;
-const LATITUDE: [&str; 4] = ["latitude_deg", "latitude", "lat_deg", "lat"];
-const LONGITUDE: [&str; 8] = ["longitude_deg", "longitude", "lon_deg", "lon", "lng_deg", "lng", "long_deg", "long"];
+const LATITUDE: [&str; 6] = ["latitude_deg", "latitude", "lat_deg", "lat", "latitude (°N)", "lat (°N)"];
+const LONGITUDE: [&str; 10] = [
+    "longitude_deg",
+    "longitude",
+    "lon_deg",
+    "lon",
+    "lng_deg",
+    "lng",
+    "long_deg",
+    "long",
+    "longitude (°E)",
+    "lon (°E)",
+];
 const NORTH_SOUTH: [&str; 5] = ["N/S", "ns", "lat_dir", "lat_hemisphere", "latitude_hemisphere"];
 const EAST_WEST: [&str; 5] = ["E/W", "ew", "lon_dir", "lon_hemisphere", "longitude_hemisphere"];
 const ALTITUDE: [&str; 4] = ["altitude_m", "alt_m", "height_m", "elevation_m"];

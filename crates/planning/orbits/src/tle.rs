@@ -27,7 +27,9 @@ pub(crate) fn is_element_line(line: &str) -> bool {
 pub(crate) fn parse_lines(text: &str) -> Result<Vec<ParsedElementSet>, String> {
     // Web pages keep the columns with no-break spaces.
     let text = text.replace('\u{a0}', " ");
-    let mut lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
+    let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
+    let lines = Vec::from_iter(lines);
+    let mut lines = remove_bulletin_text(&lines).iter().copied();
     let mut element_sets = Vec::new();
     while let Some((line, line_number)) = lines.next() {
         let name = (!is_element_line(line)).then(|| line.strip_prefix("0 ").unwrap_or(line).trim().to_owned());
@@ -40,6 +42,15 @@ pub(crate) fn parse_lines(text: &str) -> Result<Vec<ParsedElementSet>, String> {
         }));
     }
     Ok(element_sets)
+}
+
+/// Removes a bulletin's header and trailer. A last line that can be a name stays, since it shows a truncated file.
+fn remove_bulletin_text<'a, 'b>(lines: &'a [Line<'b>]) -> &'a [Line<'b>] {
+    let Some(first_index) = lines.iter().position(|(line, _)| is_element_line(line)) else { return lines };
+    let is_trailer = |(line, _): &&Line<'_>| {
+        line.starts_with('/') || line.len() > MAX_NAME_LENGTH && !is_element_line(line) && !line.starts_with("0 ")
+    };
+    &lines[first_index.saturating_sub(1)..lines.len() - lines.iter().rev().take_while(is_trailer).count()]
 }
 
 /// Returns the five characters with which a TLE prints `number`, if it can.

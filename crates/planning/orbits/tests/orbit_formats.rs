@@ -272,3 +272,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn read_elements_between_header_and_trailer_of_bulletin() {
+    let elements = format!("SAT\n{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
+    let bulletin = format!(
+        "Weekly elements, issue 12\nFrom flight dynamics\n\n{elements}The next issue follows on Friday.\n/EX\n"
+    );
+    assert_eq!(parse_elements(&bulletin).unwrap(), parse_elements(&elements).unwrap());
+    let error = parse_elements(&format!("{elements}NEXT-SAT\n")).unwrap_err();
+    assert!(error.contains("the file ends before line 1"), "{error}");
+}
+
+#[test]
+fn read_station_headers_with_units_and_hemispheres() {
+    let parse_table =
+        |header: &str| parse_stations(&format!("{header}\nSvalbard,78.2,15.4,450,5\n"), &NodeNames::default());
+    let expected = parse_table("name,latitude_deg,longitude_deg,altitude_m,min_elevation_deg").unwrap();
+    assert_eq!(parse_table("Name,Latitude (°N),Longitude (°E),Elevation (m),Min elevation (°)").unwrap(), expected);
+    assert!(parse_table("Name,Latitude (°N),Longitude (°W),Elevation (m),Min elevation (°)").is_err());
+}

@@ -97,21 +97,21 @@ impl InputFiles {
             number_satellites(parse_selected_elements(text, &context.names)?, &context.names, timestamp)
         })?;
         let stations = parse_file(station_path, |text| parse_stations(text, &context.names))?;
-        let booked = plan.filter_contacts(|contact| {
-            (now..now.add_ms(COMPARED_PERIOD_MS)).contains(&contact.start)
+        for member in &registry.committee.members {
+            let has_elements = satellites.iter().any(|satellite| satellite.node == member.id);
+            ensure!(has_elements, "{} lacks satellite {}; add or retire it", format_file_name(element_path), member.id);
+        }
+        let ground_passes = plan.filter_contacts(|contact| {
+            contact.start >= now
                 && registry.is_center_active(contact.sender)
                 && registry.committee.get_index(contact.receiver).is_some()
         });
-        for &Contact { sender, receiver, .. } in booked.get_contacts() {
-            let has_elements = satellites.iter().any(|satellite| satellite.node == receiver);
-            ensure!(
-                has_elements,
-                "{} lacks satellite {receiver}, which has booked passes",
-                format_file_name(element_path)
-            );
+        // A center need not have an antenna.
+        for &Contact { sender, .. } in ground_passes.get_contacts() {
             let has_station = stations.iter().any(|station| station.center == sender);
             ensure!(has_station, "{} lacks center {sender}, which has booked passes", format_file_name(station_path));
         }
+        let booked = ground_passes.filter_contacts(|contact| contact.start < now.add_ms(COMPARED_PERIOD_MS));
         let orbits = Orbits { satellites, stations, options: create_slot_options(config.slots), predicted_at: now };
         let opportunities = orbits.predict_opportunities(self.utc, now, self.horizon_ms)?;
         let booked_count = booked.get_contacts().len();
@@ -213,6 +213,9 @@ mod tests {
             let error = files.refresh_inputs(now, registry, &plan).unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");
         }
+        std::fs::write(&elements, lines[..90].join("\n")).unwrap();
+        let error = files.refresh_inputs(now, registry, &ContactPlan::default()).unwrap_err().to_string();
+        assert!(error.contains("lacks satellite 31"), "a satellite without booked passes may be omitted: {error}");
         let renewed = &files.get_inputs().unwrap().opportunities;
         assert!(renewed.get_last_end() > Some(now.add_ms(HORIZON_MS + 24 * HOUR_MS)));
         let next_day = plan.filter_contacts(|contact| (now..now.add_ms(HORIZON_MS)).contains(&contact.start));

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 const LEASE_MS: u64 = 10 * 60_000;
 const MIN_WALL_LEASE: Duration = Duration::from_secs(8);
+/// A step of the planning cycle can wait for several timeouts of 10 s, whatever the speed of the clock.
+const MIN_WALL_STEP: Duration = Duration::from_secs(25);
 const POLLS_PER_LEASE: u64 = 10;
 const DAY_MS: u64 = 86_400_000;
 /// Nodes keep one heartbeat a day for this long, so that a dead service differs from a fleet that has none.
@@ -23,11 +25,20 @@ const RETENTION_MS: u64 = 4 * DAY_MS;
 pub(crate) struct InstanceState {
     /// `None` until the input files have been read.
     pub report: Option<InstanceReport>,
+    /// No heartbeat outlasts this time, so the lease of an instance whose planning cycle hangs expires.
+    step_deadline: MissionTime,
     /// The term that this instance holds, and its expiry.
     lease: Option<(u64, MissionTime)>,
 }
 
 impl InstanceState {
+    /// Records that the planning cycle has begun a step, which may last `extra_wall_duration` longer than a lease.
+    pub fn record_progress(&mut self, ledger: &Ledger, extra_wall_duration: Duration) {
+        let duration_ms =
+            ledger.extend_duration_ms(LEASE_MS, MIN_WALL_STEP) + ledger.extend_duration_ms(0, extra_wall_duration);
+        self.step_deadline = ledger.clock.get_time().add_ms(duration_ms);
+    }
+
     pub fn get_term(&self, now: MissionTime) -> Option<u64> {
         let (term, expires_at) = self.lease?;
         (now < expires_at).then_some(term)
@@ -64,16 +75,17 @@ impl HeartbeatTask {
         self.state.lock().lease = own_term.zip(status.get_active_instance().map(|holder| holder.expires_at));
 
         let term = select_term(&status, &self.instance, own_term, &report, now);
+        let expires_at = now.add_ms(lease_ms).min(self.state.lock().step_deadline);
         let is_current = |last: &Heartbeat| {
             (&last.instance, last.term, &last.report) == (&self.instance, term, &report)
-                && last.expires_at.get_ms_since(now) > lease_ms * 2 / 3
+                && (last.expires_at.get_ms_since(now) > lease_ms * 2 / 3 || last.expires_at >= expires_at)
         };
         let is_resigning = term.is_none() && own_term.is_some() && status.state == ServiceState::Active;
-        if is_resigning || status.instances.iter().any(is_current) {
+        if is_resigning || expires_at <= now || status.instances.iter().any(is_current) {
             return Ok(());
         }
         self.claimed_term = term;
-        let heartbeat = Heartbeat { instance: self.instance.clone(), term, expires_at: now.add_ms(lease_ms), report };
+        let heartbeat = Heartbeat { instance: self.instance.clone(), term, expires_at, report };
         let planner = self.ledger.client.get_principal()?;
         let mut change = Notice::Heartbeat(heartbeat).create_change(planner, plan.get_base_digest(), now);
         if status.retained_until.get_ms_since(now) < RETENTION_MS - DAY_MS {
@@ -95,7 +107,8 @@ fn select_term(
     if report.input_error.is_some() && status.instances.iter().any(has_valid_inputs) {
         return None;
     }
-    if own_term.is_some() || status.state == ServiceState::Active {
+    // After the expiry another instance may have had a greater term, of which no heartbeat is left.
+    if status.state == ServiceState::Active {
         return own_term;
     }
     // The time keeps terms growing after every heartbeat has expired, or a new base plan has voided them.
@@ -124,6 +137,7 @@ mod tests {
             (ServiceState::Active, Some(70), 90, Some(70)),
             (ServiceState::Down, None, 90, Some(90)),
             (ServiceState::Down, None, 10, Some(71)),
+            (ServiceState::Down, Some(70), 90, Some(90)),
         ] {
             let status = create_status(state, None);
             assert_eq!(

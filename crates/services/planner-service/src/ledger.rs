@@ -12,13 +12,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Other centers are asked once the profile's center has not answered for this long.
+/// Other centers are asked once the preferred center has not answered for this long.
 const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Ledger {
     pub client: Client,
     pub clock: MissionClock,
-    home_center: NodeId,
+    /// The center that last gave a receipt, and at first the profile's. One without a quorum still answers a probe.
+    preferred_center: Mutex<NodeId>,
     /// The centers at which logging has failed since it last succeeded.
     failed_centers: Mutex<BTreeSet<NodeId>>,
     last_plan: Mutex<Option<Arc<FleetPlan>>>,
@@ -26,7 +27,13 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(client: Client, clock: MissionClock, home_center: NodeId) -> Self {
-        Self { client, clock, home_center, failed_centers: Mutex::default(), last_plan: Mutex::default() }
+        Self {
+            client,
+            clock,
+            preferred_center: Mutex::new(home_center),
+            failed_centers: Mutex::default(),
+            last_plan: Mutex::default(),
+        }
     }
 
     pub async fn read_plan(&self) -> anyhow::Result<Arc<FleetPlan>> {
@@ -48,8 +55,13 @@ impl Ledger {
 
     async fn log_at_next_center(&self, changes: &[PlanChange]) -> anyhow::Result<()> {
         let center = self.select_center().await?;
-        self.failed_centers.lock().insert(center);
-        self.client.log_plan_changes(center, changes).await.with_context(|| format!("cannot log at center {center}"))
+        let result = self.client.log_plan_changes(center, changes).await;
+        if result.is_ok() {
+            *self.preferred_center.lock() = center;
+        } else {
+            self.failed_centers.lock().insert(center);
+        }
+        result.with_context(|| format!("cannot log at center {center}"))
     }
 
     async fn select_center(&self) -> anyhow::Result<NodeId> {
@@ -58,8 +70,9 @@ impl Ledger {
         let open_centers = BTreeSet::from_iter(session.get_head().state.registry.list_active_centers().filter(is_open));
         ensure!(!open_centers.is_empty(), "no center has an open log");
         let failed_centers = self.failed_centers.lock().clone();
+        let preferred_center = *self.preferred_center.lock();
         let probe_center = |center| {
-            let delay_count = if failed_centers.contains(&center) { 10 } else { u32::from(center != self.home_center) };
+            let delay_count = if failed_centers.contains(&center) { 10 } else { u32::from(center != preferred_center) };
             let probe = async move {
                 tokio::time::sleep(FAILOVER_DELAY * delay_count).await;
                 self.client.refresh_head_from(center).await.map(|()| center)

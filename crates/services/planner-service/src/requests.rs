@@ -32,7 +32,7 @@ impl RequestContext<'_> {
         let mut bookings = plan.list_passes();
         let mut refusals = Vec::new();
         for request in requests {
-            if bookings.iter().any(|booking| booking.overlaps_pass(&request.booking.pass)) != request.is_cancellation {
+            if bookings.iter().any(|booking| request.concerns_pass(booking)) != request.is_cancellation {
                 continue;
             }
             match self.list_displaced_passes(request, &bookings) {

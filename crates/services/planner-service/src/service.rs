@@ -24,6 +24,8 @@ const MIN_WALL_CYCLE_INTERVAL: Duration = Duration::from_millis(400);
 /// The time for a request to reach its station.
 const TRANSIT_MS: u64 = 30_000;
 const MIN_WALL_TRANSIT: Duration = Duration::from_millis(200);
+/// A search makes a bounded number of moves, so it may take this much longer than a step that waits for something.
+const MAX_WALL_SEARCH: Duration = Duration::from_secs(600);
 const MAX_SEARCH_MARGIN_MS: u64 = 3_600_000;
 
 struct Service {
@@ -109,19 +111,29 @@ impl Service {
     async fn run_cycle(&mut self) {
         let result = self.update_plan().await;
         report_error(&mut self.report.cycle_error, result, "the next cycle tries again");
+        self.record_progress(Duration::ZERO);
         self.state.lock().report = Some(self.report.clone());
+    }
+
+    fn record_progress(&self, extra_wall_duration: Duration) {
+        self.state.lock().record_progress(&self.ledger, extra_wall_duration);
     }
 
     async fn update_plan(&mut self) -> anyhow::Result<()> {
         // A standby reads the commands too, so that it has them when it takes over.
         let (plan, ()) = tokio::join!(self.ledger.read_plan(), self.commands.read_logs());
         let plan = plan?;
+        self.record_progress(Duration::ZERO);
         block_in_place(|| self.refresh_inputs(&plan.current));
         let Some(term) = self.follow_lease() else { return Ok(()) };
         let reports = self.ledger.client.fetch_link_reports().await;
         let now = self.ledger.clock.get_time();
         let commands = self.commands.list_open_commands(now, &reports).await;
-        let (target, decision) = block_in_place(|| self.decide_target(now, &plan, &reports, &commands));
+        let notices = &NoticeSummary::from_changes(&plan.changes, now);
+        self.stations.expire_refusals(now, notices);
+        self.record_progress(MAX_WALL_SEARCH);
+        let (target, decision) = block_in_place(|| self.decide_target(now, &plan, notices, &reports, &commands));
+        self.record_progress(Duration::ZERO);
 
         let mut edit = PlanEdit { current: &plan.current, target, slew_ms: self.options.rules.slew_ms };
         let now = self.ledger.clock.get_time();
@@ -129,7 +141,13 @@ impl Service {
         edit.revert_bookings(|pass| pass.start < first_start);
         edit.revert_cancellations(|pass| pass.start < first_start);
         self.check_lease(term)?;
-        let result = self.stations.negotiate_edit(&mut edit, RequestScope { now, term, first_start }).await;
+        // `plan update` changes the plan itself, so the station must hear of a requested pass even within the lead time.
+        let requested_starts = notices.list_requests().map(|request| request.booking.pass.start);
+        let first_start =
+            requested_starts.filter(|start| *start > now).fold(first_start, orbital_protocol::MissionTime::min);
+        let registry = &self.ledger.client.get_session().get_head().state.registry;
+        let result = self.stations.negotiate_edit(&mut edit, RequestScope { now, term, first_start }, registry).await;
+        self.record_progress(Duration::ZERO);
         self.report.endpoint_errors = self.stations.list_errors();
         result?;
         if edit.target == plan.current {
@@ -175,11 +193,11 @@ impl Service {
         &mut self,
         now: orbital_protocol::MissionTime,
         plan: &FleetPlan,
+        notices: &NoticeSummary,
         reports: &LinkReports,
         commands: &[OpenCommand],
     ) -> (ContactPlan, Decision) {
         let registry = &self.ledger.client.get_session().get_head().state.registry;
-        let notices = &NoticeSummary::from_changes(&plan.changes, now);
         let context = RequestContext {
             registry,
             notices,

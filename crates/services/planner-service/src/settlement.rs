@@ -1,6 +1,7 @@
 //! Takes back the parts of a decision that cannot be applied, so that the rest stays consistent.
 
-use orbital_contact_plan::{ContactPlan, Pass};
+use orbital_contact_plan::{ContactPlan, Pass, PassBooking};
+use orbital_protocol::MissionTime;
 use std::collections::BTreeSet;
 
 pub(crate) struct PlanEdit<'a> {
@@ -36,6 +37,16 @@ impl PlanEdit<'_> {
             self.target.merge_plan(&self.current.filter_contacts(|contact| restored.contains(&contact.into())));
     }
 
+    /// Adds the passes that stations do not cancel, whenever they left the plan, and frees their radios from `first_start` on.
+    pub fn insert_retained_passes(&mut self, retained: &BTreeSet<PassBooking>, first_start: MissionTime) {
+        let is_displaced = |pass: &Pass| {
+            pass.start >= first_start
+                && retained.iter().any(|booking| booking.pass.has_radio_conflict(pass, self.slew_ms))
+        };
+        let remaining = self.target.filter_contacts(|contact| !is_displaced(&contact.into()));
+        self.target = remaining.merge_plan(&ContactPlan::from_bookings(retained.iter().copied()));
+    }
+
     pub fn remove_passes(&mut self, passes: &BTreeSet<Pass>) {
         self.target = self.target.filter_contacts(|contact| !passes.contains(&contact.into()));
     }
@@ -44,8 +55,7 @@ impl PlanEdit<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use orbital_contact_plan::PassBooking;
-    use orbital_protocol::{MissionTime, NodeId};
+    use orbital_protocol::NodeId;
 
     /// Each pass is its start in seconds, its satellite and its center.
     fn create_plan(passes: &[(u64, u16, u16)]) -> ContactPlan {

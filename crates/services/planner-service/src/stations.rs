@@ -7,10 +7,10 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use orbital_config::{BookingEndpoint, read_token_file};
 use orbital_contact_plan::{
-    MAX_SCHEDULE_BYTES, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
-    UtcScale,
+    MAX_SCHEDULE_BYTES, NoticeSummary, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass,
+    StationRefusal, UtcScale,
 };
-use orbital_protocol::{MissionTime, escape_text};
+use orbital_protocol::{MissionTime, Registry, escape_text};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -18,6 +18,8 @@ use std::time::Duration;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// An unchanged schedule is sent again this often, so that a station can withdraw a pass.
 const REPEAT_INTERVAL_MS: u64 = 10 * 60_000;
+/// The service asks a station again this long after its first refusal, unless an operator's request was refused.
+const REFUSAL_RETRY_INTERVAL_MS: u64 = 15 * 60_000;
 /// A refusal can change the schedules of other stations, which then need another request.
 const MAX_ROUND_COUNT: usize = 4;
 const MAX_ERROR_BYTES: usize = 100;
@@ -41,8 +43,8 @@ pub(crate) struct Stations {
 
 /// The passes of a [`ScheduleResponse`], each with its reason.
 struct Objections {
-    refused: BTreeMap<Pass, String>,
-    retained: BTreeMap<Pass, String>,
+    refused: BTreeMap<PassBooking, String>,
+    retained: BTreeMap<PassBooking, String>,
 }
 
 impl Stations {
@@ -75,10 +77,26 @@ impl Stations {
         self.results.iter().filter_map(|(schedule, result)| Some((*schedule, result.as_ref().err()?.clone()))).collect()
     }
 
+    /// Forgets all refusals of a schedule together, so that the next search has all its opportunities again.
+    pub fn expire_refusals(&mut self, now: MissionTime, notices: &NoticeSummary) {
+        let is_requested = |pass: &Pass| notices.find_request(pass).is_some();
+        let is_old = |time: &MissionTime| now.get_ms_since(*time) >= REFUSAL_RETRY_INTERVAL_MS;
+        let old_refusals = self.refusals.iter().filter(|(pass, (time, _))| is_old(time) && !is_requested(pass));
+        let schedules = BTreeSet::from_iter(old_refusals.map(|(pass, _)| ScheduleId::from_peer(pass.peer)));
+        self.refusals.retain(|pass, _| {
+            pass.end > now && (is_requested(pass) || !schedules.contains(&ScheduleId::from_peer(pass.peer)))
+        });
+    }
+
     /// Afterwards, every booking of `edit` has been accepted. A cancellation holds unless its station has refused it,
-    /// because a later request repeats it.
-    pub async fn negotiate_edit(&mut self, edit: &mut PlanEdit<'_>, scope: RequestScope) -> anyhow::Result<()> {
-        self.refusals.retain(|pass, _| pass.end > scope.now);
+    /// because a later request repeats it. Every pass that a station retains is in the target.
+    pub async fn negotiate_edit(
+        &mut self,
+        edit: &mut PlanEdit<'_>,
+        scope: RequestScope,
+        registry: &Registry,
+    ) -> anyhow::Result<()> {
+        let mut retained_bookings = BTreeSet::new();
         let mut failed_schedules = BTreeSet::new();
         let mut refused_passes = BTreeSet::new();
         for _ in 0..=MAX_ROUND_COUNT {
@@ -91,9 +109,10 @@ impl Stations {
                 join_all(requests.iter().map(|(schedule, passes)| self.send_schedule(*schedule, passes, scope))).await;
             for ((schedule, passes), response) in requests.into_iter().zip(responses) {
                 match response {
-                    Ok(Objections { refused, retained }) => {
-                        refused_passes.extend(refused.keys().copied());
-                        edit.revert_cancellations(|pass| retained.contains_key(pass));
+                    Ok(Objections { refused, mut retained }) => {
+                        retained.retain(|booking, _| booking.validate_fields(registry, scope.now).is_ok());
+                        refused_passes.extend(refused.keys().map(|booking| booking.pass));
+                        retained_bookings.extend(retained.keys().copied());
                         self.record_refusals(refused.into_iter().chain(retained), scope.now);
                         self.results.insert(schedule, Ok((scope, passes)));
                     }
@@ -107,12 +126,13 @@ impl Stations {
             }
             edit.revert_bookings(|pass| refused_passes.contains(pass) || self.is_unreachable(pass));
             edit.remove_passes(&refused_passes);
+            edit.insert_retained_passes(&retained_bookings, scope.first_start);
         }
         anyhow::bail!("the stations have not agreed on a schedule in {MAX_ROUND_COUNT} rounds")
     }
 
-    fn record_refusals(&mut self, refusals: impl Iterator<Item = (Pass, String)>, now: MissionTime) {
-        for (pass, reason) in refusals {
+    fn record_refusals(&mut self, refusals: impl Iterator<Item = (PassBooking, String)>, now: MissionTime) {
+        for (PassBooking { pass, .. }, reason) in refusals {
             let start = self.utc.format_time(pass.start);
             tracing::warn!(satellite = %pass.satellite, peer = %pass.peer, start, reason, "a station refused a change");
             self.refusals.insert(pass, (now, reason));
@@ -160,19 +180,26 @@ impl Stations {
         ensure!(status.is_success(), "HTTP status {status}: {}", sanitize_text(&String::from_utf8_lossy(&bytes)));
         let ScheduleResponse { refused, retained } =
             serde_json::from_slice(&bytes).map_err(|error| anyhow::anyhow!("invalid response: {error}"))?;
-        // A station has a say only in its own passes.
-        let mut objections =
-            Objections { refused: self.parse_refusals(refused)?, retained: self.parse_refusals(retained)? };
-        let is_requested = |pass| passes.binary_search_by_key(pass, |booking| booking.pass).is_ok();
-        ensure!(objections.refused.keys().all(is_requested), "the response refuses a pass that the request lacks");
-        objections.retained.retain(|pass, _| ScheduleId::from_peer(pass.peer) == schedule);
-        Ok(objections)
+        Ok(Objections {
+            refused: self.parse_refusals(schedule, refused)?,
+            retained: self.parse_refusals(schedule, retained)?,
+        })
     }
 
-    fn parse_refusals(&self, refusals: Vec<StationRefusal>) -> anyhow::Result<BTreeMap<Pass, String>> {
-        let parse_refusal =
-            |StationRefusal { pass, reason }| Ok((pass.to_booking(self.utc)?.pass, sanitize_text(&reason)));
-        refusals.into_iter().map(parse_refusal).collect::<Result<_, String>>().map_err(anyhow::Error::msg)
+    /// A station has a say only in the passes of its own schedule.
+    fn parse_refusals(
+        &self,
+        schedule: ScheduleId,
+        refusals: Vec<StationRefusal>,
+    ) -> anyhow::Result<BTreeMap<PassBooking, String>> {
+        let mut reasons = BTreeMap::new();
+        for StationRefusal { pass, reason } in refusals {
+            let booking = pass.to_booking(self.utc).map_err(anyhow::Error::msg)?;
+            if ScheduleId::from_peer(booking.pass.peer) == schedule {
+                reasons.insert(booking, sanitize_text(&reason));
+            }
+        }
+        Ok(reasons)
     }
 }
 
@@ -194,6 +221,76 @@ fn parse_url(endpoint: &BookingEndpoint) -> anyhow::Result<reqwest::Url> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use orbital_contact_plan::ContactPlan;
+    use orbital_fixtures::TestFleet;
+    use orbital_protocol::{FleetSpec, NodeId};
+    use serde_json::{Value, json};
+
+    const UTC: UtcScale = UtcScale::new(1_893_456_000_000);
+    const SCOPE: RequestScope = RequestScope { now: MissionTime::ZERO, term: 1, first_start: MissionTime(900_000) };
+
+    fn create_booking(start_s: u64, center: u16) -> PassBooking {
+        let start = MissionTime::from_seconds(start_s);
+        let pass = Pass { start, end: start.add_ms(480_000), satellite: NodeId(1), peer: NodeId(center) };
+        PassBooking { pass, bytes_per_s: 2000 }
+    }
+
+    fn list_objections(bookings: &[PassBooking]) -> Value {
+        let create_refusal = |booking: &PassBooking| StationRefusal {
+            pass: StationPass::from_booking(*booking, UTC),
+            reason: "no".into(),
+        };
+        json!(Vec::from_iter(bookings.iter().map(create_refusal)))
+    }
+
+    /// Returns the passes that remain of `plan` if station 1001 gives `answer` to every request.
+    async fn negotiate_plan(plan: &[PassBooking], answer: Value) -> (Vec<PassBooking>, Stations) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let token_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&token_file, "0123456789abcdef0123456789abcdef").unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        let endpoint = BookingEndpoint { url, token_file: token_file.path().into(), allows_plain_http: false };
+        let router = axum::Router::new().fallback(async move |_: String| answer.to_string());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let mut stations = Stations::new([(ScheduleId::Station(NodeId(1001)), endpoint)].into(), UTC).unwrap();
+        let current = &ContactPlan::from_bookings(plan.iter().copied());
+        let mut edit = PlanEdit { current, target: current.clone(), slew_ms: 60_000 };
+        let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 2)).genesis.registry;
+        stations.negotiate_edit(&mut edit, SCOPE, &registry).await.unwrap();
+        assert_eq!(stations.list_errors(), []);
+        (edit.target.list_bookings(), stations)
+    }
+
+    #[tokio::test]
+    async fn read_null_and_absent_lists_as_empty() {
+        let plan = [create_booking(5000, 1001)];
+        assert_eq!(negotiate_plan(&plan, json!({"refused": null})).await.0, plan);
+    }
+
+    #[tokio::test]
+    async fn remove_withdrawn_passes_of_own_station_also_within_lead_time() {
+        let plan = [create_booking(100, 1001), create_booking(5000, 1001), create_booking(9000, 1002)];
+        let answer = json!({"refused": list_objections(&plan), "retained": []});
+        assert_eq!(negotiate_plan(&plan, answer).await.0, plan[2..]);
+    }
+
+    #[tokio::test]
+    async fn restore_retained_pass_that_has_left_the_plan() {
+        let [retained, conflicting, other] =
+            [(5000, 1001), (5100, 1002), (9000, 1002)].map(|(start_s, center)| create_booking(start_s, center));
+        let answer = json!({"refused": [], "retained": list_objections(&[retained])});
+        assert_eq!(negotiate_plan(&[conflicting, other], answer).await.0, [retained, other]);
+    }
+
+    #[tokio::test]
+    async fn ask_again_for_refused_pass() {
+        let plan = [create_booking(500_000, 1001)];
+        let (_, mut stations) = negotiate_plan(&plan, json!({"refused": list_objections(&plan), "retained": []})).await;
+        for (now_ms, expected_count) in [(REFUSAL_RETRY_INTERVAL_MS - 1, 1), (REFUSAL_RETRY_INTERVAL_MS, 0)] {
+            stations.expire_refusals(MissionTime(now_ms), &NoticeSummary::default());
+            assert_eq!(stations.refusals.len(), expected_count);
+        }
+    }
 
     #[test]
     fn require_tls_beyond_loopback() {

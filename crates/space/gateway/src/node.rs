@@ -255,7 +255,7 @@ impl GatewayMachine for GatewayNode {
             satellite_last_vote_heights: list_last_vote_heights(replica),
             satellite_clock_offsets_ms: self.relay.get_briefings().list_clock_offsets_ms(),
             sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
-            plan: self.relay.get_plan_status(),
+            plan: self.relay.get_plan_status(now),
             version_mismatches: self.relay.list_version_mismatches(),
         }
     }

@@ -10,8 +10,9 @@ use orbital_contact_plan::ContactPlan;
 use orbital_protocol::codec::Statement;
 use orbital_protocol::*;
 use orbital_root::Replica;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// A pass starts no further change after this many bytes of them in one [`PASS_INTERVAL_MS`]: 33 s at 16 kbit/s.
 const PASS_BUDGET_BYTES: usize = 64 * 1024;
@@ -47,8 +48,8 @@ pub struct Plans {
     base: Arc<ContactPlan>,
     changes: PlanChangeSet,
     current: Arc<ContactPlan>,
-    /// The end of `current` under the final committee, once it has been computed.
-    ends_at: OnceLock<MissionTime>,
+    /// The end of `current` under the final committee, and the hour in which it was computed.
+    ends_at: Cell<Option<(u64, MissionTime)>>,
     /// The revision of `changes` that `current` includes. `None` after a new base plan.
     applied_revision: Option<u64>,
     updated_at: Option<MissionTime>,
@@ -72,7 +73,7 @@ impl Plans {
             current: base.clone(),
             base,
             changes: PlanChangeSet::default(),
-            ends_at: OnceLock::new(),
+            ends_at: Cell::default(),
             applied_revision: Some(0),
             updated_at: None,
             written_revision: 0,
@@ -97,9 +98,13 @@ impl Plans {
         &self.changes
     }
 
-    pub(crate) fn get_status(&self, committee: &Committee) -> PlanStatus {
+    pub(crate) fn get_status(&self, committee: &Committee, now: MissionTime) -> PlanStatus {
+        let hour = now.0 / 3_600_000;
+        let cached = self.ends_at.get().filter(|(computed_hour, _)| *computed_hour == hour);
+        let (_, ends_at) = cached.unwrap_or_else(|| (hour, self.current.compute_coverage_end(committee, now)));
+        self.ends_at.set(Some((hour, ends_at)));
         PlanStatus {
-            ends_at: *self.ends_at.get_or_init(|| self.current.compute_quorum_end(committee)),
+            ends_at,
             change_count: self.changes.list_changes().len() as u32,
             changes_digest: self.changes.compute_digest(),
         }
@@ -132,7 +137,7 @@ impl Plans {
         }
         self.changes.set_registry(&registry);
         self.registry_inputs = inputs;
-        self.ends_at = OnceLock::new();
+        self.ends_at = Cell::default();
         // A new inventory makes peers repeat the changes that the previous registry did not authorize.
         for session in self.sessions.values_mut() {
             session.inventory_sent_at = None;
@@ -150,7 +155,7 @@ impl Plans {
             if change_count == 0 { self.base.clone() } else { Arc::new(self.base.apply_changes(&self.changes)) };
         self.applied_revision = Some(self.changes.get_revision());
         self.updated_at = Some(now);
-        self.ends_at = OnceLock::new();
+        self.ends_at = Cell::default();
         tracing::info!(change_count, contact_count = self.current.get_contacts().len(), "updated the contact plan");
         Some((self.base.clone(), self.current.clone()))
     }

@@ -151,8 +151,8 @@ impl Relay {
         &self.protocols.plans
     }
 
-    pub fn get_plan_status(&self) -> PlanStatus {
-        self.protocols.plans.get_status(&self.root.registry.committee)
+    pub fn get_plan_status(&self, now: MissionTime) -> PlanStatus {
+        self.protocols.plans.get_status(&self.root.registry.committee, now)
     }
 
     /// The change takes effect at the next [`Self::process_input`].

@@ -70,7 +70,11 @@ fn resume_change_that_exceeds_one_pass() {
     let mut simulation = start_with_planner(&scenario, Some(PlannerAction::Flood(3)));
     simulation.run_to_hour(20.0);
     for satellite in scenario.fleet.get_satellites() {
-        assert_eq!(simulation.get_relay(satellite).unwrap().get_plan_status().change_count, 3, "satellite {satellite}");
+        assert_eq!(
+            simulation.get_relay(satellite).unwrap().get_plan_status(simulation.get_time()).change_count,
+            3,
+            "satellite {satellite}"
+        );
     }
 }
 
@@ -83,7 +87,7 @@ fn keep_view_and_delays_under_malicious_planner() {
     for action in [PlannerAction::ClaimPermanentContact, PlannerAction::CancelEveryPass, PlannerAction::Flood(40)] {
         let mut simulation = start_with_planner(&scenario, Some(action));
         let report = simulation.finish_without_violation();
-        assert!(simulation.get_relay(NodeId(1)).unwrap().get_plan_status().change_count > 0);
+        assert!(simulation.get_relay(NodeId(1)).unwrap().get_plan_status(simulation.get_time()).change_count > 0);
         assert_eq!((list_statuses(&report), report.view_change_count), (vec![Executed], 0), "{action:?}");
         assert!(report.commands[0].accepted_s.unwrap() < expected.commands[0].accepted_s.unwrap() + 60.0, "{action:?}");
         assert!(report.pass_bytes.max < expected.pass_bytes.max + 100_000.0, "{action:?}: {:?}", report.pass_bytes);

@@ -204,6 +204,12 @@ impl Step<'_> {
         }
     }
 
+    /// Returns the ground passes that the draft has in `period`, and those that the budget has.
+    pub fn count_ground_passes(&self, period: &Range<MissionTime>) -> [f64; 2] {
+        let booked_count = self.draft.list_passes(period.clone()).filter(|pass| !pass.is_crosslink()).count();
+        [booked_count as f64, self.budget.count_passes(Account::Ground, period.clone())]
+    }
+
     /// Returns the limits of a renewal of `period`, which gets exactly its share of the budget.
     pub fn create_renewal_limits(&self, period: &Range<MissionTime>) -> Limits {
         let booked = PassCounts::new(self.draft.list_passes(period.clone()));

@@ -8,6 +8,8 @@ use orbital_protocol::MissionTime;
 
 /// The plan is extended once the opportunities reach this far beyond it.
 const MIN_EXTENSION_MS: u64 = 12 * HOUR_MS;
+/// A period with less than this share of its budget of ground passes is renewed, wherever the plan ends.
+const MIN_BOOKED_SHARE: f64 = 0.75;
 
 impl Step<'_> {
     /// Shifts each booking to the times at which it is now offered, and cancels those that are no longer offered.
@@ -46,6 +48,7 @@ impl Step<'_> {
         let first_start = self.get_rebooking_period().start;
         let horizon = self.input.now.add_ms(self.options.horizon_ms);
         let mut end = self.input.plan.compute_quorum_end(committee).max(first_start);
+        self.fill_gaps(end, horizon);
         if end >= horizon || self.opportunities.last().is_none_or(|last| last.end < end.add_ms(MIN_EXTENSION_MS)) {
             return;
         }
@@ -54,6 +57,19 @@ impl Step<'_> {
             let start = MissionTime(end.0.saturating_sub(self.get_reach_ms())).max(first_start);
             end = end.add_ms(DAY_MS).min(offered_end);
             self.run_search(start..end, Goal::Renewal);
+        }
+    }
+
+    /// Renews the periods before the plan's `end` that stations have refused, or that precede distant bookings.
+    fn fill_gaps(&mut self, end: MissionTime, horizon: MissionTime) {
+        let mut start = self.get_rebooking_period().end;
+        while start < horizon && start.add_ms(MIN_EXTENSION_MS) <= end {
+            let period = start..start.add_ms(MIN_EXTENSION_MS);
+            start = period.end;
+            let [booked_count, budget_count] = self.count_ground_passes(&period);
+            if booked_count < MIN_BOOKED_SHARE * budget_count {
+                self.run_search(period, Goal::Renewal);
+            }
         }
     }
 }

@@ -194,3 +194,14 @@ fn change_nothing_without_opportunities() {
     fleet.run_until(convert_hours(20));
     assert_eq!(fleet.changes, []);
 }
+
+#[test]
+fn renew_period_without_ground_passes_before_later_bookings() {
+    let mut fleet = create_fleet(2);
+    let is_missing = |pass: &Pass| !pass.is_crosslink() && is_in_hours(pass, 6..34);
+    fleet.plan = fleet.plan.filter_contacts(|contact| !is_missing(&contact.into()));
+    fleet.run_until(MissionTime(MINUTE_MS));
+    let [pass_count, budget_count] = [&fleet.plan, &fleet.budget]
+        .map(|plan| count_passes(plan, |pass| !pass.is_crosslink() && is_in_hours(pass, 0..24)));
+    assert!(10 * pass_count >= 9 * budget_count, "{pass_count} of {budget_count}");
+}

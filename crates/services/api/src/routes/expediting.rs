@@ -43,7 +43,7 @@ async fn compute_gain(
     report: &CommandReport,
 ) -> ApiResult<ExpeditingGain> {
     let _permit = state.expediting_permits.acquire().await;
-    let plan = state.get_contact_plan().await?;
+    let plan = state.get_fleet_plan().await?;
     let progress = state.client.get_command_votes(report).await?;
     let head = state.client.get_session().get_head();
     let now = state.clock.get_time();
@@ -59,6 +59,9 @@ async fn compute_gain(
             tracing::warn!(%error, "cannot read the opportunities");
             ApiError::from_temporary_failure("the server cannot read its file of opportunities")
         })?;
+        let notices = orbital_contact_plan::NoticeSummary::from_changes(&plan.changes, now);
+        let [plan, opportunities] =
+            [&plan.current, &opportunities].map(|passes| notices.select_available_passes(passes));
         let options = ExpediteOptions { miss_probability: 0.0, ..ExpediteOptions::default() };
         let result = expedite_command(&plan, &opportunities, &command, &options).map_err(convert_error)?;
         Ok(ExpeditingGain {

@@ -1,0 +1,10 @@
+# A new planner removed confirmed passes
+
+**Found by** an independent tester (a model). Three more principals got the planner role, and 22 of 150 logged additions left the plan.
+
+**Cause.** Each planner's share is 512 changes divided by the planners, and nodes evict at once.
+
+**Fix.** `governance submit` refuses an operation whose smaller share would change the plan, and `draft` warns; the remedy is to set the present plan in the same operation. Letting planners use each other's free
+shares was rejected: satellites of earlier releases would still evict, and be sent those changes again in every pass. Changes that are logged while the operation is pending are not covered.
+
+**Tests.** `detect_passes_that_a_smaller_share_would_evict`.
