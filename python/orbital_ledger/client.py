@@ -23,7 +23,7 @@ from .orders import Campaign, OrderCodec, OrderReview
 from .proof import Verifier
 from .reader import RULED_STATUSES, LogReader
 from .submitter import Submitter
-from .transport import RETRY_DELAY_S, Json, Transport
+from .transport import RETRY_DELAY_S, Json, Transport, is_temporary
 
 TOKEN_LIFETIME_S = 900
 LONG_POLL_S = 20
@@ -134,9 +134,14 @@ class Client:
         return self._reader.read_entries(start or Position(0, 0))
 
     def wait_until_ruled(self, entry: VerifiedEntry) -> VerifiedEntry:
-        """Wait, without a timeout, until the entry is root-final or orphaned."""
+        """Wait, without a timeout, until the entry is root-final or orphaned, also through outages."""
         while entry.status not in RULED_STATUSES:
-            entry = self.get_entry(entry.position, entry.leaf_hash, wait_s=LONG_POLL_S)
+            try:
+                entry = self.get_entry(entry.position, entry.leaf_hash, wait_s=LONG_POLL_S)
+            except (httpx.TransportError, ApiError) as error:
+                if not is_temporary(error):
+                    raise
+                time.sleep(RETRY_DELAY_S)
         return entry
 
     def search_entries(self, **parameters: str | int | datetime) -> Iterator[VerifiedEntry]:
@@ -172,7 +177,7 @@ class Client:
         return self._preview_orders([self._draft_packet_order(satellite, packet, arguments, options)])[0]
 
     def issue_software_load(self, satellite: int, image: bytes, **options: Unpack[OrderOptions]) -> str:
-        self._transport.send_request("POST", "v1/blobs", content=image)
+        self._upload_image(image)
         action = {"kind": "software-load", "image": {"digest": hashlib.sha256(image).hexdigest(), "size": len(image)}}
         return self._issue_order(self._draft_order(satellite, action, **options))
 
@@ -184,7 +189,7 @@ class Client:
         """Sign and log every command of a TOML or CSV file, and return the campaign's identifier."""
         orders, images = self._orders.draft_campaign(path, self.principal)
         for image in images:
-            self._transport.send_request("POST", "v1/blobs", content=image)
+            self._upload_image(image)
         self._submit_commands("commands", [{"order": order, "signatures": []} for order in orders])
         return compute_command_id(orders[-1])
 
@@ -448,6 +453,10 @@ class Client:
 
     def _submit_command(self, path: str, order: Json, signatures: list[list[Any]]) -> VerifiedEntry:
         return self._submit_commands(path, [{"order": order, "signatures": signatures}])[0]
+
+    def _upload_image(self, image: bytes) -> None:
+        signature = self._key.sign_upload(self._genesis, self.principal, bytes(image))
+        self._transport.send_request("POST", "v1/blobs", {"signature": signature}, content=image)
 
     def _submit_commands(self, path: str, commands: list[Json]) -> list[VerifiedEntry]:
         """Return the last entry of each submission."""

@@ -90,16 +90,19 @@ class LogReader:
         cursor = str(Position(0, -1) if start is None else start)
         while True:
             try:
-                for entry in self._follow_stream(cursor, filters):
-                    cursor = entry.cursor
-                    yield entry
+                for item in self._follow_stream(cursor, filters):
+                    if isinstance(item, str):
+                        cursor = item
+                    else:
+                        cursor = item.cursor
+                        yield item
             except (httpx.TransportError, ApiError) as error:
                 if not is_temporary(error):
                     raise
             time.sleep(RETRY_DELAY_S)
 
-    def _follow_stream(self, cursor: str, filters: Json) -> Iterator[VerifiedEntry]:
-        """Yield the entries of one connection."""
+    def _follow_stream(self, cursor: str, filters: Json) -> Iterator[VerifiedEntry | str]:
+        """Yield the entries of one connection, and the cursors after entries that the filters skip."""
         min_progress, is_filtered = self._progress, bool(_select_filters(filters))
         previous = Position.parse_text(cursor.partition("~")[0])
         events = self._transport.read_events(f"{self.path}/batch-events", filters | {"cursor": cursor})
@@ -115,6 +118,11 @@ class LogReader:
                     previous = entry.position
                     vars(entry)["_cursor_suffix"] = cursor_suffix
                     yield entry
+            elif data is None:
+                position = Position.parse_text(event_id.partition("~")[0])
+                require(is_filtered and position >= previous, "the cursor skips entries or goes back")
+                previous = position
+                yield event_id
             # The next connection has a new token.
             elif data["code"] != "unauthorized":
                 raise ApiError(data["code"], data["message"])

@@ -38,7 +38,7 @@ class Transport:
         return answer
 
     def read_events(self, path: str, parameters: Json) -> Iterator[tuple[str, str, Any]]:
-        """Yield the name, the identifier and the data of each server-sent event."""
+        """Yield the name, the identifier and the data of each server-sent event. Without data, that is None."""
         with self._http.stream("GET", path, **self._create_options(parameters)) as response:
             _check_response(response)
             fields: dict[str, str] = {}
@@ -46,8 +46,8 @@ class Transport:
                 field, _, value = line.partition(": ")
                 fields[field] = value
                 if not line:
-                    if "data" in fields:
-                        yield fields.get("event", ""), fields.get("id", ""), json.loads(fields["data"])
+                    if "data" in fields or "id" in fields:
+                        yield fields.get("event", ""), fields.get("id", ""), json.loads(fields.get("data", "null"))
                     fields = {}
 
     def _create_options(self, parameters: Json) -> Json:

@@ -184,8 +184,10 @@ def test_leave_subscriptions_to_other_principals(deployment):
 
 def test_leave_upload_space_to_other_operators(private_deployment):
     def upload_image(name, number):
-        with private_deployment.open_http(name) as http:
-            return http.post("/v1/blobs", content=bytes([number]) * (8 << 20)).is_success
+        image = bytes([number]) * (8 << 20)
+        with private_deployment.create_client(name) as client, private_deployment.open_http(name) as http:
+            signature = client._key.sign_upload(client._genesis, client.principal, image)
+            return http.post("/v1/blobs", params={"signature": signature}, content=image).is_success
 
     assert [upload_image("operator-1", number) for number in range(17)] == [True] * 16 + [False]
     assert upload_image("operator-2", 17)

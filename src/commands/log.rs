@@ -2,7 +2,7 @@
 
 use super::client_session::{ClientArguments, ClientSession};
 use super::entry_text::{format_content, format_submitter};
-use orbital_client::{Client, ClientError, EntryLocation, Refusal, SubscriptionCursor, VerifiedBatch};
+use orbital_client::{Client, ClientError, EntryLocation, Refusal, StateSaver, SubscriptionCursor, VerifiedBatch};
 use orbital_protocol::{EpochStatus, Leaf};
 use std::io::{BufWriter, Write};
 use std::time::Duration;
@@ -57,8 +57,12 @@ async fn follow_log(
 ) -> anyhow::Result<()> {
     let mut subscription = session.client.resume_subscription(cursor);
     let mut last_warning = None;
+    // A signal usually ends this loop.
+    let saver = StateSaver::new(session.client.get_session().clone(), session.profile.data_directory.clone());
     while remaining_count > 0 {
-        match subscription.receive_batch().await {
+        let result = subscription.receive_batch().await;
+        saver.save_changes().await;
+        match result {
             Ok(batch) => {
                 last_warning = None;
                 remaining_count -=

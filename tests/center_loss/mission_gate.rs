@@ -284,6 +284,8 @@ fn finalize_every_digest_after_fork_and_show_both_branches() {
     for name in ["operator-2", "auditor", "submitter-1"] {
         assert_eq!(read_position(name), expected);
     }
+    let (text, _) = fleet.run_orbital(&format!("log --from {fork_index} --timeout 120s"));
+    assert_eq!(text.lines().filter(|line| line.starts_with(&format!("{fork_index}  contested"))).count(), 2);
 
     fleet.start_processes(&gateways);
     wait_until("the root has closed the epoch", || {

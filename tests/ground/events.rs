@@ -102,3 +102,28 @@ async fn search_winning_branch_of_epoch_that_ends_without_evidence() {
     }
     assert_eq!(count_entries(&center, server, CLIENTS[2]).await, 3);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn search_winning_branch_after_restart_with_index_of_another() {
+    let mut center = TestCenter::start_processes().await;
+    let name = &center.fleet.genesis.registry.principals[&CLIENTS[1]].name;
+    let data_directory = ClientProfile::read_file(&center.cluster.get_profile_path(name)).unwrap().data_directory;
+    let first_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let server = tokio::task::block_in_place(|| first_runtime.block_on(start_server(&center)));
+    commit_records(&center, orbital_search::DEFAULT_BLOCK_SIZE / 4096 + 1, 4096).await;
+    assert_eq!(count_entries(&center, server, CLIENTS[2]).await, 0);
+    tokio::task::block_in_place(|| drop(first_runtime));
+    // Its certificates would expose the fork.
+    std::fs::remove_file(data_directory.join("client-state")).unwrap();
+
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let signed = center.sign_submission(LOG, CLIENTS[2], 0, 3, 0);
+    let records = [LogRecord { first_index: 0, time: MissionTime::ZERO, signed }];
+    let readers = Vec::from_iter(NUMBERS.map(|number| replace_log(&mut center, number, &records)));
+    center.head = center.fleet.finalize_log(&center.head, &readers[0], LOG);
+    for number in NUMBERS {
+        orbital_validator::write_stored_head(&get_data_path(&center, number), LOG, center.head.clone()).unwrap();
+        center.start_process(number);
+    }
+    assert_eq!(count_entries(&center, start_server(&center).await, CLIENTS[2]).await, 3);
+}

@@ -138,6 +138,12 @@ paths:
     post:
       operationId: uploadBlob
       summary: Upload a software image of at most 8 MiB to the gateways. Needs the operator role.
+      parameters:
+        - name: signature
+          in: query
+          required: true
+          description: The caller's Ed25519 signature on the statement `orbital/1/blob-upload`, which is its principal, the image's SHA-256 digest and its size.
+          schema: { type: string, pattern: "^[0-9a-f]{128}$" }
       requestBody: { required: true, content: { application/octet-stream: {} } }
       responses:
         "200":
@@ -753,7 +759,7 @@ components:
           properties: { state: { enum: [reachable, at-risk, lost, unknown] } }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, age_ms, head_age_ms, blocks_in_flight, centers, forks, health, planner, outages, command_alerts]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, retired_centers, age_ms, head_age_ms, blocks_in_flight, centers, forks, health, planner, outages, command_alerts]
       properties:
         planner:
           description: The planner service. While it is active, its first instance books. Null if no gateway answers.
@@ -790,6 +796,7 @@ components:
         satellites: { type: array, items: { type: object, required: [satellite, incarnation, next_pass] } }
         quorum_size: { $ref: "#/components/schemas/Count" }
         has_witness_votes: { type: boolean, description: Whether `quorum_size` witness votes make entries root-final in one sweep. }
+        retired_centers: { type: array, description: Each with its last epoch. Their logs stay readable., items: { type: object, required: [center, epoch] } }
         centers:
           type: array
           items:

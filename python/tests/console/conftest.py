@@ -23,6 +23,11 @@ def two_center_deployment(tmp_path):
 
 
 @pytest.fixture
+def three_center_deployment(tmp_path):
+    yield from run_deployment(tmp_path, center_count=3)
+
+
+@pytest.fixture
 def slow_deployment(tmp_path):
     yield from run_deployment(tmp_path, center_count=2, speed=60)
 

@@ -1,6 +1,9 @@
 """Lookups of entries."""
 
-from conftest import BURN, CAMPAIGN_PATH, Deployment
+import json
+import shutil
+
+from conftest import BURN, CAMPAIGN_PATH, Deployment, wait_until
 
 from orbital_ledger import Client, create_operator_action, create_telemetry
 
@@ -68,3 +71,44 @@ def test_look_up_identifiers_as_they_are_shown(deployment: Deployment, operator:
     page.submit_text("query", "123456789012")
     page.expect_text("#lookup-command", "No command's identifier starts")
     page.expect_text("#lookup-1001", "No entry has this position")
+
+
+def test_show_incomplete_search_of_center_on_old_disks(two_center_deployment, page):
+    deployment = two_center_deployment
+    directories = list(deployment.directory.glob("cluster/validator-1001-?"))
+    deployment.run_orbital("cluster", "down")
+    for directory in directories:
+        shutil.copytree(directory / "data", directory / "old-data")
+    deployment.run_orbital("cluster", "up")
+    deployment.stop_main_server()
+    digest = "ab" * 32
+    submitted = deployment.run_orbital(
+        "submit", "telemetry", "--satellite", 1, "--digest", digest, "--timeout", "120s", "--json"
+    )
+    deployment.run_orbital("get", json.loads(submitted.stdout)["index"], "--wait")
+    deployment.run_orbital("cluster", "down")
+    for directory in directories:
+        shutil.rmtree(directory / "data")
+        (directory / "old-data").rename(directory / "data")
+    deployment.run_orbital("cluster", "up")
+    deployment.start_main_server()
+    page.sign_in(deployment)
+    page.submit_text("query", "cd" * 32)
+    page.expect_text("#lookup-1002", "No entry has this packet digest")
+    page.expect_text("#lookup-1001", "Incomplete")
+
+
+def test_find_and_follow_entries_of_removed_center(three_center_deployment, page):
+    deployment = three_center_deployment
+    entry = deployment.create_client("operator-1", center=1003).submit_entries([create_telemetry(1, b"retired")])
+    deployment.apply_operation("retire-center", 1003)
+    wait_until(lambda: deployment.run_orbital("cluster", "remove", 1003, check=False).returncode == 0)
+    deployment.stop_main_server()
+    deployment.start_main_server()
+    page.sign_in(deployment)
+    page.submit_text("query", entry.entry["digest"])
+    page.expect_text("#lookup-1003 dl > :first-child dd", str(entry.position))
+    page.submit_text("query", "cd" * 32)
+    page.expect_text("#lookup-1003", "No entry has this packet digest")
+    subscription = deployment.create_client("auditor", center=1003).subscribe_entries(kind="telemetry")
+    assert next(subscription).position == entry.position

@@ -167,7 +167,11 @@ impl Client {
     pub(crate) async fn run_computation<T: Send + 'static>(&self, compute: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, result) = oneshot::channel();
         self.add_effect(|effects| effects.jobs.push(Job::Computation(Box::new(|| drop(sender.send(compute()))))));
-        result.await.expect("the driver runs every job")
+        match result.await {
+            Ok(value) => value,
+            // A driver drops a job only while it stops, and then it drops this operation too.
+            Err(_) => std::future::pending().await,
+        }
     }
 }
 

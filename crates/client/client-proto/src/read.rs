@@ -6,7 +6,7 @@ use crate::{Client, ClientError};
 use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_protocol::ledger::{EntryBatch, EntryLocation, MAX_BATCH_ENTRY_COUNT, Refusal, Request, ValidatorStatus};
-use orbital_protocol::{CheckpointCertificate, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
+use orbital_protocol::{CheckpointCertificate, Hash, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,15 @@ pub struct VerifiedBatch {
     pub certificate: Arc<CheckpointCertificate>,
     /// The tree before the first leaf, and after the last one.
     pub(crate) frontiers: [CompactRange; 2],
+}
+
+impl VerifiedBatch {
+    /// Returns the roots of the trees that end before the first leaf, and with the last one.
+    pub fn compute_roots(&self) -> [Hash; 2] {
+        self.frontiers
+            .each_ref()
+            .map(|frontier| frontier.compute_root().expect("a verified frontier starts at index 0"))
+    }
 }
 
 impl Client {

@@ -11,7 +11,7 @@ use orbital_protocol::{
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 /// All clients of a block receive its receipt within a few blocks' time.
 const CACHED_CERTIFICATE_COUNT: usize = 256;
@@ -39,6 +39,11 @@ impl Session {
     pub fn get_root_final_size(&self, log: LogId) -> u64 {
         let root = self.0.trust.root.read();
         root.witnessed_anchors.get_root_final_size(&root.head, log)
+    }
+
+    /// Returns a number that grows with each new head, witnessed anchor and piece of evidence.
+    pub fn get_change_count(&self) -> u64 {
+        self.0.trust.change_count.load(Ordering::SeqCst)
     }
 
     /// Verifies `state` and adds it to what the session knows.
@@ -106,6 +111,7 @@ pub(crate) struct TrustStore {
     root: RwLock<VerifiedRoot>,
     /// It is notified of each new head, witnessed anchor and piece of evidence.
     pub change: Event,
+    change_count: AtomicU64,
     certificates: Mutex<VecDeque<(Checkpoint, CertificateSlot)>>,
     pub audits: Mutex<BTreeMap<LogId, LogAudit>>,
     evidence: RwLock<BTreeMap<LogId, Arc<ForkEvidence>>>,
@@ -124,10 +130,16 @@ impl TrustStore {
                 witnessed_anchors: Arc::default(),
             }),
             change: Event::new(),
+            change_count: AtomicU64::new(0),
             certificates: Mutex::default(),
             audits: Mutex::default(),
             evidence: RwLock::default(),
         }
+    }
+
+    fn record_change(&self) {
+        self.change_count.fetch_add(1, Ordering::SeqCst);
+        self.change.notify(usize::MAX);
     }
 
     pub fn get_context(&self) -> &CryptoContext {
@@ -148,7 +160,7 @@ impl TrustStore {
         let result = Arc::make_mut(&mut root.witnessed_anchors).insert_anchor(&self.verifier, &root.head, anchor);
         let is_new = result.map_err(ClientError::from_invalid_answer)?;
         if is_new {
-            self.change.notify(usize::MAX);
+            self.record_change();
         }
         Ok(())
     }
@@ -161,7 +173,7 @@ impl TrustStore {
         if snapshot.is_newer_than(&root.head) {
             Arc::make_mut(&mut root.witnessed_anchors).prune_anchors(&snapshot);
             root.head = Arc::new(snapshot);
-            self.change.notify(usize::MAX);
+            self.record_change();
         }
         Ok(())
     }
@@ -239,8 +251,9 @@ impl TrustStore {
             let validators = head.state.registry.get_validators(log).ok_or(ClientError::UnknownCenter(log.center))?;
             let culprits = evidence.verify(self.get_context(), validators).map_err(ClientError::from_invalid_answer)?;
             tracing::warn!(%log, ?culprits, "the center's validators certified two branches");
-            self.evidence.write().insert(log, Arc::new(evidence));
-            self.change.notify(usize::MAX);
+            let mut known_evidence = self.evidence.write();
+            known_evidence.insert(log, Arc::new(evidence));
+            self.record_change();
         }
         Ok(())
     }

@@ -39,3 +39,4 @@ pub use durable::*;
 pub use handles::{Client, Session, Submitter};
 pub use orbital_client_proto::*;
 pub use relog::{RelogError, RelogOmission, RelogReport};
+pub use state_file::StateSaver;

@@ -59,6 +59,45 @@ pub(crate) fn read_genesis_hash(directory: &Path) -> Option<Hash> {
     }
 }
 
+/// Saves the state of a long-running session whenever it has changed, so that a restart shows no older head.
+pub struct StateSaver {
+    session: Session,
+    directory: PathBuf,
+    /// The session's change count before the last attempt. It is locked during a write.
+    saved_count: tokio::sync::Mutex<Option<u64>>,
+}
+
+impl StateSaver {
+    pub fn new(session: Session, directory: PathBuf) -> Self {
+        Self { session, directory, saved_count: None.into() }
+    }
+
+    /// Returns once every head, witnessed anchor and piece of evidence that the session had at the call is on disk. Call
+    /// it before showing an answer. A failure is logged, and not repeated before the next change.
+    pub async fn save_changes(&self) {
+        let change_count = self.session.get_change_count();
+        let mut saved_count = self.saved_count.lock().await;
+        if *saved_count < Some(change_count) {
+            self.write_file(&mut saved_count).await;
+        }
+    }
+
+    /// Saves the state regardless of changes, for the sampled certificates or after a failure.
+    pub async fn save_state(&self) {
+        self.write_file(&mut *self.saved_count.lock().await).await;
+    }
+
+    async fn write_file(&self, saved_count: &mut Option<u64>) {
+        let change_count = self.session.get_change_count();
+        let session = self.session.clone();
+        let directory = self.directory.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || session.save_state(&directory)).await {
+            tracing::warn!(%error, "cannot save the root head");
+        }
+        *saved_count = Some(change_count);
+    }
+}
+
 impl Session {
     /// Merges the state saved in `directory`, if there is any, into this session, and repairs a damaged file. Fails if
     /// the state has another genesis or a later format version.

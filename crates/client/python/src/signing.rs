@@ -3,8 +3,8 @@
 use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
 use orbital_contact_plan::Notice;
 use orbital_protocol::{
-    AccessToken, BootId, CommandOrder, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, SecretKeys, SignedCommand,
-    Signer, Submission, SubmissionStream, codec,
+    AccessToken, BlobId, BlobUpload, BootId, CommandOrder, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId,
+    SecretKeys, SignedCommand, Signer, Submission, SubmissionStream, codec,
 };
 use pyo3::prelude::*;
 
@@ -26,6 +26,11 @@ impl SigningKey {
 
     fn create_token(&self, genesis: &Genesis, principal: u32, expiry_unix_s: u64) -> String {
         AccessToken::create(&genesis.context, &self.0, PrincipalId(principal), expiry_unix_s).to_string()
+    }
+
+    fn sign_upload(&self, genesis: &Genesis, principal: u32, image: &[u8]) -> PyResult<String> {
+        let blob = BlobId::from_bytes(image).ok_or_else(|| create_value_error("the image has 4 GiB or more"))?;
+        Ok(genesis.context.sign_ed25519(&self.0, &BlobUpload { principal: PrincipalId(principal), blob }).to_string())
     }
 
     fn sign_command(&self, genesis: &Genesis, principal: u32, command_json: &str) -> PyResult<String> {

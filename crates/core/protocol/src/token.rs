@@ -71,3 +71,14 @@ impl FromStr for AccessToken {
         bytes.and_then(|bytes| codec::decode(&bytes).ok()).ok_or(TokenError::Malformed)
     }
 }
+
+/// What a principal signs to upload a blob through a relay, since a token alone must not write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
+pub struct BlobUpload {
+    pub principal: PrincipalId,
+    pub blob: BlobId,
+}
+
+impl Statement for BlobUpload {
+    const DOMAIN: &'static str = "orbital/1/blob-upload";
+}

@@ -1,5 +1,6 @@
 //! Reads the entries at a list of positions, with one proof for each span of nearby ones.
 
+use crate::blocking::join_task;
 use crate::position::Position;
 use futures::{StreamExt, stream};
 use orbital_client::{Client, ClientError, EntryLocation};
@@ -52,16 +53,15 @@ pub(crate) async fn prove_positions(
     while needs_more(position_count, byte_count) {
         let start_task = |span: Vec<BranchPosition>| {
             let client = client.clone();
-            AbortOnDropHandle::new(tokio::spawn(async move {
+            join_task(AbortOnDropHandle::new(tokio::spawn(async move {
                 (span.len(), prove_span(&client, center, span, filter).await)
-            }))
+            })))
         };
         let spans = split_spans(&positions[position_count..], max_span_length);
         let mut results = stream::iter(spans).map(start_task).buffered(CONCURRENT_SPAN_COUNT);
         while needs_more(position_count, byte_count)
-            && let Some(result) = results.next().await
+            && let Some((span_position_count, result)) = results.next().await
         {
-            let (span_position_count, result) = result.expect("the task is not aborted and does not panic");
             match result? {
                 SpanResult::Proofs(mut proofs) => {
                     if order == Order::Descending {

@@ -1,13 +1,14 @@
 //! Indexes the contested and orphaned entries of one log, in one index per branch.
 
+use crate::blocking::run_blocking;
 use crate::error::ApiResult;
 use crate::indexer::{IndexState, IndexerError};
 use orbital_client::{CertifiedTrees, Client, LogBranch};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{Checkpoint, LogId};
+use orbital_protocol::{Checkpoint, GovernanceAction, LogId};
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{
     fs, io,
     ops::Range,
@@ -15,7 +16,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{task::block_in_place, time::sleep};
+use tokio::time::sleep;
 
 const DIRECTORY_PREFIX: &str = "branch-";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +34,7 @@ impl BranchIndex {
         self.branch.first_index + self.index.get_size()
     }
 
-    async fn index_entries(&self, client: &Client) -> Result<(), IndexerError> {
+    async fn index_entries(self: Arc<Self>, client: &Client) -> Result<(), IndexerError> {
         let repair_offset = self.repair_offset.swap(u64::MAX, Ordering::Relaxed);
         if repair_offset != u64::MAX {
             self.index.truncate_entries(repair_offset)?;
@@ -41,7 +42,8 @@ impl BranchIndex {
         while self.get_end_index() < self.branch.tree.size {
             let batch =
                 client.read_branch_entries(self.branch.tree, self.get_end_index(), MAX_BATCH_ENTRY_COUNT).await?;
-            block_in_place(|| self.index.append_leaves(&batch.leaves, 0))?;
+            let branch_index = Arc::clone(&self);
+            run_blocking(move || branch_index.index.append_leaves(&batch.leaves, 0)).await?;
         }
         Ok(())
     }
@@ -60,17 +62,24 @@ pub(crate) struct BranchIndexer {
     log: LogId,
     directory: PathBuf,
     known: Mutex<KnownBranches>,
+    /// Whether one governance operation has opened and closed the epoch, as a retirement does.
+    was_never_open: AtomicBool,
 }
 
 impl BranchIndexer {
     pub fn start(client: Client, directory: PathBuf, log: LogId) -> Arc<Self> {
-        let indexer = Arc::new(Self { log, directory, known: Mutex::default() });
+        let indexer = Arc::new(Self { log, directory, known: Mutex::default(), was_never_open: false.into() });
         tokio::spawn(Arc::clone(&indexer).follow_branches(client));
         indexer
     }
 
+    /// Returns whether the log can have acknowledged entries outside its anchor's branch.
+    pub fn may_have_entries(&self, client: &Client) -> bool {
+        client.get_session().may_have_branches(self.log) && !self.was_never_open.load(Ordering::Relaxed)
+    }
+
     pub fn get_state(&self, client: &Client) -> IndexState {
-        if !client.get_session().may_have_branches(self.log) {
+        if !self.may_have_entries(client) {
             return IndexState::Current;
         }
         let anchor = client.get_session().get_root_log(self.log).unwrap_or_default().get_checkpoint(self.log);
@@ -84,7 +93,7 @@ impl BranchIndexer {
         }
     }
 
-    /// Returns up to `limit` matches per branch, each with its branch's tree.
+    /// Returns up to `limit` matches per branch, each with its branch's tree. It waits for the disk.
     pub fn find_entries(
         &self,
         filter: &Filter,
@@ -97,7 +106,7 @@ impl BranchIndexer {
         for branch_index in branch_indexes {
             let LogBranch { tree, first_index } = branch_index.branch;
             let offsets = indexes.start.saturating_sub(first_index)..indexes.end.saturating_sub(first_index);
-            let result = block_in_place(|| branch_index.index.find_entries(filter, offsets, order, limit));
+            let result = branch_index.index.find_entries(filter, offsets, order, limit);
             if let Err(SearchError::CorruptBlock { first_index, .. }) = result {
                 branch_index.repair_offset.fetch_min(first_index, Ordering::Relaxed);
             }
@@ -109,7 +118,10 @@ impl BranchIndexer {
     async fn follow_branches(self: Arc<Self>, client: Client) {
         let mut compared_trees = None;
         loop {
-            if client.get_session().may_have_branches(self.log)
+            if self.may_have_entries(&client) && check_never_open(&client, self.log).await {
+                return self.was_never_open.store(true, Ordering::Relaxed);
+            }
+            if self.may_have_entries(&client)
                 && let Err(error) = self.index_branches(&client, &mut compared_trees).await
             {
                 tracing::debug!(log = %self.log, %error, "indexing of branches paused");
@@ -136,7 +148,8 @@ impl BranchIndexer {
             *compared_trees = (!is_stalled).then_some(trees);
             if !is_stalled {
                 let branches = Vec::from_iter(self.known.lock().indexes.iter().map(|index| index.branch));
-                let result = block_in_place(|| remove_other_indexes(&self.directory, &branches));
+                let directory = self.directory.clone();
+                let result = run_blocking(move || remove_other_indexes(&directory, &branches)).await;
                 result.map_err(|cause| SearchError::Io { path: self.directory.clone(), cause })?;
             }
         }
@@ -158,12 +171,27 @@ impl BranchIndexer {
     }
 }
 
+/// Returns whether `log` is the last one of a retired center, and the operation that opened it has also closed it.
+async fn check_never_open(client: &Client, log: LogId) -> bool {
+    let session = client.get_session();
+    if !session.get_head().state.registry.is_center_retired(log.center) || session.get_root_final_size(log) > 0 {
+        return false;
+    }
+    let registries = client.collect_registries().await;
+    let opening = registries.get_versions().iter().find(|version| version.registry.get_validators(log).is_some());
+    let operation = opening.and_then(|version| version.operation.as_ref());
+    registries.is_complete()
+        && operation
+            .is_some_and(|logged| logged.governance.operation.actions.contains(&GovernanceAction::CloseEpoch { log }))
+}
+
 fn format_directory_name(branch: &LogBranch) -> String {
     format!("{DIRECTORY_PREFIX}{}-{}", branch.first_index, branch.tree.root)
 }
 
 /// A branch gets a new index whenever it grows or the anchor moves.
 fn remove_other_indexes(directory: &Path, branches: &[LogBranch]) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
         if name.starts_with(DIRECTORY_PREFIX) && !branches.iter().any(|branch| format_directory_name(branch) == name) {

@@ -2,7 +2,7 @@
 
 use crate::error::{ApiError, ApiResult};
 use futures::future::{join_all, select_ok};
-use orbital_client::{Client, ClientError};
+use orbital_client::{Client, ClientError, StateSaver};
 use orbital_finality::PendingOperations;
 use orbital_protocol::{Hashed, NodeId, Registry};
 use parking_lot::{Mutex, MutexGuard};
@@ -17,13 +17,15 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time without an answer from the request's own center, the other centers are asked too.
 const FAILOVER_DELAY: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The sampled certificates change with every entry, so they are saved less often than the head.
+const POLL_COUNT_PER_SAVE: u32 = 10;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer interval between two ticks means that the process or the machine was paused.
 const MAX_TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct HeadTracker {
     client: Client,
-    data_directory: PathBuf,
+    pub saver: StateSaver,
     /// Per center, the start and the result of the last refresh. Requests that wait for the lock share the next one.
     refreshes: BTreeMap<NodeId, tokio::sync::Mutex<Option<Refresh>>>,
     /// The start of the last poll of all centers that any of them answered.
@@ -51,8 +53,8 @@ impl HeadTracker {
         let session = client.get_session();
         Self {
             revocations: Mutex::new(PendingOperations::new(session.get_context().clone(), session.get_head())),
+            saver: StateSaver::new(session.clone(), data_directory),
             client,
-            data_directory,
             refreshes: centers.iter().map(|center| (*center, Default::default())).collect(),
             poll_time: Mutex::default(),
             confirmation_time: Mutex::default(),
@@ -95,7 +97,7 @@ impl HeadTracker {
         last_refresh.insert(Refresh { start_time, result }).result.clone()
     }
 
-    /// Polls all centers forever, and saves each new registry, so that a restart never makes a revoked key valid.
+    /// Polls all centers forever, and saves the state, so that a restart never makes a revoked key valid.
     pub async fn follow_heads(&self) {
         let detect_pauses = async {
             loop {
@@ -104,20 +106,15 @@ impl HeadTracker {
             }
         };
         let poll_and_save = async {
-            let session = self.client.get_session();
-            let mut saved_hash = None;
             loop {
-                if let Err(error) = self.poll_centers().await {
-                    tracing::debug!(?error, "cannot refresh the root head");
-                }
-                let registry_hash = Some(session.get_head().state.registry.get_hash());
-                if registry_hash != saved_hash {
-                    match tokio::task::block_in_place(|| session.save_state(&self.data_directory)) {
-                        Ok(()) => saved_hash = registry_hash,
-                        Err(error) => tracing::warn!(%error, "cannot save the root head"),
+                for _ in 0..POLL_COUNT_PER_SAVE {
+                    if let Err(error) = self.poll_centers().await {
+                        tracing::debug!(?error, "cannot refresh the root head");
                     }
+                    self.saver.save_changes().await;
+                    sleep(POLL_INTERVAL).await;
                 }
-                sleep(POLL_INTERVAL).await;
+                self.saver.save_state().await;
             }
         };
         tokio::join!(detect_pauses, poll_and_save);

@@ -1,5 +1,6 @@
 //! Keeps one search index per log up to date.
 
+use crate::blocking::run_blocking;
 use crate::branch_indexer::BranchIndexer;
 use crate::error::{ApiError, ApiResult};
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
@@ -7,19 +8,15 @@ use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
 use orbital_protocol::LogId;
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use std::{
-    fs,
     ops::Range,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
-use tokio::{
-    task::block_in_place,
-    time::{Instant, sleep, timeout_at},
-};
+use tokio::time::{Instant, sleep, timeout_at};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,8 +24,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a search waits for the index.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// Marks an index from which the entries of a lost branch have been removed.
-const FORK_MARKER_FILE: &str = "fork-resolved";
+/// While the log has no further entry, the end of the index is compared with it at this interval.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum IndexerError {
@@ -68,7 +65,8 @@ pub(crate) struct Indexer {
     pub index: SearchIndex,
     pub log: LogId,
     pub branches: Arc<BranchIndexer>,
-    fork_marker_path: PathBuf,
+    /// Whether the log has been seen to hold the tree of the index, since the start and since the last failure.
+    is_confirmed: AtomicBool,
     /// The first index of the lowest block that a query found corrupt, or `u64::MAX`.
     repair_index: AtomicU64,
     /// Whether the last attempt to extend the index failed.
@@ -80,10 +78,10 @@ impl Indexer {
     pub fn start(client: Client, directory: &Path, log: LogId) -> Result<Arc<Self>, SearchError> {
         let directory = directory.join(format!("{}-{}", log.center, log.epoch));
         let indexer = Arc::new(Self {
-            index: SearchIndex::open(&directory, DEFAULT_BLOCK_SIZE)?,
+            index: open_index(&directory, DEFAULT_BLOCK_SIZE)?,
             log,
-            branches: BranchIndexer::start(client.clone(), directory.clone(), log),
-            fork_marker_path: directory.join(FORK_MARKER_FILE),
+            branches: BranchIndexer::start(client.clone(), directory, log),
+            is_confirmed: false.into(),
             repair_index: u64::MAX.into(),
             is_stalled: false.into(),
         });
@@ -100,6 +98,9 @@ impl Indexer {
             let is_contested = client.get_session().is_contested(self.log);
             let state = match log_size {
                 _ if is_contested => self.branches.get_state(client),
+                Ok(Ok(log_size)) if indexed_size >= log_size && self.needs_comparison(indexed_size) => {
+                    IndexState::CatchingUp { log_size }
+                }
                 Ok(Ok(log_size)) if indexed_size >= log_size => self.branches.get_state(client),
                 Ok(Ok(log_size)) if !self.is_stalled.load(Ordering::Relaxed) => IndexState::CatchingUp { log_size },
                 _ => IndexState::Stalled,
@@ -112,6 +113,7 @@ impl Indexer {
     }
 
     /// Queries the index, which must still hold `indexed_size` entries. A corrupt block is scheduled for repair.
+    /// It waits for the disk.
     pub fn find_entries(
         &self,
         filter: &Filter,
@@ -121,7 +123,7 @@ impl Indexer {
         indexed_size: u64,
     ) -> ApiResult<Vec<u64>> {
         let size_before = self.index.get_size();
-        let result = block_in_place(|| self.index.find_entries(filter, indexes, order, limit));
+        let result = self.index.find_entries(filter, indexes, order, limit);
         if let Err(SearchError::CorruptBlock { first_index, .. }) = result {
             self.repair_index.fetch_min(first_index, Ordering::Relaxed);
         }
@@ -131,57 +133,134 @@ impl Indexer {
         Ok(result?)
     }
 
-    /// Returns the number of indexed entries, without those that may belong to a branch that lost.
+    /// Returns the number of indexed entries, without those that may belong to a branch that lost. An epoch can be cut
+    /// off, and be ruled to end on another branch, without any evidence of a fork.
     fn get_valid_size(&self, client: &Client) -> u64 {
-        if self.may_hold_lost_branch(client) { self.index.get_final_size() } else { self.index.get_size() }
+        if client.get_session().may_have_branches(self.log) {
+            self.index.get_final_size()
+        } else {
+            self.index.get_size()
+        }
     }
 
-    /// An epoch can be cut off, and be ruled to end on another branch, without any evidence of a fork.
-    fn may_hold_lost_branch(&self, client: &Client) -> bool {
-        client.get_session().may_have_branches(self.log) && !self.fork_marker_path.exists()
+    /// Returns whether the first `size` entries of the index may be of another branch than the log's.
+    fn needs_comparison(&self, size: u64) -> bool {
+        size > self.index.get_final_size() && !self.is_confirmed.load(Ordering::Relaxed)
     }
 
     async fn follow_log(self: Arc<Self>, client: Client) {
+        let mut comparison_time = Instant::now();
         loop {
-            let result = self.index_next_batch(&client).await;
-            self.is_stalled.store(result.is_err(), Ordering::Relaxed);
+            let result = self.index_next_batch(&client, &mut comparison_time).await;
+            let was_stalled = self.is_stalled.swap(result.is_err(), Ordering::Relaxed);
             let delay = result.unwrap_or_else(|error| {
-                tracing::debug!(log = %self.log, %error, "indexing paused");
+                self.is_confirmed.store(false, Ordering::Relaxed);
+                if matches!(error, IndexerError::Search(_)) && !was_stalled {
+                    tracing::warn!(log = %self.log, %error, "cannot write the search index");
+                } else {
+                    tracing::debug!(log = %self.log, %error, "indexing paused");
+                }
                 RETRY_INTERVAL
             });
             sleep(delay).await;
         }
     }
 
-    /// Returns how long to wait before the next batch.
-    async fn index_next_batch(&self, client: &Client) -> Result<Duration, IndexerError> {
-        let state = client.get_session().get_root_log(self.log).ok_or(ClientError::UnknownCenter(self.log.center))?;
-        if !state.status.is_active() && self.may_hold_lost_branch(client) {
-            self.index.truncate_entries(self.index.get_final_size())?;
-            let path = self.fork_marker_path.clone();
-            fs::write(&path, []).map_err(|cause| SearchError::Io { path, cause })?;
-        }
+    /// Returns how long to wait before the next batch. `comparison_time` is when the log last matched the index.
+    async fn index_next_batch(
+        self: &Arc<Self>,
+        client: &Client,
+        comparison_time: &mut Instant,
+    ) -> Result<Duration, IndexerError> {
         let repair_index = self.repair_index.swap(u64::MAX, Ordering::Relaxed);
         if repair_index != u64::MAX {
             self.index.truncate_entries(repair_index)?;
         }
-        let start = EntryLocation { log: self.log, index: self.index.get_size() };
-        if !state.status.is_active() && start.index >= state.get_size() {
+        let size = self.index.get_size();
+        let is_due = size > self.index.get_final_size() && comparison_time.elapsed() >= COMPARISON_INTERVAL;
+        if is_due || self.needs_comparison(size) {
+            if !self.compare_with_log(client).await? {
+                return self.remove_other_branch();
+            }
+            self.is_confirmed.store(true, Ordering::Relaxed);
+            *comparison_time = Instant::now();
+        }
+        let state = client.get_session().get_root_log(self.log).ok_or(ClientError::UnknownCenter(self.log.center))?;
+        if !state.status.is_active() && size >= state.get_size() {
             return Ok(RETRY_INTERVAL);
         }
-        let batch = match client.read_entries(start, MAX_BATCH_ENTRY_COUNT).await {
-            Err(ClientError::EntryNotFound(_) | ClientError::Refused(Refusal::Pending))
-                if start.index >= state.get_size() =>
-            {
+        let max_count = self.index.count_block_remainder().min(MAX_BATCH_ENTRY_COUNT.into()) as u32;
+        let batch = match client.read_entries(EntryLocation { log: self.log, index: size }, max_count).await {
+            Err(ClientError::EntryNotFound(_) | ClientError::Refused(Refusal::Pending)) if size >= state.get_size() => {
                 return Ok(IDLE_INTERVAL);
             }
             result => result?,
         };
-        // Once a fork is known, the earlier entries may not be on the branch that this batch extends.
-        let is_undisputed = client.get_session().get_evidence(self.log).is_none() || self.fork_marker_path.exists();
-        let final_size = if is_undisputed { batch.root_final_size } else { self.index.get_final_size() };
-        block_in_place(|| self.index.append_leaves(&batch.leaves, final_size))?;
-        let is_current = self.index.get_size() >= batch.certificate.get_checkpoint().size;
-        Ok(if is_current { POLL_INTERVAL } else { Duration::ZERO })
+        let [start_root, end_root] = batch.compute_roots();
+        if size > 0 && self.index.get_root() != Some(start_root) {
+            return self.remove_other_branch();
+        }
+        let tree_size = batch.certificate.get_checkpoint().size;
+        let indexer = Arc::clone(self);
+        run_blocking(move || indexer.index.append_tree_leaves(&batch.leaves, batch.root_final_size, Some(end_root)))
+            .await?;
+        self.is_confirmed.store(true, Ordering::Relaxed);
+        *comparison_time = Instant::now();
+        Ok(if self.index.get_size() >= tree_size { POLL_INTERVAL } else { Duration::ZERO })
+    }
+
+    /// Returns whether the final entries of the log include the tree of the index, which is not empty.
+    async fn compare_with_log(&self, client: &Client) -> Result<bool, IndexerError> {
+        let last = EntryLocation { log: self.log, index: self.index.get_size() - 1 };
+        let may_have_branches = client.get_session().may_have_branches(self.log);
+        if may_have_branches && last.index >= client.get_session().get_root_final_size(self.log) {
+            return Ok(false);
+        }
+        let batch = match client.read_entries(last, 1).await {
+            // The end of the log is lost. Its start can be indexed again under an older anchor.
+            Err(ClientError::Refused(Refusal::Unavailable)) if may_have_branches => return Ok(false),
+            Err(ClientError::EntryNotFound(_) | ClientError::Forked(_) | ClientError::Orphaned(_)) => return Ok(false),
+            result => result?,
+        };
+        let [_, root] = batch.compute_roots();
+        if self.index.get_root() != Some(root) {
+            return Ok(false);
+        }
+        self.index.append_tree_leaves(&[], batch.root_final_size, Some(root))?;
+        Ok(true)
+    }
+
+    /// Keeps the root-final entries, unless the index has no others, and so is not of this log at all.
+    fn remove_other_branch(&self) -> Result<Duration, IndexerError> {
+        let final_size = self.index.get_final_size();
+        self.index.truncate_entries(if final_size < self.index.get_size() { final_size } else { 0 })?;
+        Ok(Duration::ZERO)
+    }
+}
+
+/// Blocks that name no tree may be of any branch, whatever their `final_size` says, so they are indexed again.
+fn open_index(directory: &Path, block_size: u64) -> Result<SearchIndex, SearchError> {
+    let index = SearchIndex::open(directory, block_size)?;
+    if index.get_root().is_none() {
+        index.truncate_entries(0)?;
+    }
+    Ok(index)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_protocol::{Entry, Hash, MissionTime};
+
+    /// Release 59c83e23 wrote its blocks without a root.
+    #[test]
+    fn keep_only_blocks_that_name_their_tree() {
+        for (root, expected_size) in [(None, 0), (Some(Hash::default()), 1)] {
+            let directory = tempfile::tempdir().unwrap();
+            let leaves = [TestFleet::create_leaf(MissionTime::ZERO, Entry::Closing)];
+            SearchIndex::open(directory.path(), 1).unwrap().append_tree_leaves(&leaves, 1, root).unwrap();
+            assert_eq!(open_index(directory.path(), 1).unwrap().get_size(), expected_size);
+        }
     }
 }

@@ -4,9 +4,11 @@
 //! sign their own submissions and can verify every proof, so a compromised server can withhold or delay, but not forge.
 
 mod batches;
+mod blocking;
 mod branch_indexer;
 mod command_alerts;
 mod connections;
+mod consensus_monitor;
 mod error;
 mod forecasts;
 mod freshness;

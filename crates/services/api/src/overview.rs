@@ -27,6 +27,8 @@ pub(crate) struct Overview {
     pub satellites: Vec<SatelliteOverview>,
     pub quorum_size: usize,
     pub has_witness_votes: bool,
+    /// Their logs stay readable.
+    pub retired_centers: Vec<RetiredCenter>,
     /// The wall time since validators last confirmed `head`.
     pub head_age_ms: Option<u64>,
     /// The wall time since the collection of `report` began.
@@ -79,6 +81,7 @@ impl Overview {
             satellites: committee.members.iter().map(describe_satellite).collect(),
             quorum_size: committee.get_quorum_size(),
             has_witness_votes: head.state.registry.committee.has_witness_votes(),
+            retired_centers: RetiredCenter::list_from_registry(&head.state.registry),
             head_age_ms: state.heads.get_head_age().map(|age| age.as_millis() as u64),
             age_ms: report.start_time.elapsed().as_millis() as u64,
             blocks_in_flight: gateways
@@ -94,11 +97,26 @@ impl Overview {
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum CenterState {
     Accepting,
-    /// Fewer than a quorum of validators are ready, or governance has closed the epoch.
+    /// Fewer than a quorum of validators are ready, they commit nothing, or governance has closed the epoch.
     Stopped,
     Forked,
     /// No validator answers this server.
     Unknown,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct RetiredCenter {
+    pub center: NodeId,
+    /// The last one.
+    pub epoch: u32,
+}
+
+impl RetiredCenter {
+    fn list_from_registry(registry: &orbital_protocol::Registry) -> Vec<Self> {
+        let centers = registry.centers.keys().filter(|center| registry.is_center_retired(**center));
+        let logs = centers.filter_map(|center| registry.get_current_log(*center));
+        logs.map(|LogId { center, epoch }| Self { center, epoch }).collect()
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -234,11 +252,12 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
     };
     let has_forked =
         matches!(log_state.status, EpochStatus::Forked { .. }) || client.get_session().get_evidence(log).is_some();
+    let is_stalled = state.consensus.record_statuses(log, &validators, validator_set.members.len(), Instant::now());
     let center_state = if has_forked {
         CenterState::Forked
     } else if log_state.status.is_active() && validators.is_empty() {
         CenterState::Unknown
-    } else if log_state.status.is_active() && sizes.len() >= validator_set.get_quorum_size() {
+    } else if log_state.status.is_active() && sizes.len() >= validator_set.get_quorum_size() && !is_stalled {
         CenterState::Accepting
     } else {
         CenterState::Stopped

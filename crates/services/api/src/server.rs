@@ -94,6 +94,7 @@ impl Server {
             expediting_permits: Semaphore::new(1),
             home_center: profile.center,
             heads,
+            consensus: Default::default(),
             centers,
             index_directory: profile.data_directory.join("search"),
             indexers: Default::default(),
@@ -110,7 +111,7 @@ impl Server {
     /// Makes the server tell what the passes in the file at `path` would gain for a waiting command. It reads the file
     /// for each answer, so the file may be replaced. Only the first call has an effect.
     pub fn offer_expediting(&self, path: PathBuf) -> Result<(), ServerError> {
-        routes::expediting::read_opportunities(&self.state, &path)?;
+        routes::expediting::read_opportunities(self.state.utc, &path)?;
         self.state.opportunity_path.get_or_init(|| path);
         Ok(())
     }

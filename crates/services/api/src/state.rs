@@ -2,6 +2,7 @@
 
 use crate::{
     command_alerts::CommandAlerts,
+    consensus_monitor::ConsensusMonitor,
     error::{ApiError, ApiResult},
     forecasts::ForecastCache,
     freshness::HeadTracker,
@@ -39,6 +40,7 @@ pub(crate) struct ServerState {
     pub index_directory: PathBuf,
     pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,
     pub heads: HeadTracker,
+    pub consensus: ConsensusMonitor,
     pub fleet_report: watch::Sender<Option<Arc<FleetReport>>>,
     pub plan: Mutex<Option<(Hash, Arc<FleetPlan>)>>,
     pub command_alerts: Mutex<Option<Arc<CommandAlerts>>>,
@@ -60,6 +62,11 @@ impl ServerState {
             return Err(ApiError::from_not_found(format!("this server has no address for center {center}")));
         }
         Ok(self.client.get_session().get_current_log(center)?)
+    }
+
+    /// Takes the current head of `center`, or of the server's own if the profile has no address for `center`.
+    pub async fn catch_up_with(&self, center: Option<NodeId>) -> ApiResult<()> {
+        self.heads.catch_up(center.filter(|center| self.centers.contains(center)).unwrap_or(self.home_center)).await
     }
 
     /// Starts the indexer of `log` on first use.

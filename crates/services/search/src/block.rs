@@ -1,14 +1,15 @@
 //! The file of one full block.
 //!
 //! A fixed-size header locates checksummed sections, so that a query reads only those it needs: the distinct keys, the
-//! times, 256 buckets of offsets by key, and 256 buckets of offsets by digest.
+//! times, 256 buckets of offsets by key, and 256 buckets of offsets by digest. After them can follow the checksummed root
+//! of the tree that ends with the block.
 
 use crate::{
     SearchError,
     filter::{Filter, Key, Row},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{MissionTime, codec};
+use orbital_protocol::{Hash, MissionTime, codec};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -43,7 +44,7 @@ pub(crate) struct BlockSummary {
 }
 
 /// Writes the block without a sync: checksums expose a torn file, and the log replaces it.
-pub(crate) fn write_block(path: &Path, rows: &[Row], final_size: u64) -> Result<(), SearchError> {
+pub(crate) fn write_block(path: &Path, rows: &[Row], final_size: u64, root: Option<Hash>) -> Result<(), SearchError> {
     let mut offsets_by_key = BTreeMap::<Key, Vec<u32>>::new();
     let mut times = Vec::<(u32, MissionTime)>::new();
     let mut digest_buckets = vec![Vec::<(u32, u32)>::new(); BUCKET_COUNT];
@@ -71,8 +72,11 @@ pub(crate) fn write_block(path: &Path, rows: &[Row], final_size: u64) -> Result<
         body.extend(append_checksum(section));
         *end = body.len().try_into().expect("a block is smaller than 4 GiB");
     }
+    body.extend(root.into_iter().flat_map(|root| append_checksum(root.0.into())));
     let bytes = [append_checksum(codec::encode_versioned(FORMAT_VERSION, &header)), body].concat();
-    fs::write(path, bytes).map_err(|cause| SearchError::Io { path: path.into(), cause })
+    // The directory holds only derived data, so an operator may have deleted it.
+    let result = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, bytes));
+    result.map_err(|cause| SearchError::Io { path: path.into(), cause })
 }
 
 fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
@@ -99,6 +103,12 @@ impl BlockReader {
 
     pub fn get_summary(&self) -> BlockSummary {
         self.header.summary
+    }
+
+    /// Returns `None` if the block was written without a root, or that part is damaged.
+    pub fn read_root(&self) -> Option<Hash> {
+        let position = HEADER_BYTES + self.header.section_bounds[SECTION_COUNT] as usize;
+        codec::decode(&self.file.read_checked(position, size_of::<Hash>() + CHECKSUM_BYTES).ok()?).ok()
     }
 
     /// Returns the offsets of the matching entries, in ascending order.

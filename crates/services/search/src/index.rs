@@ -5,7 +5,7 @@ use crate::{
     block::{BlockReader, write_block},
     filter::{Filter, Row},
 };
-use orbital_protocol::{Leaf, MissionTime};
+use orbital_protocol::{Hash, Leaf, MissionTime};
 use parking_lot::RwLock;
 use serde::Deserialize;
 use std::{
@@ -37,26 +37,43 @@ struct State {
     block_count: u64,
     tail: Vec<Row>,
     final_size: u64,
+    /// That of the tree of all indexed entries.
+    root: Option<Hash>,
 }
 
 impl SearchIndex {
     /// Opens or creates the index in `directory`. The entries of the last, partial block must be appended again.
     pub fn open(directory: &Path, block_size: u64) -> Result<Self, SearchError> {
         fs::create_dir_all(directory).map_err(|cause| SearchError::Io { path: directory.into(), cause })?;
-        let mut index = Self { directory: directory.into(), block_size, state: RwLock::default() };
-        let mut block_count = (0..).find(|number| !index.get_block_path(*number).exists()).unwrap_or_default();
-        while block_count > 0 {
-            match index.open_block(block_count - 1) {
-                Ok(block) => {
-                    index.state.get_mut().final_size = block.get_summary().final_size;
-                    break;
-                }
-                Err(SearchError::CorruptBlock { .. }) => block_count -= 1,
-                Err(error) => return Err(error),
+        let index = Self { directory: directory.into(), block_size, state: RwLock::default() };
+        let block_count = (0..).find(|number| !index.get_block_path(*number).exists()).unwrap_or_default();
+        index.remove_blocks_after(block_count)?;
+        index.state.write().block_count = block_count;
+        index.truncate_entries(u64::MAX)?;
+        Ok(index)
+    }
+
+    /// A block behind a missing one may be of another branch than the one that will fill the gap.
+    fn remove_blocks_after(&self, last_number: u64) -> Result<(), SearchError> {
+        let convert_error = |cause| SearchError::Io { path: self.directory.clone(), cause };
+        for child in fs::read_dir(&self.directory).map_err(convert_error)? {
+            let child = child.map_err(convert_error)?;
+            let number = child.file_name().to_str().and_then(|name| name.strip_suffix(".block")?.parse::<u64>().ok());
+            if number > Some(last_number) {
+                fs::remove_file(child.path()).map_err(convert_error)?;
             }
         }
-        index.state.get_mut().block_count = block_count;
-        Ok(index)
+        Ok(())
+    }
+
+    /// Returns the root of the tree of all indexed entries, if [`Self::append_tree_leaves`] has named it.
+    pub fn get_root(&self) -> Option<Hash> {
+        self.state.read().root
+    }
+
+    /// Returns how many further entries complete the last block.
+    pub fn count_block_remainder(&self) -> u64 {
+        self.block_size - self.get_size() % self.block_size
     }
 
     /// Returns the index of the next entry to append.
@@ -72,33 +89,58 @@ impl SearchIndex {
     }
 
     /// Appends `leaves`, which belong to a branch whose first `final_size` entries are root-final.
-    pub fn append_leaves(&self, leaves: &[Leaf], final_size: u64) -> Result<(), SearchError> {
+    pub fn append_leaves(&self, mut leaves: &[Leaf], final_size: u64) -> Result<(), SearchError> {
+        while !leaves.is_empty() {
+            let (first, rest) = leaves.split_at(leaves.len().min(self.count_block_remainder() as usize));
+            self.append_tree_leaves(first, final_size, None)?;
+            leaves = rest;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::append_leaves`], for at most [`Self::count_block_remainder`] leaves, with the `root` of the tree that
+    /// ends with them. After an error none of them is appended.
+    pub fn append_tree_leaves(&self, leaves: &[Leaf], final_size: u64, root: Option<Hash>) -> Result<(), SearchError> {
+        let remainder = self.count_block_remainder() as usize;
+        assert!(leaves.len() <= remainder, "{} leaves exceed the block's remainder {remainder}", leaves.len());
         let rows: Vec<_> = leaves.iter().map(Row::from_leaf).collect();
-        {
+        if rows.len() < remainder {
             let mut state = self.state.write();
             state.tail.extend(rows);
             state.final_size = final_size;
+            state.root = root;
+            return Ok(());
         }
-        loop {
-            let state = self.state.read();
-            let Some(rows) = state.tail.get(..self.block_size as usize) else { return Ok(()) };
-            write_block(&self.get_block_path(state.block_count), rows, final_size)?;
-            drop(state);
-            let mut state = self.state.write();
-            state.tail.drain(..self.block_size as usize);
-            state.block_count += 1;
-        }
+        let state = self.state.read();
+        let block_count = state.block_count;
+        let rows = [&state.tail[..], &rows].concat();
+        drop(state);
+        write_block(&self.get_block_path(block_count), &rows, final_size, root)?;
+        *self.state.write() = State { block_count: block_count + 1, tail: Vec::new(), final_size, root };
+        Ok(())
     }
 
     /// Removes at least the entries from `size` on. [`Self::get_size`] tells where to continue.
     pub fn truncate_entries(&self, size: u64) -> Result<(), SearchError> {
         let mut state = self.state.write();
-        state.tail.clear();
-        while state.block_count > size / self.block_size {
-            let path = self.get_block_path(state.block_count - 1);
+        let known_final_size = state.final_size;
+        *state = State { block_count: state.block_count, ..State::default() };
+        while let Some(number) = state.block_count.checked_sub(1) {
+            if state.block_count <= size / self.block_size {
+                match self.open_block(number) {
+                    Ok(block) => {
+                        state.final_size = block.get_summary().final_size.max(known_final_size);
+                        state.root = block.read_root();
+                        break;
+                    }
+                    Err(SearchError::CorruptBlock { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            let path = self.get_block_path(number);
             match fs::remove_file(&path) {
                 Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(SearchError::Io { path, cause }),
-                _ => state.block_count -= 1,
+                _ => state.block_count = number,
             }
         }
         Ok(())

@@ -91,6 +91,36 @@ fn report_deleted_block_as_corrupt() {
     assert!(matches!(list_all(&index), Err(SearchError::CorruptBlock { first_index: 100, .. })));
 }
 
+#[test]
+fn restore_root_of_last_block_after_restart_and_truncation() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    for (leaves, tag) in Vec::from_iter(generate_leaves(5, 500).take(350)).chunks(50).zip(1..) {
+        index.append_tree_leaves(leaves, 0, Some(Hash([tag; 32]))).unwrap();
+    }
+    assert_eq!(index.get_root(), Some(Hash([7; 32])));
+    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    assert_eq!((index.get_size(), index.get_root()), (300, Some(Hash([6; 32]))));
+    index.truncate_entries(250).unwrap();
+    assert_eq!((index.get_size(), index.get_root()), (200, Some(Hash([4; 32]))));
+}
+
+#[test]
+fn rebuild_deleted_directory_and_append_nothing_while_writes_fail() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index");
+    let index = SearchIndex::open(&path, 100).unwrap();
+    let leaves = Vec::from_iter(generate_leaves(5, 500).take(200));
+    index.append_leaves(&leaves[..50], 0).unwrap();
+    std::fs::remove_dir(&path).unwrap();
+    std::fs::write(&path, []).unwrap();
+    assert!(index.append_leaves(&leaves[50..], 0).is_err());
+    assert_eq!(index.get_size(), 50);
+    std::fs::remove_file(&path).unwrap();
+    index.append_leaves(&leaves[50..], 0).unwrap();
+    assert_eq!(list_all(&index).unwrap(), Vec::from_iter(0..200));
+}
+
 /// `cargo test --release -p orbital-search -- --ignored --nocapture`
 #[test]
 #[ignore = "a benchmark that writes 1.4 GB"]

@@ -1,8 +1,8 @@
 //! Passes on a submission that another client has signed, through a pipeline that holds only that one.
 
 use super::driver::{Driver, Route};
-use super::{SharedState, SubmitLimits};
-use crate::{Client, ClientError};
+use super::{Acknowledgement, SharedState, SubmitLimits};
+use crate::{Client, ClientError, ProvenEntry};
 use futures::channel::oneshot;
 use orbital_protocol::{EntryLocation, SignedSubmission};
 
@@ -15,6 +15,21 @@ impl Client {
     /// A refusal counts once an honest validator must be among those that gave it. After
     /// [`ClientError::UnknownResult`], repeat the call with the same submission.
     pub async fn relay_submission(&self, signed: &SignedSubmission) -> Result<EntryLocation, ClientError> {
+        Ok(self.relay_for_receipt(signed).await?.get_location(0))
+    }
+
+    /// Like [`Self::relay_submission`], and returns the submission's last entry with its proof.
+    pub async fn relay_and_prove_submission(&self, signed: &SignedSubmission) -> Result<ProvenEntry, ClientError> {
+        let receipt = self.relay_for_receipt(signed).await?;
+        // During a fork, another branch can have another entry at that position.
+        let leaf_hash = signed.submission.hash_leaves(receipt.time).last();
+        let result = self.get_entry(receipt.get_location(receipt.entry_count - 1), leaf_hash).await;
+        // The submission is logged, so no failure of this read may look like a refusal.
+        let Acknowledgement { log, sequence, .. } = receipt;
+        result.map_err(|cause| ClientError::UnknownResult { log, sequence, cause: Box::new(cause) })
+    }
+
+    async fn relay_for_receipt(&self, signed: &SignedSubmission) -> Result<Acknowledgement, ClientError> {
         let log = signed.submission.log;
         let sequence = signed.submission.sequence;
         signed.submission.check_limits()?;
@@ -41,7 +56,7 @@ impl Client {
         routes.push(driver.route);
         routes.truncate(MAX_IDLE_ROUTE_COUNT);
         match (result.try_recv(), failure.or_else(|| shared.last_failure.lock().take())) {
-            (Ok(Some(result)), _) => Ok(result?.get_location(0)),
+            (Ok(Some(result)), _) => result,
             (_, Some(error)) if error.is_ruling() => Err(error),
             (_, cause) => {
                 let cause = Box::new(cause.expect("an attempt ends with a result or a failure"));

@@ -182,3 +182,16 @@ async fn reach_the_end_of_the_mirror_of_an_earlier_epoch_during_an_outage() {
     let result = client.read_entries(create_location(3), 1).await;
     assert!(matches!(result, Err(ClientError::MirrorEnded(LOG))), "{result:?}");
 }
+
+#[tokio::test]
+async fn prove_relayed_entry_and_not_that_of_another_branch() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 1, create_entries(8..10));
+    fleet.update_validators(CENTER, [HOME], |validator| validator.branch = 1);
+    fleet.set_behavior([HOME], refuse_submissions(Refusal::NotReady));
+    let entries = create_entries([1]);
+    let submission = Submission { log: LOG, client: OPERATOR, sequence: 0, stream: Default::default(), entries };
+    let signed = submission.sign(&FLEET.context, &create_keys(KeyOwner::Principal(OPERATOR)));
+    let proven = fleet.create_client(OPERATOR).relay_and_prove_submission(&signed).await.unwrap();
+    assert_eq!(vec![proven.entry.leaf.entry], create_entries([1]));
+}

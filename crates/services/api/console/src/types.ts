@@ -23,6 +23,7 @@ export interface Overview {
   has_witness_votes: boolean;
   blocks_in_flight: { height: number; prepare_count: number; commit_count: number; witness_count: number }[] | null;
   centers: Center[];
+  retired_centers: { center: number; epoch: number }[];
   forks: Fork[];
   health: FleetHealth;
   planner: { state: "unused" | "active" | "down"; instances: PlannerInstance[] } | null;

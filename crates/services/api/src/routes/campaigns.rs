@@ -50,7 +50,8 @@ pub(super) async fn list_campaigns(State(state): SharedState) -> Json<CampaignLi
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
     let catalog = state.commands.lock_catalog().await;
     add_evicted_logs(&mut unread_logs, &catalog);
-    let campaigns = tokio::task::block_in_place(|| catalog.list_campaigns(state.clock.get_time()));
+    let now = state.clock.get_time();
+    let campaigns = crate::blocking::run_blocking(move || catalog.list_campaigns(now)).await;
     Json(CampaignList {
         total_count: campaigns.len(),
         items: campaigns.into_iter().rev().take(MAX_LISTED_CAMPAIGN_COUNT).collect(),

@@ -226,13 +226,14 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
         Position { epoch: log.epoch, index: if has_evictions { 0 } else { state.commands.get_next_index(log) } }
     });
     let now = state.clock.get_time();
-    let (mut reports, next_key, total_count) =
-        tokio::task::block_in_place(|| request.select_page(&catalog, condition.as_ref(), now));
+    let center = request.center;
+    let select_page = move || (request.select_page(&catalog, condition.as_ref(), now), catalog);
+    let ((mut reports, next_key, total_count), catalog) = crate::blocking::run_blocking(select_page).await;
     complete_reports(state, &catalog, &mut reports, &unread_centers, now);
     drop(catalog);
     Ok(CommandPage {
         items: describe_commands(state, caller, reports).await,
-        next_cursor: next_key.map(|key| key.format_cursor(request.center)),
+        next_cursor: next_key.map(|key| key.format_cursor(center)),
         total_count,
         is_complete: unread_logs.is_empty(),
         unread_logs,

@@ -23,12 +23,15 @@ use orbital_protocol::{AccessToken, BatchProof, NodeId};
 use orbital_search::Filter;
 use serde::Serialize;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const FIRST_CURSOR: &str = "0:-1";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// An idle subscription ends within this time after its token has become invalid.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// While the filter skips entries, an event with only an identifier moves the subscriber's cursor at this interval.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// An extension of the route.
 #[derive(Clone, Copy)]
@@ -53,11 +56,20 @@ pub(super) async fn subscribe_entries(
     let cursor = SubscriptionCursor::parse_text(center, cursor).map_err(ApiError::from_invalid_request)?;
     let permit = caller.acquire_permit(&state.subscription_quota, "subscriptions")?;
     let subscription = state.client.resume_subscription(cursor);
-    let mut source = EventSource { state, token, format, filter: parameters.create_filter(), subscription };
+    let mut source = EventSource {
+        state,
+        token,
+        format,
+        filter: parameters.create_filter(),
+        subscription,
+        next_progress_time: Instant::now(),
+    };
     let events = async_stream::stream! {
         let _permit = permit;
         loop {
-            match source.receive_events().await {
+            let result = source.receive_events().await;
+            source.state.heads.saver.save_changes().await;
+            match result {
                 Ok(events) => for event in events { yield Ok(event) },
                 Err(error) => break yield Ok(create_event("error", error)),
             }
@@ -72,6 +84,7 @@ struct EventSource {
     format: EventFormat,
     filter: Filter,
     subscription: Subscription,
+    next_progress_time: Instant,
 }
 
 impl EventSource {
@@ -82,9 +95,15 @@ impl EventSource {
         };
         match result {
             Ok(batch) => {
-                self.state.heads.catch_up(batch.start.log.center).await?;
+                self.state.catch_up_with(Some(batch.start.log.center)).await?;
                 verify_token(&self.state, &self.token)?;
-                self.create_events(batch).await
+                let is_end_matched = batch.leaves.last().is_some_and(|leaf| self.filter.matches_leaf(leaf));
+                let mut events = self.create_events(batch).await?;
+                if !is_end_matched && Instant::now() >= self.next_progress_time {
+                    self.next_progress_time = Instant::now() + PROGRESS_INTERVAL;
+                    events.push(Event::default().id(self.subscription.get_cursor().to_string()));
+                }
+                Ok(events)
             }
             Err(ClientError::SubscriptionRewound(first)) => {
                 let event = create_event("orphaned", Position::from_location(first));

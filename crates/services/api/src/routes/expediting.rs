@@ -54,8 +54,9 @@ async fn compute_gain(
     let command =
         WaitingCommand::from_progress(&head.state.registry, progress, health, now, clock_speed, center, target)
             .map_err(convert_error)?;
-    tokio::task::block_in_place(|| {
-        let opportunities = read_opportunities(state, path).map_err(|error| {
+    let (utc, path) = (state.utc, path.to_owned());
+    crate::blocking::run_blocking(move || {
+        let opportunities = read_opportunities(utc, &path).map_err(|error| {
             tracing::warn!(%error, "cannot read the opportunities");
             ApiError::from_temporary_failure("the server cannot read its file of opportunities")
         })?;
@@ -70,6 +71,7 @@ async fn compute_gain(
             expedited_on_board_at_ms: result.with_bookings.on_board,
         })
     })
+    .await
 }
 
 fn convert_error(error: ExpediteError) -> ApiError {
@@ -81,8 +83,11 @@ fn convert_error(error: ExpediteError) -> ApiError {
     }
 }
 
-pub(crate) fn read_opportunities(state: &ServerState, path: &std::path::Path) -> Result<ContactPlan, ConfigError> {
-    let context = PlanContext { epoch: state.utc.to_timestamp(MissionTime::ZERO), names: Default::default() };
+pub(crate) fn read_opportunities(
+    utc: orbital_config::UtcScale,
+    path: &std::path::Path,
+) -> Result<ContactPlan, ConfigError> {
+    let context = PlanContext { epoch: utc.to_timestamp(MissionTime::ZERO), names: Default::default() };
     let result = ContactPlan::parse_in_context(&read_text(path)?, &context);
     result.map(|(plan, _warnings)| plan).map_err(|error| ConfigError::from_reason(path, error))
 }

@@ -194,8 +194,8 @@ async fn admit_request(
 ) -> ApiResult<Response> {
     let token = parse_token(&request).map_err(convert_token_error)?;
     let path_center = path_parameters.iter().flatten().find(|(name, _)| *name == "center");
-    let center = path_center.and_then(|(_, text)| text.parse().ok()).filter(|center| state.centers.contains(center));
-    match (state.heads.catch_up(center.unwrap_or(state.home_center)).await, head_policy) {
+    let center = path_center.and_then(|(_, text)| text.parse().ok());
+    match (state.catch_up_with(center).await, head_policy) {
         (Err(_), HeadPolicy::LastConfirmed) if state.heads.get_head_age().is_some() => {}
         (result, _) => result?,
     }
@@ -206,7 +206,9 @@ async fn admit_request(
     let permit = caller.acquire_permit(&state.request_quota, "concurrent requests")?;
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(token);
-    Ok(attach_permit(next.run(request).await, permit).await)
+    let response = next.run(request).await;
+    state.heads.saver.save_changes().await;
+    Ok(attach_permit(response, permit).await)
 }
 
 fn parse_token(request: &Request) -> Result<AccessToken, TokenError> {

@@ -11,10 +11,11 @@ use crate::{
 use axum::{Json, extract::State};
 use base64::prelude::*;
 use futures::future::try_join_all;
+use orbital_client::Session;
 use orbital_protocol::*;
 use orbital_search::{EntryKind, Filter, Order};
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 pub(super) const MAX_PAGE_SIZE: usize = 1000;
@@ -120,18 +121,16 @@ async fn find_batches(
             (Some(cursor), _) if (epoch < cursor.epoch) == (order == Order::Ascending) => continue,
             _ => 0..u64::MAX,
         };
-        positions.extend(find_positions(
-            server,
-            &indexer,
-            parameters,
-            &indexes,
-            limit - positions.len(),
-            indexed_size,
-        )?);
+        let find_matches = {
+            let session = server.client.get_session().clone();
+            let (indexer, indexes, limit) = (Arc::clone(&indexer), indexes.clone(), limit - positions.len());
+            move || find_positions(&session, &indexer, (filter, order), &indexes, limit, indexed_size)
+        };
+        positions.extend(crate::blocking::run_blocking(find_matches).await?);
         if positions.len() >= limit && order == Order::Ascending {
             indexes.end = positions[limit - 1].position.index + 1;
         }
-        let may_have_branches = server.client.get_session().may_have_branches(indexer.log);
+        let may_have_branches = indexer.branches.may_have_entries(&server.client);
         may_have_lost_entries |= may_have_branches;
         match state {
             _ if indexes.end <= indexed_size && !may_have_branches => {}
@@ -152,28 +151,26 @@ async fn find_batches(
 
 /// Returns the first `limit` matches in all branches of one log, and further ones at the position of the last.
 fn find_positions(
-    server: &ServerState,
+    session: &Session,
     indexer: &Indexer,
-    parameters: &SearchParameters,
+    (filter, order): (Filter, Order),
     indexes: &Range<u64>,
     limit: usize,
     indexed_size: u64,
 ) -> ApiResult<Vec<BranchPosition>> {
-    let session = server.client.get_session();
     let mut final_indexes = indexes.clone();
     if session.may_have_branches(indexer.log) {
         final_indexes.end = indexes.end.min(session.get_root_final_size(indexer.log));
     }
-    let filter = parameters.create_filter();
     let locate_entry = |index, tree| BranchPosition { position: Position { epoch: indexer.log.epoch, index }, tree };
     let mut positions = Vec::new();
-    for index in indexer.find_entries(&filter, final_indexes, parameters.order, limit, indexed_size)? {
+    for index in indexer.find_entries(&filter, final_indexes, order, limit, indexed_size)? {
         positions.push(locate_entry(index, None));
     }
-    for (index, tree) in indexer.branches.find_entries(&filter, indexes, parameters.order, limit)? {
+    for (index, tree) in indexer.branches.find_entries(&filter, indexes, order, limit)? {
         positions.push(locate_entry(index, Some(tree)));
     }
-    match parameters.order {
+    match order {
         Order::Ascending => positions.sort_by_key(|found| found.position),
         Order::Descending => positions.sort_by_key(|found| std::cmp::Reverse(found.position)),
     }

@@ -1,6 +1,6 @@
 //! Writes: signed submissions and blobs.
 
-use super::{Caller, JsonBody, Path, SharedState, entries::ProvenEntryBody};
+use super::{Caller, JsonBody, Path, Query, SharedState, entries::ProvenEntryBody};
 use crate::{
     error::{ApiError, ApiResult},
     state::ServerState,
@@ -10,7 +10,7 @@ use axum::{
     body::Bytes,
     extract::{FromRequest, Request, State, rejection::BytesRejection},
 };
-use orbital_client::{ClientError, EntryLocation, SubmissionLookup};
+use orbital_client::{ClientError, SubmissionLookup};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -86,11 +86,7 @@ impl SubmissionRequest {
         {
             return Err(error);
         }
-        let first = client.relay_submission(&self.signed).await?;
-        let last = EntryLocation { index: first.index + submission.entries.len() as u64 - 1, ..first };
-        // The submission is logged, so no failure of this read may look like a refusal.
-        let proven = client.get_entry(last, None).await.map_err(ApiError::from_temporary_failure)?;
-        Ok(Json(ProvenEntryBody::new(proven)))
+        Ok(Json(ProvenEntryBody::new(client.relay_and_prove_submission(&self.signed).await?)))
     }
 }
 
@@ -124,14 +120,32 @@ pub(super) async fn get_next_sequence(
     Ok(Json(NextSequence { epoch: log.epoch, sequence: newest.map_or(0, |(_, leaf)| leaf.sequence + 1), proof }))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct UploadParameters {
+    signature: Option<Ed25519Signature>,
+}
+
 pub(super) async fn upload_blob(
     State(state): SharedState,
     Extension(caller): Extension<Caller>,
+    Query(UploadParameters { signature }): Query<UploadParameters>,
     bytes: Result<Bytes, BytesRejection>,
 ) -> ApiResult<Json<BlobId>> {
-    let head = state.client.get_session().get_head();
-    if !head.state.registry.get_client(caller.0).is_some_and(|(_, roles)| roles.contains(&Role::Operator)) {
+    let session = state.client.get_session();
+    let head = session.get_head();
+    let operator = head.state.registry.get_client(caller.0).filter(|(_, roles)| roles.contains(&Role::Operator));
+    let Some((key, _)) = operator else {
         return Err(ApiError::from_forbidden(format!("client {} lacks the operator role", caller.0)));
+    };
+    let bytes = bytes?;
+    let blob = BlobId::from_bytes(&bytes).expect("the body limit is below 4 GiB");
+    let upload = BlobUpload { principal: caller.0, blob };
+    if !signature.is_some_and(|signature| session.get_context().verify_ed25519(key, &upload, &signature)) {
+        return Err(ApiError::from_forbidden(format!(
+            "parameter `signature` must be the signature of client {} on this upload; `orbital command upload` needs none",
+            caller.0
+        )));
     }
-    Ok(Json(state.client.relay_blob(caller.0, bytes?.into()).await?.0))
+    Ok(Json(state.client.relay_blob(caller.0, bytes.into()).await?.0))
 }

@@ -56,7 +56,8 @@ export function Lookup(): VNode {
 }
 
 function LookupResults({ text }: { text: string }): VNode {
-  const { centers } = useOverview();
+  const overview = useOverview();
+  const centers = [...overview.centers, ...overview.retired_centers];
   const renderSearches = (filter: Record<string, string>): VNode[] =>
     centers.map(({ center }) => <SearchResult key={center} center={center} filter={filter} />);
   if (/^[0-9a-f]{64}$/.test(text))

@@ -1,0 +1,22 @@
+# The search index could be of another branch than the log
+
+**Found by** an independent tester (a model).
+
+**Symptom.** A server indexed 270,000 entries and stopped. The center returned to old disks, and other entries became root-final. After its
+restart the server found none of the first 262,144 of them, and reported `is_complete: true`.
+
+**Cause.** A block did not name its tree, and each batch was appended without a check that it continued the indexed entries. Only known
+evidence of a fork truncated the index, and the server lost its certificates at a restart.
+
+**Fix.** Each block ends with the root of the tree at its end. A batch is appended only to the tree that it continues. After a start or a
+failure, and once a second while the log is idle, the last indexed entry is compared with the log, and until then no search is complete.
+A mismatch truncates the index to its root-final part. This replaces the marker file for resolved forks.
+
+**Rejected.** Reading each batch from the last indexed entry would do both checks in one request, but a faulty validator could then stall
+the index for good by returning only that entry.
+
+**Cost.** 36 bytes per block, which earlier programs ignore. Blocks without a root may be of any branch, so the first start after the
+upgrade indexes each log again, and searches answer `retry` meanwhile.
+
+**Tests.** `search_winning_branch_after_restart_with_index_of_another` in `tests/ground`, `keep_only_blocks_that_name_their_tree` in
+`orbital-api` and `restore_root_of_last_block_after_restart_and_truncation` in `orbital-search`.
