@@ -375,3 +375,20 @@ async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
     drop(stop_signal);
     thread.join().unwrap().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn run_epoch_that_lists_the_keys_in_another_order() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    let mut validators = center.fleet.fleet.create_validator_set(LOG, 7);
+    validators.members.reverse();
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    wait_until("validator 1 is in the next epoch", async || center.get_status(1).await.log.epoch == 1).await;
+    center.kill_process(2);
+    let submitter = center.create_client(CLIENTS[0], NUMBERS).open_submitter(CENTER);
+    let submit_entries = async || submitter.submit_entries(create_digests(0)).await.ok();
+    wait_until("the next epoch gives a receipt", async || {
+        submit_entries().await.is_some_and(|receipt| receipt.log.epoch == 1)
+    })
+    .await;
+}

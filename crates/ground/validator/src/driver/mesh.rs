@@ -4,12 +4,13 @@ use super::Driver;
 use crate::node::Node;
 use anyhow::Context;
 use bytes::Bytes;
-use orbital_net::{Connection, Endpoint, Frame, FrameSender, RedialBackoff, RemotePeer, Service};
+use orbital_config::ValidatorAddress;
+use orbital_net::{Connection, Endpoint, Frame, FrameSender, PeerKey, RedialBackoff, RemotePeer, Service};
 use orbital_protocol::{LogId, ValidatorId};
 use orbital_validator_proto::{Hello, InputRejection, PeerMessage};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{
-    sync::oneshot,
+    sync::{oneshot, watch},
     task::{JoinHandle, JoinSet},
 };
 
@@ -19,6 +20,10 @@ const MAX_FRAME_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIAL_BACKOFF: RedialBackoff = RedialBackoff::new(Duration::from_millis(5), Duration::from_millis(100));
+const LOCATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// By the number in the epoch's validator set.
+type PeerAddresses = BTreeMap<ValidatorId, SocketAddr>;
 
 enum LinkOrigin {
     /// Dropping the sender makes the dialer dial again.
@@ -112,7 +117,7 @@ impl Driver {
 }
 
 impl Mesh {
-    /// Starts to dial each validator with a higher number that the configuration has an address for.
+    /// Starts to dial each validator with a higher number that is at one of the configured addresses.
     pub fn new(node: &Arc<Node>, log: LogId) -> Self {
         let head = node.get_snapshot();
         let mut dialers = JoinSet::new();
@@ -120,13 +125,18 @@ impl Mesh {
             node.machine_config.find_member(&head, log).expect("only a member runs consensus");
         let endpoint = &node.identities[identity_index].endpoint;
         let process_id = rand::random();
-        for address in node.config.validators.iter().filter(|address| address.number > own_id) {
-            let peer = address.number;
-            if let Some(keys) = head.state.registry.get_validators(log).and_then(|set| set.get_keys(peer)) {
-                let remote = RemotePeer { address: address.address, key: keys.ed25519 };
-                dialers
-                    .spawn_on(dial_peer(node.clone(), endpoint.clone(), log, peer, remote, process_id), &node.runtime);
-            }
+        let validators = head.state.registry.get_validators(log).expect("the head names the log");
+        let keys: Arc<[_]> = validators.members.iter().map(|member| member.ed25519).collect();
+        let addresses =
+            watch::Sender::new(node.config.validators.iter().map(|peer| (peer.number, peer.address)).collect());
+        for &configured in &node.config.validators {
+            let locator = locate_peer(endpoint.clone(), keys.clone(), configured, addresses.clone());
+            dialers.spawn_on(locator, &node.runtime);
+        }
+        for (index, &key) in keys.iter().enumerate().skip(own_id.get_index() + 1) {
+            let peer = ValidatorId::from_index(index);
+            let dialer = dial_peer(node.clone(), endpoint.clone(), log, (peer, key), addresses.subscribe(), process_id);
+            dialers.spawn_on(dialer, &node.runtime);
         }
         Self { links: BTreeMap::new(), link_count: 0, _dialers: dialers }
     }
@@ -146,17 +156,39 @@ impl Mesh {
     }
 }
 
+/// Finds out which of the epoch's `keys` is at a configured address, since the epoch may list them in another order.
+async fn locate_peer(
+    endpoint: Endpoint,
+    keys: Arc<[PeerKey]>,
+    configured: ValidatorAddress,
+    addresses: watch::Sender<PeerAddresses>,
+) {
+    // A process with two keys presents the one that is asked for.
+    for &preferred_key in keys.iter().cycle().skip(configured.number.get_index()) {
+        let connection = endpoint.connect_address(configured.address, Some(preferred_key), Service::CatchUp).await;
+        let index = connection.ok().and_then(|connection| keys.iter().position(|key| *key == connection.peer_key));
+        if let Some(peer) = index.map(ValidatorId::from_index) {
+            if peer != configured.number {
+                addresses.send_modify(|addresses| _ = addresses.insert(peer, configured.address));
+            }
+            return;
+        }
+        tokio::time::sleep(LOCATE_INTERVAL).await;
+    }
+}
+
 /// Keeps one connection to `peer` until consensus stops. Handshakes run on the `service` threads.
 async fn dial_peer(
     node: Arc<Node>,
     endpoint: Endpoint,
     log: LogId,
-    peer: ValidatorId,
-    remote: RemotePeer,
+    (peer, key): (ValidatorId, PeerKey),
+    addresses: watch::Receiver<PeerAddresses>,
     process_id: u64,
 ) {
     let run_connection = async || -> anyhow::Result<()> {
-        let connection = endpoint.connect_peer(&remote, Service::Consensus).await?;
+        let address = *addresses.borrow().get(&peer).context("no configured address has its key")?;
+        let connection = endpoint.connect_peer(&RemotePeer { address, key }, Service::Consensus).await?;
         let mut connection = node.wrap_connection(connection).await?;
         connection.writer.write_message(&Hello { epoch: log.epoch, process_id }).await?;
         let (closing_signal, closed) = oneshot::channel();
