@@ -4,11 +4,11 @@
 
 **Cause.** A full share refused whatever came last in the log, however soon it was due.
 
-**Fix.** It evicts, from the target with the most bytes, the command that is needed last. The gateway asks the validators again when space is free. A successor counts as due no earlier
-than its predecessors, since untimed steps would otherwise displace the timed step that they wait for. An accepted command can be evicted; it returns when it is among the next.
+**Fix.** It evicts a command that its target has accepted, or else, from the target with the most bytes, the one that is needed last. The gateway asks the validators again when space is free, and reports what it lacks, so that the status awaits `capacity`. A successor counts as due no earlier
+than its predecessors, since untimed steps would otherwise displace the timed step that they wait for.
 
 **Rejected.** The latest start time of the whole share: the backlog of one dead satellite would displace every other satellite's commands.
 
-**Cost.** No format changes.
+**Cost.** While the share is full, a command that its target has lost with a disk is delivered again only once it is among the next.
 
-**Test.** `quotas::keep_the_first_steps_of_each_satellite_in_a_full_store`.
+**Tests.** `quotas::keep_the_first_steps_of_each_satellite_in_a_full_store` and `report_refused_command_and_store_it_in_place_of_one_that_is_on_board`.

@@ -85,3 +85,24 @@ fn await_outcome_of_successor_exactly_when_its_predecessor_may_have_run() {
         assert!(status["forecast"].is_null(), "{status:#}");
     }
 }
+
+#[test]
+fn name_limit_that_keeps_a_command_from_the_gate() {
+    let cluster = TestCluster { directory: tempfile::tempdir().unwrap() };
+    let pairs = (1..=4).flat_map(|satellite| [format!("1001 {satellite}"), format!("{satellite} 1001")]);
+    cluster
+        .write_file("plan.ionrc", pairs.map(|pair| format!("a contact +0 +900000 {pair} 2000\n")).collect::<String>());
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 1 --plan plan.ionrc --speed 600"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    let steps = "[[step]]\npacket = \"1010c0000001c000\"\n".repeat(128);
+    let header = "name = \"load\"\nreason = \"test\"\nsatellites = [3]\nnot_before = \"+400h\"\n";
+    cluster.write_file("campaign.toml", format!("{header}{steps}"));
+    let campaign = cluster.run_json("campaign issue campaign.toml")["id"].as_str().unwrap().to_owned();
+    cluster.run_json(&format!("campaign approve {campaign} --as operator-2"));
+    cluster.wait_for_status(&campaign, |status| status["stage"] == "accepted");
+    let excess = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --not-before +400h");
+    let status = cluster
+        .wait_for_status(excess["id"].as_str().unwrap(), |status| status["explanation"]["awaited"] == "capacity");
+    assert_explanation(&status, "capacity", "too many waiting or recent commands");
+    assert!(status["forecast"].is_null(), "{status:#}");
+}

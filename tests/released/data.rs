@@ -13,6 +13,11 @@ pub fn get_released_binary() -> String {
     std::path::absolute(path).unwrap().to_str().unwrap().to_owned()
 }
 
+pub fn get_previous_binary() -> String {
+    let path = std::env::var("ORBITAL_PREVIOUS_BINARY").expect("ORBITAL_PREVIOUS_BINARY names the binary of 59c83e23");
+    std::path::absolute(path).unwrap().to_str().unwrap().to_owned()
+}
+
 pub struct ReleasedData(TempDir);
 
 impl ReleasedData {

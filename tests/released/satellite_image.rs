@@ -1,6 +1,6 @@
-//! One satellite alternates between the image of release 10e8ad4 and the current one. All other nodes are current.
+//! One satellite alternates between the image of an earlier release and the current one. All other nodes are current.
 
-use super::data::{CURRENT_BINARY, ReleasedData, get_released_binary};
+use super::data::{CURRENT_BINARY, ReleasedData, get_previous_binary, get_released_binary};
 use orbital_cluster::{ChildProcess, wait_until};
 use std::process::Command;
 use std::time::Duration;
@@ -19,6 +19,10 @@ struct MixedFleet {
 impl MixedFleet {
     /// The satellites are always in contact with the first center, and never with another.
     fn start_fleet(center_count: u16) -> Self {
+        Self::start_fleet_with_image(center_count, &get_released_binary())
+    }
+
+    fn start_fleet_with_image(center_count: u16, binary: &str) -> Self {
         let data = ReleasedData::create_empty();
         let pairs = (1..=4).flat_map(|satellite| [format!("1001 {satellite}"), format!("{satellite} 1001")]);
         let plan: String = pairs.map(|pair| format!("a contact +0 +900000 {pair} 2000\n")).collect();
@@ -28,7 +32,7 @@ impl MixedFleet {
         ));
         data.run_orbital("cluster up --only validator,gateway,emulator,satellite-1,satellite-2,satellite-3");
         let mut fleet = Self { target: None, data, executions: String::new() };
-        fleet.start_target(&get_released_binary());
+        fleet.start_target(binary);
         fleet.wait_for_gate();
         fleet
     }
@@ -171,4 +175,40 @@ fn execute_burn_once_across_fallback_and_upgrade_without_initialization() {
     assert!(fleet.has_found_old_disk());
     fleet.wait_for_gate();
     assert_eq!(fleet.count_executions(&burn), 1);
+}
+
+/// Without the gateway's limit, the campaign's cancellations would take all of their signer's pending records.
+fn cancel_burn_after_campaign_that_is_not_on_board(binary: &str) {
+    let mut fleet = MixedFleet::start_fleet_with_image(1, binary);
+    let burn = fleet.schedule_burn(90);
+    // Without a quorum the campaign stays on the ground.
+    fleet.data.run_orbital("cluster down");
+    fleet.data.run_orbital("cluster up --only validator,gateway,emulator");
+    let steps: String = (0..128).map(|index| format!("[[step]]\npacket = \"1100c0000001c0{index:02x}\"\n")).collect();
+    let campaign = format!("name = \"load\"\nreason = \"test\"\nsatellites = [4]\nvalid_for = \"200h\"\n{steps}");
+    std::fs::write(fleet.data.get_path("campaign.toml"), campaign).unwrap();
+    let report = fleet.data.run_json("campaign issue campaign.toml --timeout 120s");
+    for action in ["approve", "cancel"] {
+        let id = report["id"].as_str().unwrap();
+        fleet.data.run_orbital(&format!("campaign {action} {id} --as operator-2 --timeout 120s"));
+    }
+    // These cancellations take about two minutes on the link.
+    for _ in 0..2 {
+        fleet.wait_for_gate();
+    }
+    fleet.run_client(&format!("cancel {burn} --as operator-2"));
+    fleet.wait_for_stage(&burn, "cancelled");
+    assert_eq!(fleet.count_executions(&burn), 0);
+}
+
+#[test]
+#[ignore = "needs ORBITAL_RELEASED_BINARY"]
+fn cancel_burn_on_released_image_after_cancellation_of_large_campaign() {
+    cancel_burn_after_campaign_that_is_not_on_board(&get_released_binary());
+}
+
+#[test]
+#[ignore = "needs ORBITAL_PREVIOUS_BINARY"]
+fn cancel_burn_on_previous_image_after_cancellation_of_large_campaign() {
+    cancel_burn_after_campaign_that_is_not_on_board(&get_previous_binary());
 }

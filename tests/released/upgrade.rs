@@ -85,10 +85,11 @@ impl Fleet {
         }
         self.has_current_clients.store(true, SeqCst);
         // Satellite 1 falls back once.
-        for (satellite, version) in [(1, 3), (2, 3), (3, 3), (1, 2), (4, 3), (1, 3)] {
+        for (satellite, is_current) in [(1, true), (2, true), (3, true), (1, false), (4, true), (1, true)] {
+            let version = if is_current { orbital_protocol::SOFTWARE_VERSION } else { 2 };
             let error = self.data.try_orbital(DRAFT).unwrap_err();
             assert!(error.contains("need software version 3"), "{error}");
-            let binary = if version == 3 { CURRENT_BINARY.into() } else { get_released_binary() };
+            let binary = if is_current { CURRENT_BINARY.into() } else { get_released_binary() };
             self.restart_nodes(nodes, &format!("satellite-{satellite}"), &binary);
             self.wait_for_version(satellite, version);
             burns.extend(self.execute_burns());

@@ -678,7 +678,7 @@ components:
           type: object
           required: [awaited, expected_ms, is_run_unknown, text]
           properties:
-            awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, image-upload, start, confirmation, cancellation, outcome] }
+            awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, capacity, image-upload, start, confirmation, cancellation, outcome] }
             expected_ms: { type: [integer, "null"] }
             is_run_unknown: { type: boolean, description: "It may have taken effect, and its target has not signed that it has." }
             text: { type: string }

@@ -34,7 +34,7 @@ impl<'a> CommandView<'a> {
     pub async fn from_reports(session: &ClientSession, reports: &'a [CommandReport]) -> anyhow::Result<Vec<Self>> {
         let mut views = Self::decode_reports(session, reports).await?;
         let now = session.get_time()?;
-        if reports.iter().any(CommandReport::expects_forecast) {
+        if reports.iter().any(|report| report.expects_forecast() || report.may_be_stalled(now)) {
             let reports = Vec::from_iter(reports);
             add_forecasts(session, &mut views, async |plan| {
                 session.client.forecast_commands(&reports, plan, now).await

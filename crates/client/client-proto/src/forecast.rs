@@ -33,6 +33,8 @@ pub struct CommandProgress {
     pub evidence: RunEvidence,
     #[serde(skip)]
     pub is_image_missing: bool,
+    #[serde(skip)]
+    pub stall_cause: Option<StallCause>,
     /// Whether a governance operation that is not root-final yet voids the command.
     #[serde(skip)]
     pub is_voiding_pending: bool,
@@ -267,13 +269,15 @@ impl Client {
                 !(subject.may_contradict_forecast(forecast)
                     || (lacks_quorum && health.quorum.state == QuorumState::Lost && assumes_quorum))
             };
+            let stall_cause = gateways.find_stall_cause(subject.id, subject.stage);
             let image = index.and_then(|index| inputs[index].1.image);
             CommandProgress {
-                forecast: forecast.filter(is_credible),
+                forecast: forecast.filter(|forecast| stall_cause.is_none() && is_credible(forecast)),
                 miss_probability: forecast.is_some().then_some(health.miss_probability),
                 image_sent_bytes: image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
                 evidence: subject.evidence,
                 is_image_missing: gateways.is_image_missing(&subject.order),
+                stall_cause,
                 is_voiding_pending: false,
                 cancellation_arrival: None,
                 hypothetical_start: None,

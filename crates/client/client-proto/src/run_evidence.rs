@@ -41,6 +41,15 @@ impl Client {
 }
 
 impl GatewayView<'_> {
+    /// Returns the limit that a gateway has seen keep `command` from its gate, unless its `stage` shows that it has passed.
+    pub fn find_stall_cause(&self, command: CommandId, stage: CommandStage) -> Option<StallCause> {
+        if !matches!(stage, CommandStage::AwaitingUplink | CommandStage::Uplinked) {
+            return None;
+        }
+        let stalls = self.link_reports.values().flatten().flat_map(|report| &report.stalled_commands);
+        stalls.filter(|(stalled, _)| *stalled == command).map(|(_, cause)| *cause).min()
+    }
+
     /// Returns whether every gateway that has answered needs the image of `order` and lacks it.
     pub fn is_image_missing(&self, order: &CommandOrder) -> bool {
         get_image(order).is_some_and(|image| {

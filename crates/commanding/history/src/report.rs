@@ -165,6 +165,13 @@ impl CommandReport {
         self.stage.is_under_way() && (self.class == CommandClass::Hazardous || has_condition)
     }
 
+    /// Returns whether the command has been deliverable for so long without an outcome that a limit may keep it from its gate.
+    pub fn may_be_stalled(&self, now: MissionTime) -> bool {
+        const MIN_STALL_MS: u64 = 3_600_000;
+        matches!(self.stage, CommandStage::AwaitingUplink | CommandStage::Uplinked)
+            && now.get_ms_since(self.logged_at) >= MIN_STALL_MS
+    }
+
     /// Returns the order's owner if the owner has signed it. For an order without one, returns the first signer.
     pub fn find_author(&self) -> Option<&CommandSigner> {
         self.signers

@@ -130,6 +130,17 @@ pub struct LinkReport {
     pub connected_gateways: Vec<NodeId>,
     /// For each target and image whose transfer it has taken part in, the bytes that it had not sent in the last pass.
     pub unsent_image_bytes: Vec<(NodeId, BlobId, u32)>,
+    /// The commands that a limit keeps from their gates.
+    #[borsh(serialize_with = "crate::codec::serialize_suffix", deserialize_with = "crate::codec::deserialize_suffix")]
+    pub stalled_commands: Vec<(CommandId, StallCause)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum StallCause {
+    /// The target has listed the command in two passes, and has signed nothing about it.
+    NotAdmitted,
+    /// The operator's share of the gateway's store is full.
+    GatewayFull,
 }
 
 impl LinkReport {
@@ -137,4 +148,5 @@ impl LinkReport {
     pub const PERIOD_MS: u64 = 3 * 86_400_000;
     /// One antenna serves at most 480 passes of 8 minutes in that period.
     pub const MAX_PASS_COUNT: usize = 1024;
+    pub const MAX_STALLED_COUNT: usize = 4096;
 }

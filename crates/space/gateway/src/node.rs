@@ -16,6 +16,8 @@ use std::sync::Arc;
 /// Per peer and poll, so that a large blob does not fill the driver's send queue.
 const MAX_WAN_MESSAGE_COUNT: usize = 128;
 const WAN_BACKLOG_DELAY_MS: u64 = 1000;
+/// After a start, validators have this long to connect and to deliver the cancellations that the gateway has missed.
+const RECONNECTION_TIMEOUT_WALL_MS: f64 = 2000.0;
 
 pub struct GatewayNode {
     relay: Relay,
@@ -35,7 +37,9 @@ impl GatewayNode {
         let sequencer_config =
             SequencerConfig { node: setup.node, entropy: setup.entropy, clock_speed: setup.clock_speed };
         let sequencer = Sequencer::new(sequencer_config, records.take_record(RecordName::Sequencer));
-        let relay = Relay::new(now, setup, votes, &mut records);
+        let reconnection_timeout_ms = (RECONNECTION_TIMEOUT_WALL_MS * setup.clock_speed) as u64;
+        let mut relay = Relay::new(now, setup, votes, &mut records);
+        relay.get_courier_mut().withhold_restored_commands(now.add_ms(reconnection_timeout_ms));
         let accounting = Accounting::new(&relay, &mut records);
         let pass_log = PassLog::new(now, relay.get_setup().node, &mut records);
         Self {
@@ -215,6 +219,7 @@ impl GatewayMachine for GatewayNode {
             non_voting_satellites: self.vote_monitor.list_non_voting_satellites(now, self.relay.get_replica()),
             connected_gateways: self.relay.list_peers().filter(|peer| peer.is_center()).collect(),
             unsent_image_bytes: self.relay.get_courier().list_unsent_image_bytes(),
+            stalled_commands: self.relay.get_courier().list_stalled_commands(),
         }
     }
 

@@ -14,6 +14,8 @@ struct SentBriefing {
     commands: CommandList,
     /// The revision of the courier with which `commands` was last compared.
     courier_revision: u64,
+    /// See [`Courier::create_partial_briefing`].
+    partial_briefing: Option<Briefing>,
 }
 
 #[derive(Default)]
@@ -57,6 +59,9 @@ impl Briefings {
         };
         let courier_revision = courier.get_revision();
         if let Some(sent) = last_briefing {
+            if let Some(briefing) = sent.partial_briefing.take() {
+                return Some(Briefing { time: now, ..briefing });
+            }
             let is_outdated =
                 sent.courier_revision != courier_revision && courier.has_refuted_cancellation(peer, &sent.commands);
             sent.courier_revision = courier_revision;
@@ -65,7 +70,9 @@ impl Briefings {
             }
         }
         let briefing = courier.create_briefing(now, peer, head_position);
-        *last_briefing = Some(SentBriefing { time: now, commands: briefing.commands.clone(), courier_revision });
+        let partial_briefing = courier.create_partial_briefing(peer, &briefing);
+        let commands = briefing.commands.clone();
+        *last_briefing = Some(SentBriefing { time: now, commands, courier_revision, partial_briefing });
         Some(briefing)
     }
 

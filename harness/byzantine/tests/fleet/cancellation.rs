@@ -3,6 +3,7 @@
 use crate::{fleet::*, ground::Ground};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::{OutcomeKind::*, *};
+use orbital_relay::NodeEvent;
 
 const TARGET: NodeId = NodeId(3);
 const OWNER: PrincipalId = BOTH_OPERATORS[0];
@@ -63,4 +64,28 @@ fn keep_cancellation_across_restart_of_gateway_without_validators() {
     CENTERS.into_iter().chain([TARGET]).for_each(|node| fleet.start_node(node));
     fleet.run_for(3 * HOUR_MS);
     assert_eq!(fleet.ground.list_outcomes(TARGET, command), [Cancelled]);
+}
+
+#[test]
+fn cancel_burn_although_unproven_outcomes_of_its_operator_fill_the_chain() {
+    let mut fleet = VirtualFleet::start();
+    let order = schedule_burn(&mut fleet, 8);
+    CENTERS.into_iter().chain([1, 2, 4].map(NodeId)).for_each(|node| fleet.stop_node(node));
+    let mut unseen_orders = Vec::from_iter((0..1500).map(|_| fleet.create_order(TARGET, BURN_APID)));
+    unseen_orders.iter_mut().for_each(|order| order.extensions.owner = Some(OWNER));
+    for orders in unseen_orders.chunks(100).chain([std::slice::from_ref(&order)]) {
+        for order in orders {
+            let bundle = fleet.log_order(&order.create_cancellation([0; 16]), &[OWNER]);
+            fleet.send_bundle(CENTERS[0], TARGET, &bundle);
+        }
+        fleet.run_for(1000);
+    }
+    let is_cancelled = |order: &CommandOrder| {
+        let expected = (order.compute_id(), Cancelled);
+        let mut events = fleet.events.iter();
+        events.any(
+            |(_, event)| matches!(event, NodeEvent::Outcome(outcome) if (outcome.command, outcome.kind) == expected),
+        )
+    };
+    assert_eq!([unseen_orders.last().unwrap(), &order].map(is_cancelled), [false, true]);
 }

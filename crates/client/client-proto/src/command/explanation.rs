@@ -19,6 +19,8 @@ pub enum AwaitedEvent {
     Uplink,
     /// The target's word that it has the command.
     Acceptance,
+    /// A limit of a gateway or of the target keeps it from the gate.
+    Capacity,
     /// No gateway that answers has the image.
     ImageUpload,
     /// Its time, its image or its predecessor.
@@ -182,6 +184,7 @@ impl Explainer<'_> {
         let mut explanation = match stage {
             CommandStage::Reported(OutcomeKind::Held) => self.explain_hold(),
             _ if self.progress.is_image_missing => self.explain_missing_image(),
+            _ if let Some(cause) = self.progress.stall_cause => self.explain_stall(cause),
             _ if self.may_have_run => self.await_outcome(self.describe_delivery(stage)),
             CommandStage::AwaitingRoot => self.explain_root_wait(),
             CommandStage::AwaitingUplink => {
@@ -212,6 +215,21 @@ impl Explainer<'_> {
             _ if !self.report.deliveries.is_empty() => "A gateway has sent it.",
             _ => "It is ready, and a gateway may have sent it without a log entry that could be read.",
         }
+    }
+
+    fn explain_stall(&self, cause: StallCause) -> Explanation {
+        let fact = match cause {
+            StallCause::NotAdmitted => {
+                "The satellite has it, but its gate has not admitted it in two passes. Its operator has too many waiting or \
+                 recent commands there, or too many outcomes that are not root-final, or the satellite lacks a root block."
+            }
+            StallCause::GatewayFull => {
+                "A gateway holds too many commands of its operator, and takes those that are due first."
+            }
+        };
+        let advice = "It is admitted once that ends, and may then run before the ground learns of it. Cancel it before \
+                      another operator issues it again.";
+        Explanation::from_event(AwaitedEvent::Capacity, format!("{fact} {advice}"))
     }
 
     fn explain_missing_image(&self) -> Explanation {

@@ -112,7 +112,9 @@ pub(crate) async fn forecast_reports(
     reports: &[CommandReport],
 ) -> BTreeMap<CommandId, CommandProgress> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for report in reports.iter().filter(|report| report.expects_forecast()) {
+    // A page of routine commands would take one forecast for each.
+    let may_be_stalled = matches!(reports, [report] if report.may_be_stalled(state.clock.get_time()));
+    for report in reports.iter().filter(|report| may_be_stalled || report.expects_forecast()) {
         let extensions = &report.command.order.extensions;
         groups.entry((report.location.log, extensions.issued_at.unwrap_or(report.issued_at))).or_default().push(report);
     }

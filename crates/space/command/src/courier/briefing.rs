@@ -2,6 +2,7 @@
 
 use super::bundles::HeldBundle;
 use super::{Courier, Tag};
+use crate::gate::get_command;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,29 +32,79 @@ pub enum CommandList {
     Cancelled(Vec<Tag>),
     /// Some of which it knows none, because the others are too many to list.
     Uncancelled(Vec<Tag>),
+    /// `cancelled` is as in [`Self::Cancelled`], without the cancellations that have no signers but `omitted_signers`, and
+    /// not two who could approve a command. `uncancelled` is as in [`Self::Uncancelled`]. Earlier images cannot decode this
+    /// variant, so it only follows a briefing with that one.
+    Partial { cancelled: Vec<Tag>, omitted_signers: Vec<PrincipalId>, uncancelled: Vec<Tag> },
+}
+
+/// A cancellation that a briefing must account for.
+struct ListedCancellation<'a> {
+    command: CommandId,
+    /// The tag of a copy that only the command can show to be valid.
+    copy_tag: Option<Tag>,
+    /// The copy and its operator, unless only the outcome is known.
+    copy: Option<(PrincipalId, &'a SignedCommand)>,
 }
 
 impl Briefing {
     /// Returns whether the sender knows no cancellation of the command with `tag`, except `void_copies`.
     pub fn excludes_cancellation(&self, tag: Tag, void_copies: &[Tag]) -> bool {
         match &self.commands {
-            CommandList::Cancelled(tags) => {
-                let mut suffixes = tags.split(|listed| *listed == tag).skip(1);
-                suffixes.all(|suffix| suffix.first().is_some_and(|copy| void_copies.contains(copy)))
-            }
-            CommandList::Uncancelled(tags) => tags.contains(&tag),
+            CommandList::Cancelled(tags) => lists_only_void_copies(tags, tag, void_copies),
+            CommandList::Uncancelled(tags) | CommandList::Partial { uncancelled: tags, .. } => tags.contains(&tag),
         }
+    }
+
+    /// Like [`Self::excludes_cancellation`], for a command that of single persons only its `signers` may cancel.
+    pub fn excludes_cancellation_by_signers(
+        &self,
+        tag: Tag,
+        void_copies: &[Tag],
+        signers: &BTreeSet<PrincipalId>,
+    ) -> bool {
+        let is_excluded_by_partial_list = match &self.commands {
+            CommandList::Partial { cancelled, omitted_signers, .. } => {
+                lists_only_void_copies(cancelled, tag, void_copies)
+                    && !omitted_signers.iter().any(|signer| signers.contains(signer))
+            }
+            _ => false,
+        };
+        is_excluded_by_partial_list || self.excludes_cancellation(tag, void_copies)
     }
 
     /// Bounds the memory that a peer can occupy.
     pub fn limit_size(mut self) -> Self {
         self.open_commands = Vec::new();
-        let (CommandList::Cancelled(tags) | CommandList::Uncancelled(tags)) = &self.commands;
-        if tags.len() > MAX_TAG_COUNT {
+        let max_count = match &self.commands {
+            CommandList::Cancelled(tags) | CommandList::Uncancelled(tags) => tags.len(),
+            CommandList::Partial { cancelled, omitted_signers, uncancelled } => {
+                cancelled.len().max(omitted_signers.len()).max(uncancelled.len())
+            }
+        };
+        if max_count > MAX_TAG_COUNT {
             self.commands = CommandList::Uncancelled(Vec::new());
         }
         self
     }
+}
+
+fn lists_only_void_copies(cancelled: &[Tag], tag: Tag, void_copies: &[Tag]) -> bool {
+    let mut suffixes = cancelled.split(|listed| *listed == tag).skip(1);
+    suffixes.all(|suffix| suffix.first().is_some_and(|copy| void_copies.contains(copy)))
+}
+
+/// Returns the tags of [`CommandList::Cancelled`].
+fn encode_cancellations<'a>(
+    target: NodeId,
+    cancellations: impl Iterator<Item = &'a ListedCancellation<'a>>,
+) -> Vec<Tag> {
+    let entries = BTreeSet::from_iter(cancellations.map(|listed| (listed.command, listed.copy_tag)));
+    entries
+        .into_iter()
+        .flat_map(|(command, copy_tag)| [Some(Tag::from_command(target, command)), copy_tag])
+        .flatten()
+        .collect()
 }
 
 impl Courier {
@@ -74,58 +125,91 @@ impl Courier {
         if tags.is_empty() {
             return false;
         }
-        let cancelled = self.list_cancelled_commands(peer);
+        let cancelled = BTreeSet::from_iter(self.list_cancellations(peer).iter().map(|listed| listed.command));
         self.list_open_commands(peer)
-            .any(|command| !cancelled.contains_key(&command) && tags.contains(&Tag::from_command(peer, command)))
+            .any(|command| !cancelled.contains(&command) && tags.contains(&Tag::from_command(peer, command)))
+    }
+
+    /// Returns the briefing that follows `briefing` if that could not list all cancellations. It omits those of the operators
+    /// who have the most, so that they delay only the commands that they may cancel anyway.
+    pub fn create_partial_briefing(&self, peer: NodeId, briefing: &Briefing) -> Option<Briefing> {
+        let CommandList::Uncancelled(uncancelled) = &briefing.commands else { return None };
+        let context = self.config.verifier.get_context();
+        let mut listed = Vec::new();
+        let mut by_operator = BTreeMap::<PrincipalId, Vec<_>>::new();
+        for cancellation in self.list_cancellations(peer) {
+            match cancellation.copy {
+                Some((operator, signed)) if !signed.has_two_signers(context, &self.root.registry) => {
+                    by_operator.entry(operator).or_default().push(cancellation);
+                }
+                _ => listed.push(cancellation),
+            }
+        }
+        let mut groups = Vec::from_iter(by_operator.into_values());
+        groups.sort_by_key(Vec::len);
+        let mut omitted_signers = BTreeSet::new();
+        for group in groups {
+            if encode_cancellations(peer, listed.iter().chain(&group)).len() <= MAX_TAG_COUNT {
+                listed.extend(group);
+                continue;
+            }
+            for (_, signed) in group.iter().filter_map(|cancellation| cancellation.copy) {
+                omitted_signers.extend(signed.list_valid_signers(context, &self.root.registry).map(|(id, _)| id));
+            }
+        }
+        let cancelled = encode_cancellations(peer, listed.iter());
+        (cancelled.len() <= MAX_TAG_COUNT).then(|| {
+            let omitted_signers = Vec::from_iter(omitted_signers);
+            let commands = CommandList::Partial { cancelled, omitted_signers, uncancelled: uncancelled.clone() };
+            Briefing { commands, open_commands: Vec::new(), ..*briefing }
+        })
     }
 
     fn create_command_list(&self, peer: NodeId) -> CommandList {
-        let cancelled = self.list_cancelled_commands(peer);
-        let create_tag = |command| Tag::from_command(peer, command);
-        let mut tags = Vec::new();
-        for (command, copies) in &cancelled {
-            for copy in copies {
-                tags.push(create_tag(*command));
-                tags.extend(copy);
-            }
-        }
+        let cancellations = self.list_cancellations(peer);
+        let tags = encode_cancellations(peer, cancellations.iter());
         if tags.len() <= MAX_TAG_COUNT {
-            CommandList::Cancelled(tags)
-        } else {
-            let uncancelled = self.list_open_commands(peer).filter(|command| !cancelled.contains_key(command));
-            CommandList::Uncancelled(uncancelled.take(MAX_TAG_COUNT).map(create_tag).collect())
+            return CommandList::Cancelled(tags);
         }
+        let cancelled = BTreeSet::from_iter(cancellations.iter().map(|listed| listed.command));
+        let uncancelled = self.list_open_commands(peer).filter(|command| !cancelled.contains(command));
+        CommandList::Uncancelled(
+            uncancelled.take(MAX_TAG_COUNT).map(|command| Tag::from_command(peer, command)).collect(),
+        )
     }
 
-    /// Maps each command to its cancellations: `None` for a valid one, and the tag of each copy that only the command can
-    /// show to be valid.
-    fn list_cancelled_commands(&self, target: NodeId) -> BTreeMap<CommandId, BTreeSet<Option<Tag>>> {
-        let mut cancelled: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    /// Lists the cancellations for `target` that are not known to lack authority.
+    fn list_cancellations(&self, target: NodeId) -> Vec<ListedCancellation<'_>> {
+        let mut cancellations = Vec::new();
         for held in self.bundles.list_bundles().filter(|held| held.get_order().satellite == target) {
             if let Some(command) = held.get_order().compute_cancelled_id()
                 && !self.lacks_authority(held)
             {
                 let is_owner_copy = held.copy_tag == held.tag;
                 let is_valid = is_owner_copy || self.bundles.find_bundle(command).is_some();
-                cancelled.entry(command).or_default().insert((!is_valid).then_some(held.copy_tag));
+                let copy = Some((held.operator, get_command(&held.bundle)));
+                cancellations.push(ListedCancellation {
+                    command,
+                    copy_tag: (!is_valid).then_some(held.copy_tag),
+                    copy,
+                });
             }
         }
-        for (command, copy_tag, signed) in self.unstored_cancellations.list_cancellations() {
-            if signed.order.satellite == target {
-                let is_valid = match self.list_command_copies(command).next() {
-                    Some(copy) => self.has_only_unstored_cancellation(command, copy),
-                    None => copy_tag == Tag::from_order(&signed.order),
-                };
-                if is_valid {
-                    cancelled.entry(command).or_default().insert(None);
-                }
+        // This node cannot deliver an unstored copy, so it lists one only if that is known to be valid.
+        for (command, copy_tag, operator, signed) in self.unstored_cancellations.list_cancellations() {
+            let is_valid = || match self.list_command_copies(command).next() {
+                Some(copy) => self.has_only_unstored_cancellation(command, copy),
+                None => copy_tag == Tag::from_order(&signed.order),
+            };
+            if signed.order.satellite == target && is_valid() {
+                cancellations.push(ListedCancellation { command, copy_tag: None, copy: Some((operator, signed)) });
             }
         }
         // The target's disk may be older than a cancellation that it has applied.
         for outcome in self.list_outcomes(target).filter(|outcome| outcome.kind == OutcomeKind::Cancelled) {
-            cancelled.entry(outcome.command).or_default().insert(None);
+            cancellations.push(ListedCancellation { command: outcome.command, copy_tag: None, copy: None });
         }
-        cancelled
+        cancellations
     }
 
     /// Lists the held commands of `target` round-robin by share, and then those that a carrier knows only as accepted.

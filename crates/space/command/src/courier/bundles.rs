@@ -204,21 +204,52 @@ pub enum Source {
 /// Bundles that failed under the current registry. Their sender may know a newer committee, key or epoch.
 #[derive(Default)]
 pub struct DeferredBundles {
-    queues: BTreeMap<Source, VecDeque<(usize, Arc<CommandBundle>)>>,
+    queues: BTreeMap<Source, DeferredQueue>,
+}
+
+/// The bundles of one source, with their sizes, oldest first.
+#[derive(Default)]
+struct DeferredQueue {
+    cancellations: VecDeque<(usize, Arc<CommandBundle>)>,
+    commands: VecDeque<(usize, Arc<CommandBundle>)>,
+    byte_count: usize,
+    has_dropped_bundle: bool,
+    has_dropped_cancellation: bool,
 }
 
 impl DeferredBundles {
-    /// The source that holds the most bytes loses its oldest bundles.
+    /// The source that holds the most bytes loses its oldest commands, and only then cancellations.
     pub fn defer_bundle(&mut self, source: Source, size: usize, bundle: Arc<CommandBundle>) {
-        self.queues.entry(source).or_default().push_back((size, bundle));
-        let sum_sizes = |queue: &VecDeque<(usize, _)>| queue.iter().map(|(size, _)| size).sum::<usize>();
-        while self.queues.values().map(sum_sizes).sum::<usize>() > MAX_DEFERRED_BYTES {
-            self.queues.values_mut().max_by_key(|queue| sum_sizes(queue)).and_then(VecDeque::pop_front);
+        let queue = self.queues.entry(source).or_default();
+        match is_cancellation(&bundle) {
+            true => queue.cancellations.push_back((size, bundle)),
+            // The command could overtake its dropped cancellation.
+            false if queue.has_dropped_cancellation => return,
+            false => queue.commands.push_back((size, bundle)),
+        }
+        queue.byte_count += size;
+        while self.queues.values().map(|queue| queue.byte_count).sum::<usize>() > MAX_DEFERRED_BYTES
+            && let Some(queue) = self.queues.values_mut().max_by_key(|queue| queue.byte_count)
+        {
+            queue.has_dropped_bundle = true;
+            queue.has_dropped_cancellation |= queue.commands.is_empty();
+            let dropped = queue.commands.pop_front().or_else(|| queue.cancellations.pop_back());
+            queue.byte_count -= dropped.expect("a queue with bytes holds a bundle").0;
         }
     }
 
-    pub fn take_bundles(&mut self) -> impl Iterator<Item = (Source, Arc<CommandBundle>)> + use<> {
-        let queues = std::mem::take(&mut self.queues).into_iter();
-        queues.flat_map(|(source, queue)| queue.into_iter().map(move |(_, bundle)| (source, bundle)))
+    /// Returns whether a bundle was dropped since the last [`Self::take_bundles`].
+    pub fn has_dropped_bundles(&self) -> bool {
+        self.queues.values().any(|queue| queue.has_dropped_bundle)
     }
+
+    pub fn take_bundles(&mut self) -> impl Iterator<Item = (Source, Arc<CommandBundle>)> + use<> {
+        std::mem::take(&mut self.queues).into_iter().flat_map(|(source, queue)| {
+            queue.cancellations.into_iter().chain(queue.commands).map(move |(_, bundle)| (source, bundle))
+        })
+    }
+}
+
+pub fn is_cancellation(bundle: &CommandBundle) -> bool {
+    bundle.get_command().is_ok_and(|signed| matches!(signed.order.action, CommandAction::Cancel { .. }))
 }

@@ -23,8 +23,11 @@ impl UnstoredCancellations {
         Self { max_count_per_operator, cancellations: BTreeMap::new(), counts: BTreeMap::new() }
     }
 
-    pub fn list_cancellations(&self) -> impl Iterator<Item = (CommandId, Tag, &SignedCommand)> {
-        self.cancellations.iter().map(|((command, copy_tag), (_, signed))| (*command, *copy_tag, signed))
+    /// Lists each cancellation with its command, its copy tag and its operator.
+    pub fn list_cancellations(&self) -> impl Iterator<Item = (CommandId, Tag, PrincipalId, &SignedCommand)> {
+        self.cancellations
+            .iter()
+            .map(|((command, copy_tag), (operator, signed))| (*command, *copy_tag, *operator, signed))
     }
 
     pub fn remove_cancellation(&mut self, command: CommandId, copy_tag: Tag) {
@@ -34,8 +37,8 @@ impl UnstoredCancellations {
     }
 
     pub fn remove_expired_cancellations(&mut self, now: MissionTime) {
-        let expired = self.list_cancellations().filter(|(_, _, signed)| is_past_grace(now, &signed.order));
-        for (command, copy_tag) in Vec::from_iter(expired.map(|(command, copy_tag, _)| (command, copy_tag))) {
+        let expired = self.list_cancellations().filter(|(.., signed)| is_past_grace(now, &signed.order));
+        for (command, copy_tag) in Vec::from_iter(expired.map(|(command, copy_tag, ..)| (command, copy_tag))) {
             self.remove_cancellation(command, copy_tag);
         }
     }
@@ -76,6 +79,20 @@ impl Courier {
         self.has_unsaved_cancellation
     }
 
+    /// On a gateway, at its start: a stored command may have been cancelled meanwhile. It is sent only from `deadline` on, or
+    /// once a validator has repeated it, which does so after its cancellations.
+    pub fn withhold_restored_commands(&mut self, deadline: MissionTime) {
+        let commands = self.bundles.list_entries().filter(|(_, held)| !held.get_order().action.is_control());
+        let commands = BTreeSet::from_iter(commands.map(|(command, _)| *command));
+        self.restored_commands = (!commands.is_empty()).then_some((deadline, commands));
+    }
+
+    pub(super) fn release_restored_command(&mut self, command: CommandId) {
+        if self.restored_commands.as_mut().is_some_and(|(_, commands)| commands.remove(&command)) {
+            self.revision += 1;
+        }
+    }
+
     /// Returns whether `held`, a copy of `command`, could overtake a cancellation. The gate may need the command to judge
     /// the cancellation, so a copy that gives the cancellation its authority follows once the target has signed that it has
     /// the cancellation, or another copy. That a cancellation was sent proves nothing: it may be lost or refused.
@@ -89,7 +106,7 @@ impl Courier {
         let target = get_command(&held.bundle);
         let satellite = target.order.satellite;
         if !self.has_cancellation(command, target) {
-            return false;
+            return self.restored_commands.as_ref().is_some_and(|(_, commands)| commands.contains(&command));
         }
         let may_have_other_copy =
             self.bundles.list_copies(command).nth(1).is_some() && self.is_accepted(satellite, command);
@@ -145,7 +162,7 @@ impl Courier {
 
     /// Returns whether `satellite` has signed for `command` in any boot, and has not ended it.
     pub(super) fn is_accepted(&self, satellite: NodeId, command: CommandId) -> bool {
-        self.get_store(satellite).is_some_and(|store| store.list_command_reports(command).next().is_some())
+        self.has_outcome(satellite, command)
             && !self.find_kind(satellite, command).is_some_and(OutcomeKind::is_terminal)
     }
 

@@ -15,17 +15,26 @@ impl Courier {
             let (command, copy_tag) = self.select_eviction(now, candidates, new_key);
             let evicted = self.bundles.remove_bundle(command, copy_tag).expect("the key names a held bundle");
             self.record_unstored_cancellation(get_command(&evicted.bundle));
+            self.record_unstored_command(command, evicted.get_order());
             self.is_dirty |= (command, copy_tag) != new_key;
             is_stored = (command, copy_tag) != new_key;
             has_overflowed = true;
         }
         if has_overflowed {
-            self.commands_at_overflow = Some(self.bundles.list_entries().map(|(command, _)| *command).collect());
+            let commands =
+                self.bundles.list_entries().map(|(command, held)| (*command, self.is_on_board(*command, held)));
+            self.commands_at_overflow = Some(commands.collect());
         }
         is_stored
     }
 
-    /// Selects, of the target that has the most bytes in `candidates`, the bundle that it needs last.
+    /// Returns whether the target of `held` has accepted it in its newest boot.
+    pub(super) fn is_on_board(&self, command: CommandId, held: &HeldBundle) -> bool {
+        self.find_kind(held.get_order().satellite, command).is_some()
+    }
+
+    /// Prefers the `candidates` that can no longer start, and then those that are on board. Of the target that has the most
+    /// bytes among them, it selects the bundle that is needed last.
     fn select_eviction(
         &self,
         now: MissionTime,
@@ -40,6 +49,11 @@ impl Courier {
                 || (held.get_order().satellite == self.config.node && self.is_accepted(self.config.node, *command));
             !is_pinned || (*command, held.copy_tag) == new_key
         });
+        let rank_redundancy = |(command, held): &(CommandId, &HeldBundle)| {
+            (now > held.get_order().get_start_deadline(), self.is_on_board(*command, held))
+        };
+        let max_redundancy = candidates.iter().map(rank_redundancy).max();
+        candidates.retain(|candidate| Some(rank_redundancy(candidate)) == max_redundancy);
         let mut sizes = BTreeMap::<NodeId, usize>::new();
         candidates.iter().for_each(|(_, held)| *sizes.entry(held.get_order().satellite).or_default() += held.size);
         let Some((target, _)) = sizes.into_iter().max_by_key(|(_, size)| *size) else { return new_key };
@@ -51,7 +65,7 @@ impl Courier {
             let order = held.get_order();
             let due_time = self.compute_due_time(command, held, &mut due_times);
             let is_recovery = self.root.registry.is_recovery_order(order);
-            ((now > order.get_start_deadline(), !is_recovery, due_time, position), (command, held.copy_tag))
+            ((!is_recovery, due_time, position), (command, held.copy_tag))
         });
         ranked.max().map_or(new_key, |(_, key)| key)
     }
@@ -72,7 +86,7 @@ impl Courier {
                 break;
             }
             let Some(held) = self.bundles.find_bundle(predecessor) else {
-                if self.find_kind(order.satellite, predecessor).is_none() {
+                if !self.has_outcome(order.satellite, predecessor) {
                     due_time = MissionTime::MAX;
                 }
                 break;

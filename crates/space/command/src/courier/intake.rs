@@ -1,13 +1,13 @@
 //! Verifies incoming bundles, and limits the verification failures that one peer can cause.
 
-use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority};
+use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority, is_cancellation};
 use super::retention::is_past_grace;
 use super::{BundleError, Courier, Event, Source, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::sync::Arc;
 
-/// Per peer and maintenance interval. Further bundles, reports and proofs from the peer are dropped unverified.
+/// Per peer and maintenance interval. Further reports and proofs from the peer are dropped, and its bundles are deferred.
 const MAX_FAILURE_COUNT: u32 = 32;
 
 /// Failures of cancellations are counted apart, so that no other data of a peer makes this node drop them.
@@ -29,6 +29,9 @@ impl Courier {
         let signed = bundle.get_command()?;
         let order = &signed.order;
         let command = order.compute_id();
+        if matches!(source, Source::Validator(..)) {
+            self.release_restored_command(command);
+        }
         // The target's gate judges expiry itself, since the clock may be wrong.
         let is_expired = order.satellite != self.config.node && is_past_grace(now, order);
         let is_redundant = |held: &HeldBundle| self.rank_finality(&bundle) <= self.rank_finality(&held.bundle);
@@ -82,14 +85,12 @@ impl Courier {
     }
 
     pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
-        let kind = match bundle.get_command().map(|signed| &signed.order.action) {
-            Ok(CommandAction::Cancel { .. }) => FailureKind::Cancellation,
-            _ => FailureKind::Other,
-        };
-        if self.has_exhausted_failures_of_kind(peer, kind) {
-            return;
-        }
+        let kind = if is_cancellation(&bundle) { FailureKind::Cancellation } else { FailureKind::Other };
         let bundle = Arc::new(bundle);
+        if self.has_exhausted_failures_of_kind(peer, kind) {
+            // The peer may be honest, and have a newer registry.
+            return self.deferred.defer_bundle(Source::Peer(peer), codec::get_encoded_size(&*bundle), bundle);
+        }
         match self.insert_bundle(now, Source::Peer(peer), bundle.clone()) {
             Ok(()) => {
                 let signed = get_command(&bundle);

@@ -12,6 +12,7 @@ mod bundles;
 mod cancellations;
 mod chain;
 mod copies;
+mod earlier_images;
 mod eviction;
 mod exchange;
 mod intake;
@@ -26,6 +27,7 @@ mod routing;
 mod session;
 mod shares;
 mod signing;
+mod stalls;
 mod state;
 
 pub use briefing::{Briefing, CommandList};
@@ -51,6 +53,7 @@ use report_store::ReportStore;
 use reports::StoreId;
 use routing::Router;
 use session::CourierSession;
+use stalls::Stalls;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
@@ -140,12 +143,15 @@ pub struct Courier {
     /// A held command has an unstored cancellation, which the node has not requested again yet.
     lacks_cancellation: bool,
     has_unsaved_cancellation: bool,
+    /// See [`Self::withhold_restored_commands`].
+    restored_commands: Option<(MissionTime, BTreeSet<CommandId>)>,
+    stalls: Stalls,
     reports: BTreeMap<StoreId, ReportStore>,
     /// Only a satellite has a chain.
     chain: Option<OutcomeChain>,
     chain_statuses: OnceLock<Vec<ChainStatus>>,
-    /// The commands that the store held when it last refused or evicted one.
-    commands_at_overflow: Option<Vec<CommandId>>,
+    /// The commands that the store held when it last refused or evicted one, and whether each was on board.
+    commands_at_overflow: Option<Vec<(CommandId, bool)>>,
     blobs: BlobStore,
     /// Caches the valid signers of held software loads.
     load_signers: BTreeMap<CommandId, BTreeSet<PrincipalId>>,
@@ -184,6 +190,8 @@ impl Courier {
             unstored_cancellations: UnstoredCancellations::new(limits.unstored_cancellation_count),
             lacks_cancellation: false,
             has_unsaved_cancellation: false,
+            restored_commands: None,
+            stalls: Stalls::default(),
             reports: stored.reports,
             chain: None,
             chain_statuses: OnceLock::new(),
@@ -230,6 +238,9 @@ impl Courier {
             }
             // The peers' data may have failed only under the previous registry.
             self.failure_counts.clear();
+            if self.deferred.has_dropped_bundles() {
+                self.events.push_back(Event::BundlesDropped);
+            }
             for (source, bundle) in self.deferred.take_bundles() {
                 let _ = self.insert_bundle(now, source, bundle);
             }

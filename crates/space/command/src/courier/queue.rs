@@ -125,6 +125,15 @@ impl SendQueue {
         self.items.front().is_some_and(|(order, _)| *order <= (0, Rank::CarriedCancellation))
     }
 
+    /// Counts since the last [`Self::reset_rounds`].
+    pub fn count_sent_cancellations(&self) -> usize {
+        self.sent_counts
+            .iter()
+            .filter(|((rank, _), _)| *rank <= Rank::CarriedCancellation)
+            .map(|(_, count)| count)
+            .sum()
+    }
+
     /// Takes the first item, and those of its round and rank that fit in the same message.
     pub fn pop_batch(&mut self) -> Option<(Rank, Vec<Item>)> {
         let (order, first) = self.items.pop_front()?;

@@ -134,6 +134,11 @@ impl Courier {
         StoreId::for_all_keys(satellite).into_iter().filter_map(|id| self.reports.get(&id))
     }
 
+    /// Returns whether `satellite` has signed an outcome of `command` in any boot.
+    pub(super) fn has_outcome(&self, satellite: NodeId, command: CommandId) -> bool {
+        self.get_store(satellite).is_some_and(|store| store.list_command_reports(command).next().is_some())
+    }
+
     /// See [`ReportStore::find_kind`].
     pub(super) fn find_kind(&self, satellite: NodeId, command: CommandId) -> Option<OutcomeKind> {
         self.get_store(satellite)?.find_kind(command)
@@ -160,6 +165,7 @@ impl Courier {
                 self.bundles.remove_bundle(command, tag);
                 self.update_needed_blobs(now);
             }
+            self.attach_control_orders(command);
         }
         self.record_change();
     }

@@ -14,15 +14,20 @@ const MAINTENANCE_INTERVAL_MS: u64 = 600_000;
 impl Courier {
     /// Drops what has expired. It may be called at any time.
     pub fn handle_timeout(&mut self, now: MissionTime) {
-        if (self.last_maintenance..self.get_deadline()).contains(&now) {
+        let has_stepped_back = now < self.last_maintenance;
+        if self.restored_commands.take_if(|(deadline, _)| now >= *deadline || has_stepped_back).is_some() {
+            self.revision += 1;
+        }
+        if (self.last_maintenance..self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)).contains(&now) {
             return;
         }
-        let has_clock_stepped_back = now < std::mem::replace(&mut self.last_maintenance, now);
+        self.last_maintenance = now;
         self.failure_counts.clear();
         self.clamp_bundle_times(now);
         self.report_expiries(now);
         self.drop_expired_bundles(now);
-        self.request_dropped_bundles(has_clock_stepped_back);
+        self.request_dropped_bundles(has_stepped_back);
+        self.remove_ended_stalls(now);
         self.maintain_reports(now);
         self.update_needed_blobs(now);
         self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());
@@ -32,7 +37,8 @@ impl Courier {
     }
 
     pub fn get_deadline(&self) -> MissionTime {
-        self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)
+        let release_time = self.restored_commands.as_ref().map_or(MissionTime::MAX, |(deadline, _)| *deadline);
+        self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS).min(release_time)
     }
 
     /// An accepted software load stays wherever its image is still needed.
@@ -121,8 +127,9 @@ impl Courier {
     /// A full store refuses bundles, and a clock that is ahead expires them. Asks for them again once that has ended,
     /// or once a refused cancellation can be attached to its command.
     fn request_dropped_bundles(&mut self, has_clock_stepped_back: bool) {
-        let has_free_space =
-            self.commands_at_overflow.iter().flatten().any(|command| self.bundles.find_bundle(*command).is_none());
+        let has_free_space = self.commands_at_overflow.iter().flatten().any(|(command, was_on_board)| {
+            self.bundles.find_bundle(*command).is_none_or(|held| !was_on_board && self.is_on_board(*command, held))
+        });
         if std::mem::take(&mut self.lacks_cancellation) || has_free_space || has_clock_stepped_back {
             self.commands_at_overflow = None;
             self.events.push_back(Event::BundlesDropped);
@@ -157,7 +164,7 @@ impl Courier {
         }
     }
 
-    /// Selects images round-robin by set of signers. By operator, two signers would get two shares by swapping roles.
+    /// Selects images round-robin by set of signers, and within a set by start time. By operator, two signers would get two shares by swapping roles.
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
         let node = self.config.node;
         let mut loads: Vec<_> = (self.bundles.list_entries())
@@ -165,7 +172,7 @@ impl Courier {
             .filter(|(_, held)| held.get_order().satellite == node || now <= held.get_order().not_after)
             .filter(|(_, held)| node.is_center() || held.get_order().satellite == node || is_overdue(now, held))
             .collect();
-        loads.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
+        loads.sort_by_key(|(_, held)| (held.get_order().get_start_time(), held.bundle.leaf.time, held.bundle.index));
         self.load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         for (command, held) in &loads {
             self.load_signers.entry(**command).or_insert_with(|| {

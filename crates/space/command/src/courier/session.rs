@@ -23,6 +23,9 @@ const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
 const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
 /// Carried cancellations get this much after carriage has ended, because the peer may already carry their commands.
 const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
+/// No further message of cancellations precedes the root's head. The peer may need that head to verify them, and an earlier
+/// image drops all data of a peer after 32 failures.
+const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
 /// After this many two-way passes with its target, an overdue command without a time no longer exceeds a pass's limit.
 const MAX_URGENT_PASS_COUNT: usize = 2;
 
@@ -214,6 +217,8 @@ impl Courier {
         session.is_return_due = is_starting && peer.is_satellite();
         session.queue_revision = None;
         let known = session.known.clone();
+        let inventory = session.inventory.clone();
+        self.record_listed_commands(peer, &inventory);
         self.handle_report_tags(now, peer, &known);
     }
 
@@ -283,7 +288,9 @@ impl Courier {
             self.build_queue(now, peer, session);
         }
         if urgency == Urgency::Immediate {
-            return session.queue.has_urgent_cancellation().then(|| self.pop_queued_message(now, peer, session))?;
+            let is_due = session.queue.has_urgent_cancellation()
+                && session.queue.count_sent_cancellations() < MAX_IMMEDIATE_CANCELLATION_COUNT;
+            return is_due.then(|| self.pop_queued_message(now, peer, session))?;
         }
         if self.is_remaining_pass_reserved(peer, session) {
             session.charge_budget(usize::MAX);
@@ -327,7 +334,9 @@ impl Courier {
     }
 
     fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
+        let harmful = if peer.is_satellite() { self.list_harmful_cancellations(now, peer) } else { BTreeSet::new() };
         let mut candidates: Vec<_> = (self.bundles.list_entries())
+            .filter(|(command, held)| !harmful.contains(&(**command, held.copy_tag)))
             .filter(|(command, held)| !session.known.contains(&self.bundles.get_exchange_tag(**command, held)))
             .filter(|(command, held)| {
                 !self.is_withheld(**command, held, (held.get_order().satellite == peer).then_some(&session.inventory))

@@ -5,6 +5,10 @@ use super::state::{Stage, get_command, get_creation_time, get_issue_time, get_or
 use super::{Gate, GateInputs, Hold};
 use crate::{Execution, courier::Tag};
 use orbital_protocol::*;
+use std::collections::BTreeSet;
+
+/// The courier offers a command that the gate has refused at least every 10 minutes.
+const ADMISSION_LEAD_MS: u64 = crate::HOUR_MS;
 
 /// What to do with a pending command now.
 pub(super) enum Decision {
@@ -104,6 +108,15 @@ impl Gate {
         runnable_time
     }
 
+    /// Returns whether `order`, which is no cancellation or confirmation, may have to start within [`ADMISSION_LEAD_MS`].
+    pub(super) fn is_imminent(&self, order: &CommandOrder) -> bool {
+        let horizon = self.clock.get_bounds().latest.add_ms(ADMISSION_LEAD_MS);
+        let is_runnable = |predecessor: CommandId| {
+            self.state.records.contains_key(&predecessor) && self.get_runnable_time(predecessor) <= horizon
+        };
+        order.get_start_time() <= horizon && order.predecessor.is_none_or(is_runnable)
+    }
+
     /// A boot whose records are lost could have run or cancelled any command that existed.
     fn has_existed_in_lost_boot(&self, command: CommandId, bundle: &CommandBundle) -> bool {
         let complete_after = self.get_completeness_time().unwrap_or(self.clock.get_latest_boot_time());
@@ -157,8 +170,16 @@ impl Gate {
     fn list_peers_without_cancellation(&self, inputs: &GateInputs, command: CommandId) -> Vec<NodeId> {
         let tag = Tag::from_command(self.config.satellite, command);
         let void_copies = (inputs.list_void_copies)(command);
-        let briefings =
-            self.briefings.iter().filter(|(_, (briefing, _))| briefing.excludes_cancellation(tag, &void_copies));
+        let pending = self.state.get_pending_bundle(&command).map(|bundle| get_command(bundle));
+        let signers = pending.filter(|signed| signed.order.needs_two_signers(&inputs.root.registry)).map(|signed| {
+            let copies = (inputs.list_command_copies)(command);
+            let signatures = copies.iter().chain([signed]).flat_map(|copy| &copy.signatures);
+            BTreeSet::from_iter(signatures.map(|(signer, _)| *signer).chain(signed.order.extensions.owner))
+        });
+        let briefings = self.briefings.iter().filter(|(_, (briefing, _))| match &signers {
+            Some(signers) => briefing.excludes_cancellation_by_signers(tag, &void_copies, signers),
+            None => briefing.excludes_cancellation(tag, &void_copies),
+        });
         briefings.map(|(peer, _)| *peer).collect()
     }
 

@@ -14,7 +14,7 @@ mod disk;
 mod state;
 
 pub use disk::GateWrite;
-pub use state::{GateState, GateStateV1};
+pub use state::{GateLimits, GateState, GateStateV1};
 pub(crate) use state::{get_command, get_order};
 
 use crate::courier::{Briefing, ChainConfig, Tag};
@@ -53,6 +53,7 @@ pub struct GateConfig {
     pub boot: BootId,
     /// Mission time per wall time.
     pub clock_speed: f64,
+    pub limits: GateLimits,
 }
 
 /// What the rest of the satellite knows when the gate decides.
@@ -235,7 +236,9 @@ impl Gate {
         };
         // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
         let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
-        if known.is_none() && !is_exempt && !self.state.reserve_capacity(agreed_time, &record) {
+        let is_imminent = is_recovery || (!order.action.is_control() && self.is_imminent(order));
+        let limits = self.config.limits.add_reserves(is_imminent, is_recovery);
+        if known.is_none() && !is_exempt && !self.state.reserve_capacity(agreed_time, &record, limits) {
             return Err(GateError::Full);
         }
         self.insert_record(command, record);

@@ -6,9 +6,31 @@ use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// Per [`Category`], so that routine commands cannot displace hazardous ones or cancellations. One operator gets half.
-const MAX_PENDING_COUNT: usize = 256;
-const MAX_RECORD_COUNT: usize = 4096;
+/// The bounds on the records of each class of commands, and of cancellations and confirmations, so that none displaces
+/// another. One operator gets half.
+#[derive(Debug, Clone, Copy)]
+pub struct GateLimits {
+    pub max_pending_count: usize,
+    pub max_record_count: usize,
+}
+
+impl Default for GateLimits {
+    fn default() -> Self {
+        Self { max_pending_count: 256, max_record_count: 32_768 }
+    }
+}
+
+impl GateLimits {
+    /// Commands that wait for days must not keep out one that is due, and no history must keep out a recovery command.
+    pub(super) fn add_reserves(self, is_imminent: bool, is_recovery: bool) -> Self {
+        let pending_reserve = self.max_pending_count * usize::from(is_imminent) * (1 + usize::from(is_recovery));
+        let record_reserve = self.max_record_count.div_ceil(4) * usize::from(is_recovery);
+        Self {
+            max_pending_count: self.max_pending_count + pending_reserve,
+            max_record_count: self.max_record_count + record_reserve,
+        }
+    }
+}
 
 /// What the gate must find again after a restart. Cloning copies no records.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -98,7 +120,7 @@ impl GateState {
     /// Prunes finished records whose window ended more than [`EXPIRY_GRACE_MS`] before `time`, and returns whether `new`
     /// fits. A pending command's predecessor stays. Any other success may yet be named as a predecessor, so it stays
     /// for [`SUCCESS_RETENTION_MS`] unless its space is needed.
-    pub(super) fn reserve_capacity(&mut self, time: MissionTime, new: &Record) -> bool {
+    pub(super) fn reserve_capacity(&mut self, time: MissionTime, new: &Record, limits: GateLimits) -> bool {
         let pending_bundles = self.records.values().chain([new]).filter_map(Record::get_pending_bundle);
         let predecessors: BTreeSet<_> = pending_bundles.filter_map(|bundle| get_order(bundle).predecessor).collect();
         let is_obsolete = |(command, record): &(&CommandId, &Record)| {
@@ -118,11 +140,11 @@ impl GateState {
                 record.category == new.category && (!is_per_operator || record.operator == new.operator)
             });
             if charged.clone().filter_map(|(_, record)| record.get_pending_bundle()).count()
-                >= MAX_PENDING_COUNT / divisor
+                >= limits.max_pending_count / divisor
             {
                 return false;
             }
-            if charged.clone().count() >= MAX_RECORD_COUNT / divisor {
+            if charged.clone().count() >= limits.max_record_count / divisor {
                 let oldest = charged.filter(is_obsolete).min_by_key(|(_, record)| record.not_after);
                 let Some((&command, _)) = oldest else { return false };
                 self.prune_record(command);

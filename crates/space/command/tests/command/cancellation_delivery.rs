@@ -2,6 +2,7 @@
 
 use crate::courier::{create_courier, list_sent_indexes, restore_courier, run_pass, send_bundle};
 use crate::ledger::*;
+use crate::satellite::{TestSatellite, create_timed_burn, from_minutes};
 use orbital_command::courier::*;
 use orbital_contact_plan::ContactPlan;
 use orbital_fixtures::TestFleet;
@@ -13,26 +14,26 @@ const CARRIER: NodeId = NodeId(1);
 const START: MissionTime = MissionTime::ZERO;
 const OWNER: PrincipalId = BOTH_OPERATORS[0];
 
-fn log_cancellation(ledger: &mut Ledger, order: &CommandOrder, signer: PrincipalId) -> Arc<CommandBundle> {
+pub fn log_cancellation(ledger: &mut Ledger, order: &CommandOrder, signer: PrincipalId) -> Arc<CommandBundle> {
     ledger.log_order(&order.create_cancellation([0; 16]), &[signer])
 }
 
-fn create_filled_courier(ledger: &Ledger, node: NodeId, bundles: &[&Arc<CommandBundle>]) -> Courier {
+pub fn create_filled_courier(ledger: &Ledger, node: NodeId, bundles: &[&Arc<CommandBundle>]) -> Courier {
     let mut courier = create_courier(ledger, node, ContactPlan::default());
     bundles.iter().for_each(|bundle| courier.insert_bundle(START, Source::Local, Arc::clone(bundle)).unwrap());
     courier
 }
 
-fn set_epoch_status(ledger: &mut Ledger, status: EpochStatus) -> Arc<RootState> {
+pub fn set_epoch_status(ledger: &mut Ledger, status: EpochStatus) -> Arc<RootState> {
     ledger.change_state(|state| state.chain.logs.get_mut(&TestFleet::LOG).unwrap().status = status);
     Arc::new(ledger.head.state.clone())
 }
 
-fn list_indexes_of_pass(courier: &mut Courier, peer: NodeId) -> Vec<u64> {
+pub fn list_indexes_of_pass(courier: &mut Courier, peer: NodeId) -> Vec<u64> {
     list_sent_indexes(&run_pass(courier, START, peer)).concat()
 }
 
-fn open_session(courier: &mut Courier, peer: NodeId, kind: SessionKind, tags: Vec<Tag>) {
+pub fn open_session(courier: &mut Courier, peer: NodeId, kind: SessionKind, tags: Vec<Tag>) {
     courier.open_session(START, peer, kind);
     courier.handle_message(START, peer, CourierMessage::Inventory { tags, is_starting: false }, true);
 }
@@ -58,7 +59,7 @@ pub fn report_acceptances(ledger: &Ledger, courier: &mut Courier, boot: BootId, 
     }
 }
 
-fn create_current_boot() -> BootId {
+pub fn create_current_boot() -> BootId {
     BootId::derive(&[0; 32])
 }
 
@@ -258,5 +259,74 @@ fn send_cancellation_of_second_approver_with_only_the_copy_that_it_signed() {
         let accepted = if is_burn_on_board { &first_copy } else { &cancellation };
         report_acceptances(&ledger, &mut gateway, create_current_boot(), &[accepted]);
         assert_eq!(list_indexes_of_pass(&mut gateway, TARGET), [cancellation.index, second_copy.index]);
+    }
+}
+
+#[test]
+fn apply_every_cancellation_that_precedes_the_head_with_its_signer() {
+    let mut ledger = Ledger::new();
+    let mut target = create_filled_courier(&ledger, TARGET, &[]);
+    ledger.add_third_operator();
+    for nonce in 0..50 {
+        send_bundle(&mut target, GATEWAY, &log_cancellation(&mut ledger, &create_burn(nonce), THIRD_OPERATOR));
+    }
+    target.set_root_state(START, Arc::new(ledger.head.state.clone()));
+    assert_eq!(target.get_status().bundle_count, 50);
+}
+
+#[test]
+fn keep_deferred_cancellation_and_request_the_commands_that_were_dropped() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+    ledger.add_third_operator();
+    let mut bundles = vec![log_cancellation(&mut ledger, &create_burn(0), THIRD_OPERATOR)];
+    bundles.extend((0..150).map(|nonce| ledger.log_order(&create_routine(nonce), &[THIRD_OPERATOR])));
+    for validator in (1..=7).map(ValidatorId) {
+        for bundle in &bundles {
+            assert!(
+                gateway.insert_bundle(START, Source::Validator(TestFleet::LOG, validator), bundle.clone()).is_err()
+            );
+        }
+    }
+    gateway.set_root_state(START, Arc::new(ledger.head.state.clone()));
+    assert!(gateway.list_bundles().any(|(_, bundle)| *bundle == bundles[0]));
+    assert!(std::iter::from_fn(|| gateway.poll_event()).any(|event| event == Event::BundlesDropped));
+}
+
+#[test]
+fn withhold_stored_command_after_start_until_validator_repeats_it_or_timeout() {
+    let mut ledger = Ledger::new();
+    let burns = [1, 2].map(|nonce| ledger.finalize_order(&create_burn(nonce)));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burns[0], &burns[1]]);
+    gateway.withhold_restored_commands(MissionTime(2000));
+    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::new());
+    assert_eq!(poll_indexes(&mut gateway, TARGET), [0; 0]);
+    gateway.insert_bundle(START, Source::Validator(TestFleet::LOG, ValidatorId(1)), burns[1].clone()).unwrap();
+    assert_eq!(poll_indexes(&mut gateway, TARGET), [1]);
+    gateway.handle_timeout(gateway.get_deadline());
+    assert_eq!((poll_indexes(&mut gateway, TARGET), gateway.get_deadline()), (vec![0], from_minutes(10)));
+}
+
+#[test]
+fn delay_overdue_burn_only_for_flood_of_cancellations_by_one_of_its_signers() {
+    let cases = [(THIRD_OPERATOR, None, 1), (THIRD_OPERATOR, Some(BOTH_OPERATORS[1]), 0), (BOTH_OPERATORS[1], None, 0)];
+    for (flooder, canceller, expected_count) in cases {
+        let mut satellite = TestSatellite::new();
+        satellite.ledger.add_third_operator();
+        let order = create_timed_burn(1, from_hours(1), Some(from_hours(1).0));
+        satellite.uplink_order(&order);
+        let ledger = &mut satellite.ledger;
+        let mut carrier = create_filled_courier(ledger, CARRIER, &[]);
+        let flood = (1..600).map(|nonce| (if nonce == 1 { order.clone() } else { create_burn(nonce) }, flooder));
+        for (order, signer) in flood.chain(canceller.map(|signer| (order.clone(), signer))) {
+            carrier.insert_bundle(START, Source::Local, log_cancellation(ledger, &order, signer)).unwrap();
+        }
+        satellite.restart_gate_at(from_minutes(65));
+        let briefing = carrier.create_briefing(satellite.now, TARGET, (0, 0));
+        let partial_briefing = carrier.create_partial_briefing(TARGET, &briefing).unwrap().limit_size();
+        for peer in [CARRIER, NodeId(2)] {
+            satellite.receive_briefing(peer, partial_briefing.clone(), true);
+        }
+        assert_eq!(satellite.executed.len(), expected_count, "flooder {flooder:?}, canceller {canceller:?}");
     }
 }

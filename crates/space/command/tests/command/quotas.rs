@@ -1,9 +1,10 @@
 //! What a full gate or store still takes.
 
+use crate::cancellation_delivery::{create_current_boot, create_filled_courier, open_session, report_acceptances};
 use crate::courier::{create_courier, list_sent_indexes, run_pass};
 use crate::{ledger::*, satellite::*};
-use orbital_command::GateError;
-use orbital_command::courier::Source;
+use orbital_command::courier::{CourierMessage, Event, SessionKind, Source, Tag};
+use orbital_command::{GateError, GateLimits};
 use orbital_contact_plan::ContactPlan;
 use orbital_fixtures::TestFleet;
 use orbital_protocol::{OutcomeKind::*, *};
@@ -81,4 +82,84 @@ fn keep_the_first_steps_of_each_satellite_in_a_full_store() {
             assert_eq!(own_indexes, Vec::from_iter((first_index..).take(own_indexes.len())));
         }
     }
+}
+
+#[test]
+fn admit_burn_in_its_last_hour_although_later_ones_fill_the_gate() {
+    let mut satellite = TestSatellite::with_limits(GateLimits { max_pending_count: 8, ..GateLimits::default() });
+    (0..4).for_each(|nonce| _ = satellite.uplink_order(&create_timed_burn(nonce, from_hours(20), None)));
+    let order = create_timed_burn(9, from_hours(3), None);
+    let bundle = satellite.ledger.finalize_order(&order);
+    satellite.assert_ignored(&bundle, GateError::Full);
+    satellite.run_gate_until(from_hours(2));
+    satellite.uplink_bundle(&bundle).unwrap();
+    satellite.run_gate_until(from_hours(4));
+    assert_eq!(satellite.executed, [order.compute_id()]);
+}
+
+#[test]
+fn execute_more_than_2048_commands_of_one_operator_within_their_windows() {
+    let mut satellite = TestSatellite::with_limits(GateLimits::default());
+    (0..2060).for_each(|nonce| _ = satellite.uplink_signed_order(&create_routine(nonce), &[OWNER]));
+    assert_eq!(satellite.executed.len(), 2060);
+}
+
+#[test]
+fn execute_recovery_command_beyond_quota_of_finished_commands() {
+    let mut satellite = TestSatellite::with_limits(GateLimits { max_record_count: 16, ..GateLimits::default() });
+    (0..8).for_each(|nonce| _ = satellite.uplink_signed_order(&create_routine(nonce), &[OWNER]));
+    let bundle = satellite.ledger.log_order(&create_routine(8), &[OWNER]);
+    satellite.assert_ignored(&bundle, GateError::Full);
+    let rules = satellite.ledger.head.state.registry.hazard_table.routine.clone();
+    satellite.ledger.apply_governance(GovernanceAction::SetRecoveryRules { rules });
+    satellite.uplink_bundle(&bundle).unwrap();
+    assert_eq!(satellite.executed.len(), 9);
+}
+
+#[test]
+fn report_command_that_its_target_lists_in_two_passes_without_an_outcome() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.finalize_order(&create_burn(1));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn]);
+    for expected in [vec![], vec![(create_burn(1).compute_id(), StallCause::NotAdmitted)]] {
+        open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, vec![Tag::from_order(&create_burn(1))]);
+        assert_eq!(gateway.list_stalled_commands(), expected);
+    }
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&burn]);
+    assert_eq!(gateway.list_stalled_commands(), []);
+}
+
+#[test]
+fn report_refused_command_and_store_it_in_place_of_one_that_is_on_board() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+    let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap();
+    let mut bundles = Vec::new();
+    while gateway.list_stalled_commands().is_empty() {
+        let action = CommandAction::Packet { bytes: bytes.clone() };
+        bundles.push(ledger.log_order(&CommandOrder { action, ..create_routine(bundles.len() as u128) }, &[OWNER]));
+        let _ = gateway.insert_bundle(MissionTime::ZERO, Source::Local, bundles.last().unwrap().clone());
+    }
+    let refused = bundles.pop().unwrap();
+    let command = refused.get_command().unwrap().order.compute_id();
+    assert_eq!(gateway.list_stalled_commands(), [(command, StallCause::GatewayFull)]);
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&bundles[0], &bundles[1]]);
+    gateway.handle_timeout(from_hours(1));
+    assert!(std::iter::from_fn(|| gateway.poll_event()).any(|event| event == Event::BundlesDropped));
+    gateway.insert_bundle(from_hours(1), Source::Local, refused).unwrap();
+    assert_eq!(gateway.list_stalled_commands(), []);
+}
+
+#[test]
+fn collect_image_of_urgent_load_although_staged_ones_fill_the_store() {
+    let mut ledger = Ledger::new();
+    let mut target = create_filled_courier(&ledger, TARGET, &[]);
+    let images = [(0, 20, MAX_BLOB_BYTES), (1, 20, MAX_BLOB_BYTES), (2, 1, 1000)].map(|(nonce, hour, size)| {
+        let image = BlobId { digest: Hash::compute(&[nonce]), size };
+        let action = CommandAction::SoftwareLoad { image };
+        let bundle = ledger.finalize_order(&CommandOrder { action, ..create_timed_burn(0, from_hours(hour), None) });
+        target.handle_message(MissionTime::ZERO, GATEWAY, CourierMessage::from_bundles([&*bundle]).unwrap(), true);
+        image
+    });
+    assert_eq!(target.list_missing_blobs(), [images[2], images[0]]);
 }

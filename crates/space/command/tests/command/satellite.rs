@@ -3,7 +3,7 @@
 use crate::ledger::*;
 use orbital_command::courier::{Briefing, CommandList};
 use orbital_command::{
-    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState, GateWrite,
+    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateLimits, GateState, GateWrite,
 };
 use orbital_protocol::*;
 use std::collections::BTreeMap;
@@ -21,6 +21,7 @@ pub struct TestSatellite {
     pub disk: Vec<u8>,
     pub counter: Option<u64>,
     pub boot: BootId,
+    limits: GateLimits,
     boot_time: MissionTime,
     /// The true time.
     pub now: MissionTime,
@@ -33,8 +34,11 @@ pub struct TestSatellite {
     pub outcomes: Vec<Outcome>,
 }
 
-fn create_config(boot: BootId) -> GateConfig {
-    GateConfig { satellite: TARGET, boot, clock_speed: 1.0 }
+/// The record limit is small enough for a test to reach.
+const LIMITS: GateLimits = GateLimits { max_pending_count: 256, max_record_count: 4096 };
+
+fn create_config(boot: BootId, limits: GateLimits) -> GateConfig {
+    GateConfig { satellite: TARGET, boot, clock_speed: 1.0, limits }
 }
 
 impl TestSatellite {
@@ -49,7 +53,8 @@ impl TestSatellite {
     pub fn from_ledger(ledger: Ledger, counter: Option<u64>) -> Self {
         let boot = BootId([0; 16]);
         let now = MissionTime::ZERO;
-        let (gate, first_write) = Gate::new(now, create_config(boot), GateState::create_provisioned(counter), counter);
+        let (gate, first_write) =
+            Gate::new(now, create_config(boot, LIMITS), GateState::create_provisioned(counter), counter);
         Self {
             gate,
             first_write: Some(first_write),
@@ -59,6 +64,7 @@ impl TestSatellite {
             disk: codec::encode(&GateState::create_provisioned(counter)),
             counter,
             boot,
+            limits: LIMITS,
             boot_time: now,
             now,
             clock_offset_ms: 0,
@@ -71,10 +77,16 @@ impl TestSatellite {
         }
     }
 
+    pub fn with_limits(limits: GateLimits) -> Self {
+        let mut satellite = Self { limits, ..Self::new() };
+        satellite.restart_gate();
+        satellite
+    }
+
     pub fn restart_gate(&mut self) {
         self.boot = BootId::derive(&Hash::compute(&self.boot.0).0);
         self.boot_time = self.now;
-        let config = create_config(self.boot);
+        let config = create_config(self.boot, self.limits);
         let (gate, first_write) =
             Gate::new(self.read_clock(), config, codec::decode(&self.disk).unwrap(), self.counter);
         self.gate = gate;

@@ -141,7 +141,7 @@ impl Fixture {
 }
 
 fn create_config(boot_number: u8) -> GateConfig {
-    GateConfig { satellite: TARGET, boot: BootId([boot_number; 16]), clock_speed: 1.0 }
+    GateConfig { satellite: TARGET, boot: BootId([boot_number; 16]), clock_speed: 1.0, limits: Default::default() }
 }
 
 fn create_order(name: Order) -> CommandOrder {

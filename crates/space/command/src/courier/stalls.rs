@@ -1,0 +1,63 @@
+//! The commands that a limit keeps from their gates, as far as a gateway can tell.
+
+use super::{Courier, Tag};
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The first inventory that lists a command can precede the downlink of its outcome.
+const MIN_LISTING_COUNT: u32 = 2;
+
+#[derive(Default)]
+pub struct Stalls {
+    /// The commands that the store has refused or evicted, each with its target and the end of its window.
+    unstored: BTreeMap<CommandId, (NodeId, MissionTime)>,
+    /// In how many consecutive inventories its target has listed each command without an outcome.
+    listing_counts: BTreeMap<CommandId, u32>,
+}
+
+impl Courier {
+    /// Lists up to [`LinkReport::MAX_STALLED_COUNT`] commands, those that their targets hold first.
+    pub fn list_stalled_commands(&self) -> Vec<(CommandId, StallCause)> {
+        let listed = self.stalls.listing_counts.iter().filter(|(command, count)| {
+            let held = self.bundles.find_bundle(**command);
+            **count >= MIN_LISTING_COUNT
+                && held.is_some_and(|held| !self.has_outcome(held.get_order().satellite, **command))
+        });
+        let unstored = self.stalls.unstored.iter().filter(|(command, (target, _))| {
+            self.bundles.find_bundle(**command).is_none() && !self.has_outcome(*target, **command)
+        });
+        (listed.map(|(command, _)| (*command, StallCause::NotAdmitted)))
+            .chain(unstored.map(|(command, _)| (*command, StallCause::GatewayFull)))
+            .take(LinkReport::MAX_STALLED_COUNT)
+            .collect()
+    }
+
+    pub(super) fn record_unstored_command(&mut self, command: CommandId, order: &CommandOrder) {
+        if self.config.node.is_center() && self.stalls.unstored.len() < LinkReport::MAX_STALLED_COUNT {
+            self.stalls.unstored.insert(command, (order.satellite, order.not_after));
+        }
+    }
+
+    pub(super) fn record_listed_commands(&mut self, peer: NodeId, inventory: &BTreeSet<Tag>) {
+        if !self.config.node.is_center() {
+            return;
+        }
+        let held_for_peer = self.bundles.list_entries().filter(|(_, held)| held.get_order().satellite == peer);
+        for (command, tag) in BTreeMap::from_iter(held_for_peer.map(|(command, held)| (*command, held.tag))) {
+            if inventory.contains(&tag) && !self.has_outcome(peer, command) {
+                *self.stalls.listing_counts.entry(command).or_default() += 1;
+            } else {
+                self.stalls.listing_counts.remove(&command);
+            }
+        }
+    }
+
+    pub(super) fn remove_ended_stalls(&mut self, now: MissionTime) {
+        let mut stalls = std::mem::take(&mut self.stalls);
+        stalls.listing_counts.retain(|command, _| self.bundles.find_bundle(*command).is_some());
+        stalls.unstored.retain(|command, (target, not_after)| {
+            now <= *not_after && self.bundles.find_bundle(*command).is_none() && !self.has_outcome(*target, *command)
+        });
+        self.stalls = stalls;
+    }
+}
