@@ -132,3 +132,48 @@ fn upload_plan_in_the_encoding_that_the_registry_names() {
     let expected = cluster.run_json("governance registry")["contact_plan"].take();
     assert_eq!(cluster.run_json("command upload plan.ionrc")["image"], expected);
 }
+
+#[test]
+fn refuse_validator_keys_in_another_order() {
+    let cluster = TestCluster::start_with_passes(1, "validator,gateway");
+    cluster.export_validator_keys(1001);
+    let action =
+        TestCluster::format_replacement(1001).replace("-1/", "-0/").replace("-2/", "-1/").replace("-0/", "-2/");
+    let output = cluster.run_client(&format!("governance draft rotation.json {action}"));
+    assert_refusal(output, "validator 2 of center 1001 is at position 1");
+}
+
+#[test]
+fn retire_center_without_wan_and_rotate_key_afterwards() {
+    let cluster = TestCluster::create_with_passes(3);
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
+    get_stdout(
+        cluster
+            .run_orbital("cluster init --satellite-count 4 --center-count 3 --plan plan.ionrc --speed 1200 --no-wan"),
+    );
+    get_stdout(cluster.run_orbital("cluster up"));
+    let plan = std::fs::read_to_string(cluster.directory.path().join("plan.ionrc")).unwrap();
+    cluster.write_file("reduced.ionrc", plan.replace(" 1003 ", " 1002 "));
+    get_stdout(cluster.run_client("governance draft first.json retire-center 1003"));
+    assert_refusal(
+        cluster.run_client("governance draft first.json set-contact-plan reduced.ionrc"),
+        "needs its passes",
+    );
+    cluster.draft_and_sign("first.json", &[]);
+    get_stdout(cluster.run_client("governance submit first.json --wait"));
+    let is_drafted = || cluster.run_client("governance draft second.json retire-center 1003").status.success();
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(240), is_drafted));
+    cluster.draft_and_sign("second.json", &[]);
+    get_stdout(cluster.run_client("governance submit second.json --wait"));
+    get_stdout(cluster.run_orbital("cluster remove 1003"));
+
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    cluster.draft_and_sign("rotation.json", &["set-principal 2 new.key.pub --name operator-2 --roles operator"]);
+    let mut command =
+        super::create_command(cluster.directory.path(), "governance submit rotation.json --keep-commands");
+    let mut child = command.spawn().unwrap();
+    let has_ended =
+        orbital_cluster::wait_until(std::time::Duration::from_secs(120), || child.try_wait().unwrap().is_some());
+    child.kill().unwrap();
+    assert!(has_ended && child.wait().unwrap().success());
+}
