@@ -208,6 +208,7 @@ struct Sequence {
     /// The earliest time at which the last step can run.
     earliest_time: MissionTime,
     timed_actions: Vec<(MissionTime, CommandAction)>,
+    last_order: Option<CommandOrder>,
 }
 
 impl Sequence {
@@ -237,6 +238,15 @@ impl Sequence {
                 [order.get_start_deadline(), ready_time].map(|time| context.utc.format_time(time));
             return Err(format!(
                 "it must start by {deadline}, but follows a step of satellite {satellite} at {ready_time}"
+            )
+            .into());
+        }
+        let predecessor = self.last_order.replace(order.clone());
+        if !is_independent && predecessor.is_some_and(|predecessor| !order.can_follow(&predecessor)) {
+            return Err(format!(
+                "it can start over {} days after the window of the previous step of satellite {satellite}, which the \
+                 satellite has forgotten by then; make it independent, or issue it later",
+                SUCCESS_RETENTION_MS / 86_400_000
             )
             .into());
         }

@@ -212,3 +212,16 @@ fn leave_time_to_start_at_end_of_window() {
     assert!(error.contains("leaves no time to start"), "{error}");
     draft_step("valid_for = '41min'", "+40min").unwrap();
 }
+
+#[test]
+fn refuse_step_whose_predecessor_its_satellite_has_forgotten() {
+    let draft_campaign = |fields: &str| {
+        let step = "[[step]]\npacket = '1010c000000001'\n";
+        Fixture::new()
+            .draft_orders(&format!("name = 'heater'\nsatellites = '1'\n{step}{step}valid_for = '2h'\n{fields}"))
+    };
+    assert_eq!(draft_campaign("not_before = '+55d'").unwrap().len(), 2);
+    assert_eq!(draft_campaign("not_before = '+100d'\nindependent = true").unwrap().len(), 2);
+    let message = draft_campaign("not_before = '+100d'").unwrap_err().to_string();
+    assert!(message.contains("step 2") && message.contains("over 60 days"), "{message}");
+}

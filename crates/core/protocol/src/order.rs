@@ -239,6 +239,12 @@ impl CommandOrder {
         self.execute_at.is_none() && self.predecessor.is_none()
     }
 
+    /// Returns whether the target still has the record of `predecessor` at this order's last start time.
+    pub fn can_follow(&self, predecessor: &Self) -> bool {
+        predecessor.satellite == self.satellite
+            && self.get_start_deadline() <= predecessor.not_after.add_ms(SUCCESS_RETENTION_MS)
+    }
+
     /// Returns the order that cancels this one. It has the same window, but the gate applies it on arrival.
     ///
     /// See [`SignedCommand::may_cancel`] for who must sign it.

@@ -202,10 +202,7 @@ impl CommandReport {
 
     /// Checks that the gate can know this command when `successor` arrives.
     pub fn check_successor(&self, successor: &CommandOrder) -> Result<(), CommandRefusal> {
-        let order = &self.command.order;
-        if order.satellite != successor.satellite
-            || successor.get_start_deadline() > order.not_after.add_ms(SUCCESS_RETENTION_MS)
-        {
+        if !successor.can_follow(&self.command.order) {
             return Err(CommandRefusal::UnknownPredecessor(self.id));
         }
         Ok(())
