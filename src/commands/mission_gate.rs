@@ -92,7 +92,7 @@ fn format_event(event: &GateEvent) -> String {
         GateEvent::ConnectionLost { peer, reason } => format!("LOST: the connection with {peer}: {reason}"),
         GateEvent::QueueUnclaimed { path, center, command_count, entry_count } => format!(
             "WARNING: another gate has left {command_count} telecommands and {entry_count} digests and events without a \
-             receipt in {path}; the next gate that starts for center {center} resumes it"
+             receipt in {path}; any gate for center {center} resumes it"
         ),
         GateEvent::QueueRecovered { command_count, entry_count, has_crashed, is_damaged } => format!(
             "RECOVERED: {command_count} telecommands, which must not be sent again, and {entry_count} digests and events{}{}",

@@ -389,3 +389,20 @@ fn start_at_center_that_saved_head_lacks() {
     let (_process, output_path) = spawn_gate(&cluster, "2min --as submitter-1 --center 1002");
     assert_eq!(read_events(&output_path)[0]["event"], "listening");
 }
+
+#[test]
+fn take_over_queue_of_gate_that_ends_after_start() {
+    let cluster = TestCluster::create_cluster();
+    let predecessor = TestGate::start_gate(&cluster);
+    predecessor.send_command(1);
+    let mut digests = vec![predecessor.exchange_telemetry(2)];
+    let gate = TestGate::start_gate(&cluster);
+    predecessor.end_gate(Signal::KILL);
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    gate.wait_for_event("command-logged");
+    assert!(wait_until(TIMEOUT, || list_logged_values(&cluster, "/digest") == digests));
+    digests.push(gate.exchange_telemetry(3));
+    assert_eq!(select_events(&gate.end_gate(Signal::TERM), "queue-recovered").len(), 1);
+    assert_eq!(list_logged_values(&cluster, "/digest"), digests);
+    assert_eq!(list_logged_values(&cluster, "/order/action/bytes"), [hex::encode(create_packet(1))]);
+}

@@ -45,7 +45,7 @@ pub enum GateEvent {
         /// logged twice.
         is_damaged: bool,
     },
-    /// Another gate has left the queue at `path` unfinished. The next gate that starts for `center` resumes it.
+    /// A gate for another center has left the queue at `path` unfinished. Any gate for `center` resumes it.
     QueueUnclaimed {
         path: String,
         center: NodeId,

@@ -1,5 +1,6 @@
 //! Joins the ports to the ledger.
 
+use crate::adoption::QueueAdopter;
 use crate::connector::sleep_after_stop;
 use crate::drops::DropReporter;
 use crate::forwarder::Forwarder;
@@ -16,16 +17,14 @@ use bytes::Bytes;
 use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use orbital_client::{
-    ChangeNumber, Client, DurableEvent, DurableOptions, DurableSubmitter, OrderOptions, OutboxLimits,
-};
+use orbital_client::{ChangeNumber, Client, DurableEvent, DurableSubmitter, OrderOptions, OutboxLimits};
 use orbital_config::MissionClock;
 use orbital_protocol::{CommandAction, Entry, Hash, NodeId, Role};
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -52,7 +51,8 @@ pub struct MissionGate {
     center: NodeId,
     clock: MissionClock,
     queue: Queue,
-    /// The unfinished queues of other gates.
+    queue_directory: PathBuf,
+    /// The unfinished queues of gates for other centers.
     unclaimed_queues: Vec<GateEvent>,
     max_queue_bytes: Option<NonZeroU64>,
     command_ports: Vec<(CommandPort, Input)>,
@@ -110,6 +110,7 @@ impl MissionGate {
             center,
             clock,
             queue,
+            queue_directory,
             unclaimed_queues,
             max_queue_bytes: config.max_queue_bytes,
             command_ports,
@@ -135,13 +136,8 @@ impl MissionGate {
         shutdown: impl Future<Output = ()>,
         report_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
-        let recovery = self.queue.describe_recovery().inspect(report_event);
+        let submitter = self.queue.open_submitter(&self.client, self.center, report_event);
         self.queue.update_state(|update| update.state.status.is_running = true);
-        let options = DurableOptions {
-            failover_timeout: self.client.get_session().get_timeouts().request,
-            recovery_entry: recovery.as_ref().map(GateEvent::create_entry),
-        };
-        let submitter = self.client.open_durable_submitter(self.center, self.queue.outbox.clone(), options);
         let log_event = |event: &GateEvent| {
             self.queue.push_entry(event.create_entry());
             report_event(event);
@@ -165,8 +161,14 @@ impl MissionGate {
             std::future::pending::<Infallible>().await
         };
         let drops = DropReporter::new(&self.queue, report_event);
+        let adopter = QueueAdopter { client: &self.client, center: self.center, report_event, log_event: &log_event };
+        let adopt_until_stop = async {
+            self.stop.run_until_cancelled(adopter.adopt_queues(&self.queue_directory)).await;
+            std::future::pending::<Infallible>().await
+        };
         let result = tokio::select! {
             result = log_submitter_events => result,
+            never = adopt_until_stop => match never {},
             never = drops.follow_drops() => match never {},
             never = stop_at_shutdown => match never {},
             result = self.process_packets(&submitter, report_event, &log_event) => result,

@@ -6,6 +6,7 @@
 //! digest is logged. A packet names neither its sender nor its spacecraft, so the port that receives it decides both;
 //! see [`GateConfig`] and `docs/mission-control.md`.
 
+mod adoption;
 mod channel;
 mod config;
 mod connector;

@@ -3,7 +3,9 @@
 
 use crate::GateEvent;
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_client::{ChangeNumber, Outbox, OutboxContents, OutboxError, OutboxLimits};
+use orbital_client::{
+    ChangeNumber, Client, DurableOptions, DurableSubmitter, Outbox, OutboxContents, OutboxError, OutboxLimits,
+};
 use orbital_protocol::{CommandAction, CommandOrder, Entry, Hash, LogId, NodeId, codec};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -139,6 +141,25 @@ impl Queue {
             }
         }
         Ok(Self { is_damaged: outbox.is_damaged(), outbox: Arc::new(outbox), state: watch::Sender::new(state) })
+    }
+
+    /// Reports what the previous run has left, and starts logging that report and the queue's entries at `center`. Call it
+    /// before the first change.
+    pub fn open_submitter(
+        &self,
+        client: &Client,
+        center: NodeId,
+        report_event: &dyn Fn(&GateEvent),
+    ) -> DurableSubmitter {
+        let options = DurableOptions {
+            failover_timeout: client.get_session().get_timeouts().request,
+            recovery_entry: self.describe_recovery().inspect(report_event).as_ref().map(GateEvent::create_entry),
+        };
+        client.open_durable_submitter(center, self.outbox.clone(), options)
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.describe_recovery().is_some() || self.outbox.get_status().acknowledged_count > 0
     }
 
     /// Describes what the previous run left to log or to report, if anything. Call it before the first change.

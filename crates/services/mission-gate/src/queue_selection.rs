@@ -2,12 +2,14 @@
 
 use crate::GateEvent;
 use crate::migration::migrate_queues;
-use crate::queue::{QUEUE_NAME_PREFIX, Queue, list_queue_paths, parse_center};
+use crate::queue::{QUEUE_NAME_PREFIX, Queue, get_outbox_path, list_queue_paths, parse_center};
 use orbital_client::{OutboxError, OutboxLimits};
 use orbital_protocol::NodeId;
 use orbital_storage::Directory;
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 /// A queue that no running gate holds.
 struct UnfinishedQueue {
@@ -21,7 +23,7 @@ struct UnfinishedQueue {
 }
 
 /// Opens a queue of `center` below `parent` that no other gate has locked, and prefers one with packets that have no
-/// receipt. Also returns an event for each other unfinished queue.
+/// receipt. Also returns an event for each unfinished queue of another center.
 pub(crate) async fn open_unlocked_queue(
     parent: &Path,
     center: NodeId,
@@ -51,6 +53,7 @@ pub(crate) async fn open_unlocked_queue(
         command_count,
         entry_count,
     };
+    unfinished.retain(|queue| queue.center != center);
     Ok((queue, unfinished.into_iter().map(create_event).collect()))
 }
 
@@ -61,30 +64,79 @@ fn open_unless_locked(path: &Path, limits: OutboxLimits) -> anyhow::Result<Optio
     }
 }
 
-fn list_unfinished_queues(parent: &Path) -> anyhow::Result<Vec<UnfinishedQueue>> {
-    let mut unfinished = Vec::new();
+fn list_queues(parent: &Path) -> anyhow::Result<Vec<(PathBuf, NodeId)>> {
+    let mut queues = Vec::new();
     for child in std::fs::read_dir(parent)? {
         let child = child?;
-        let Some(center) = child.file_name().to_string_lossy().strip_prefix(QUEUE_NAME_PREFIX).and_then(parse_center)
-        else {
-            continue;
-        };
+        let center = child.file_name().to_string_lossy().strip_prefix(QUEUE_NAME_PREFIX).and_then(parse_center);
+        queues.extend(center.map(|center| (child.path(), center)));
+    }
+    Ok(queues)
+}
+
+fn list_unfinished_queues(parent: &Path) -> anyhow::Result<Vec<UnfinishedQueue>> {
+    let mut unfinished = Vec::new();
+    for (path, center) in list_queues(parent)? {
         // This gate's limits must not delete anything from another gate's queue.
-        let Some(queue) = open_unless_locked(&child.path(), OutboxLimits::UNLIMITED)? else { continue };
-        let recovery = queue.describe_recovery();
-        let status = queue.outbox.get_status();
-        if recovery.is_some() || status.acknowledged_count > 0 {
+        if let Some(queue) = open_unless_locked(&path, OutboxLimits::UNLIMITED)?.filter(Queue::is_unfinished) {
             unfinished.push(UnfinishedQueue {
-                path: child.path(),
+                path,
                 center,
-                recovery,
+                recovery: queue.describe_recovery(),
                 is_damaged: queue.is_damaged,
                 command_count: queue.read_state(|state| state.commands.len()),
-                entry_count: status.pending_count,
+                entry_count: queue.outbox.get_status().pending_count,
             });
         }
     }
     Ok(unfinished)
+}
+
+/// Finds, for a running gate, the queues of its center that other gates have left unfinished.
+pub(crate) struct QueueScanner {
+    parent: PathBuf,
+    center: NodeId,
+    /// When each queue that was found finished had last been written. Opening one reads its whole write-ahead log.
+    finished_times: BTreeMap<PathBuf, Option<SystemTime>>,
+}
+
+impl QueueScanner {
+    pub fn new(parent: &Path, center: NodeId) -> Self {
+        Self { parent: parent.into(), center, finished_times: BTreeMap::new() }
+    }
+
+    /// Blocks on the disk. Returns no queue while another gate is selecting one.
+    pub fn claim_unfinished_queues(&mut self) -> anyhow::Result<Vec<Queue>> {
+        let selection_lock = File::open(&self.parent)?;
+        match selection_lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Ok(Vec::new()),
+            result => result?,
+        }
+        let mut queues = Vec::new();
+        for (path, _) in list_queues(&self.parent)?.into_iter().filter(|(_, center)| *center == self.center) {
+            if self.finished_times.get(&path) == Some(&read_write_time(&get_outbox_path(&path))) {
+                continue;
+            }
+            match open_unless_locked(&path, OutboxLimits::UNLIMITED)? {
+                Some(queue) if queue.is_unfinished() => queues.push(queue),
+                Some(_locked_queue) => {
+                    let write_time = read_write_time(&get_outbox_path(&path));
+                    self.finished_times.insert(path, write_time);
+                }
+                None => {}
+            }
+        }
+        Ok(queues)
+    }
+}
+
+/// Returns the newest modification time of the files with content at or below `path`.
+fn read_write_time(path: &Path) -> Option<SystemTime> {
+    let metadata = std::fs::metadata(path).ok()?;
+    if metadata.is_dir() {
+        return std::fs::read_dir(path).ok()?.flatten().filter_map(|child| read_write_time(&child.path())).max();
+    }
+    metadata.modified().ok().filter(|_| metadata.len() > 0)
 }
 
 #[cfg(test)]
@@ -119,11 +171,23 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn report_unfinished_queue_that_is_not_resumed() {
+    async fn report_unfinished_queue_of_another_center() {
         let directory = tempfile::tempdir().unwrap();
-        create_unfinished_queues(directory.path(), 2);
-        let (_queue, events) = open_queue(directory.path(), 1001).await;
+        create_unfinished_queues(directory.path(), 1);
+        let (_queue, events) = open_queue(directory.path(), 1002).await;
         assert!(matches!(events[..], [GateEvent::QueueUnclaimed { entry_count: 1, .. }]), "{events:?}");
+    }
+
+    #[tokio::test]
+    async fn claim_queue_that_was_finished_at_earlier_scan() {
+        let directory = tempfile::tempdir().unwrap();
+        drop(open_queue(directory.path(), 1001).await);
+        let mut scanner = QueueScanner::new(directory.path(), NodeId(1001));
+        assert_eq!(scanner.claim_unfinished_queues().unwrap().len(), 0);
+        // Modification times have the resolution of a scheduler tick.
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        create_unfinished_queues(directory.path(), 1);
+        assert_eq!(scanner.claim_unfinished_queues().unwrap().len(), 1);
     }
 
     #[tokio::test]

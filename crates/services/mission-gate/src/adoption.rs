@@ -1,0 +1,82 @@
+//! Finishes the queues that other gates of the profile leave while this one runs, such as that of a predecessor which was
+//! still stopping when this gate started.
+
+use crate::GateEvent;
+use crate::drops::DropReporter;
+use crate::failures::FailureCounter;
+use crate::issuer::CommandIssuer;
+use crate::queue::Queue;
+use crate::queue_selection::QueueScanner;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use orbital_client::{Client, OutboxError};
+use orbital_protocol::NodeId;
+use std::convert::Infallible;
+use std::path::Path;
+use std::time::Duration;
+
+/// A gate that restarts within this time usually resumes its own queue.
+const SCAN_INTERVAL: Duration = Duration::from_secs(3);
+
+pub(crate) struct QueueAdopter<'a> {
+    pub client: &'a Client,
+    pub center: NodeId,
+    pub report_event: &'a dyn Fn(&GateEvent),
+    /// Reports an event, and logs it through this gate's own queue.
+    pub log_event: &'a dyn Fn(&GateEvent),
+}
+
+impl QueueAdopter<'_> {
+    /// Dropping the future leaves each queue as a crash would.
+    pub async fn adopt_queues(&self, parent: &Path) -> Infallible {
+        let scanner = QueueScanner::new(parent, self.center);
+        let scans = futures::stream::unfold(scanner, async |mut scanner| {
+            tokio::time::sleep(SCAN_INTERVAL).await;
+            tokio::task::spawn_blocking(move || (scanner.claim_unfinished_queues(), scanner)).await.ok()
+        });
+        let mut scans = std::pin::pin!(scans);
+        let mut adoptions = FuturesUnordered::new();
+        let mut failures = FailureCounter::default();
+        loop {
+            tokio::select! {
+                result = scans.next() => match result.expect("the scan of the queues has panicked") {
+                    Ok(queues) => adoptions.extend(queues.into_iter().map(|queue| self.finish_queue(queue))),
+                    Err(error) => failures.report_failure(format_args!("cannot open another gate's queue: {error:#}")),
+                },
+                Some(result) = adoptions.next() => if let Err(error) = result {
+                    failures.report_failure(format_args!("cannot finish another gate's queue: {error}"));
+                },
+            }
+        }
+    }
+
+    /// Returns once everything in `queue` is root-final or reported.
+    async fn finish_queue(&self, queue: Queue) -> Result<(), OutboxError> {
+        let Self { client, report_event, .. } = *self;
+        let submitter = queue.open_submitter(client, self.center, report_event);
+        let issuer = CommandIssuer { client, submitter: &submitter, queue: &queue, report_event };
+        let drain_queue = async {
+            drop(submitter.lock_route().await);
+            queue.update_state(|update| {
+                update.state.is_closed = true;
+                update.state.status.is_running = false;
+            });
+            issuer.issue_commands(queue.read_state(|state| state.commands.len())).await?;
+            queue.wait_until(|state| !state.has_drops()).await;
+            queue.outbox.wait_until_released().await
+        };
+        let log_submitter_events = async {
+            loop {
+                (self.log_event)(&GateEvent::Submitter(submitter.receive_event().await));
+            }
+        };
+        let drops = DropReporter::new(&queue, report_event);
+        tokio::select! {
+            biased;
+            result = log_submitter_events => result,
+            never = drops.follow_drops() => match never {},
+            error = queue.outbox.wait_for_failure() => Err(error),
+            result = drain_queue => result,
+        }
+    }
+}
