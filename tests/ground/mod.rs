@@ -10,6 +10,7 @@ mod disks;
 mod epochs;
 mod events;
 mod formats;
+mod gateway_links;
 mod load;
 mod losing_branches;
 mod maintenance;

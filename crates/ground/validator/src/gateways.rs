@@ -1,14 +1,16 @@
 //! Connections to every gateway that the validator can reach, so that no single gateway can cut off the center.
 
-use crate::node::Node;
+use crate::{gateway_queue::GatewayQueue, node::Node};
 use orbital_config::{CONFIG_POLL_INTERVAL, ConfigWatcher, ValidatorConfig};
-use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, SendError, Service};
+use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, Service};
 use orbital_protocol::{FromGateway, NodeId, Signer, ToGateway};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::{sync::Notify, task::JoinHandle};
 
 const OPTIONS: PeerOptions = PeerOptions {
-    max_queued_bytes: 8 << 20,
+    // What does not fit waits in the `GatewayQueue`, where an urgent message can overtake it.
+    max_queued_bytes: 256 << 10,
     min_redial_delay: Duration::from_millis(20),
     max_redial_delay: Duration::from_millis(500),
 };
@@ -17,16 +19,41 @@ const OPTIONS: PeerOptions = PeerOptions {
 type Route = (SocketAddr, [PeerKey; 2]);
 
 #[derive(Default)]
-pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, (Route, PeerConnection)>>);
+struct Outbox {
+    /// `None` while the connection is down. A new connection receives everything that is still pending.
+    queue: Mutex<Option<GatewayQueue>>,
+    arrival: Notify,
+}
+
+struct GatewayLink {
+    route: Route,
+    connection: Arc<PeerConnection>,
+    outbox: Arc<Outbox>,
+    sender_task: JoinHandle<()>,
+}
+
+impl Drop for GatewayLink {
+    fn drop(&mut self) {
+        self.sender_task.abort();
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, GatewayLink>>);
 
 impl Gateways {
     /// Sends `message` to the gateway of `center`, or to all.
     pub fn send_message(&self, center: Option<NodeId>, message: &ToGateway) {
         let frame = Frame::encode_message(message);
-        for (_, (_, connection)) in self.0.read().iter().filter(|(id, _)| center.is_none_or(|center| center == **id)) {
-            // A new connection receives everything that is still pending.
-            if connection.try_send_frame(frame.clone()) == Err(SendError::Full) {
-                connection.request_redial();
+        for (_, link) in self.0.read().iter().filter(|(id, _)| center.is_none_or(|center| center == **id)) {
+            let mut queue = link.outbox.queue.lock();
+            match queue.as_mut().map(|queue| queue.push_message(message, frame.clone())) {
+                Some(Ok(())) => link.outbox.arrival.notify_one(),
+                Some(Err(_)) => {
+                    *queue = None;
+                    link.connection.request_redial();
+                }
+                None => {}
             }
         }
     }
@@ -79,13 +106,27 @@ fn update_dialers(node: &Arc<Node>) {
             continue;
         };
         let route = (gateway.address, [key, identity.keys.get_ed25519_key()]);
-        if dialers.get(&center).is_none_or(|(dialed_route, _)| *dialed_route != route) {
+        if dialers.get(&center).is_none_or(|link| link.route != route) {
             let peer = RemotePeer { address: gateway.address, key };
             let node = node.clone();
             let endpoint = identity.endpoint.clone();
-            let handle_event = move |event| handle_event(node.clone(), center, event);
-            let connection = PeerConnection::spawn_dialer(endpoint, peer, Service::Anchoring, OPTIONS, handle_event);
-            dialers.insert(center, (route, connection));
+            let outbox = Arc::new(Outbox::default());
+            let event_outbox = outbox.clone();
+            let handle_event = move |event| handle_event(node.clone(), center, event_outbox.clone(), event);
+            let connection =
+                Arc::new(PeerConnection::spawn_dialer(endpoint, peer, Service::Anchoring, OPTIONS, handle_event));
+            let sender_task = tokio::spawn(send_queued_frames(outbox.clone(), connection.clone()));
+            dialers.insert(center, GatewayLink { route, connection, outbox, sender_task });
+        }
+    }
+}
+
+async fn send_queued_frames(outbox: Arc<Outbox>, connection: Arc<PeerConnection>) {
+    loop {
+        let frame = outbox.queue.lock().as_mut().and_then(GatewayQueue::pop_frame);
+        match frame {
+            Some(frame) => drop(connection.send_frame(frame).await),
+            None => outbox.arrival.notified().await,
         }
     }
 }
@@ -98,7 +139,7 @@ async fn probe_gateway(node: Arc<Node>, center: NodeId, address: SocketAddr) {
     };
     loop {
         tokio::time::sleep(orbital_net::HEAD_PROBE_INTERVAL).await;
-        if node.gateways.0.read().get(&center).is_some_and(|(_, connection)| connection.is_connected()) {
+        if node.gateways.0.read().get(&center).is_some_and(|link| link.connection.is_connected()) {
             continue;
         }
         if let Err(error) = adopt_head(&node.get_identity().endpoint).await {
@@ -107,15 +148,21 @@ async fn probe_gateway(node: Arc<Node>, center: NodeId, address: SocketAddr) {
     }
 }
 
-async fn handle_event(node: Arc<Node>, center: NodeId, event: PeerEvent) {
+async fn handle_event(node: Arc<Node>, center: NodeId, outbox: Arc<Outbox>, event: PeerEvent) {
     match event {
-        PeerEvent::Up => deliver_message(&node, center, FromGateway::RepeatCommands).await,
+        PeerEvent::Up => {
+            *outbox.queue.lock() = Some(GatewayQueue::default());
+            deliver_message(&node, center, FromGateway::RepeatCommands).await
+        }
         PeerEvent::Received(payload) => match orbital_net::decode_message(&payload) {
             Ok(FromGateway::ValidatorAddresses(addresses)) => node.addresses.replace_addresses(center, addresses),
             Ok(message) => deliver_message(&node, center, message).await,
             Err(error) => tracing::debug!(%center, %error, "ignored a gateway's message"),
         },
-        PeerEvent::Down(error) => tracing::info!(%center, %error, "lost the connection to a gateway"),
+        PeerEvent::Down(error) => {
+            *outbox.queue.lock() = None;
+            tracing::info!(%center, %error, "lost the connection to a gateway")
+        }
     }
 }
 

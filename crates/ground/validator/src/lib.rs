@@ -20,6 +20,7 @@ mod archive;
 mod clients;
 mod driver;
 mod epoch;
+mod gateway_queue;
 mod gateways;
 mod listener;
 mod maintenance;

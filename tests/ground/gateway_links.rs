@@ -1,0 +1,59 @@
+//! What validators send to a gateway that connects.
+
+use super::center::*;
+use orbital_cluster::ProcessId;
+use orbital_fixtures::TestFleet;
+use orbital_net::{Connection, Endpoint, Service, bind_listener};
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+use tokio::{sync::mpsc, time::timeout};
+
+/// Returns a connection of validator 1 to the center's gateway.
+async fn accept_validator(center: &TestCenter) -> Connection {
+    let endpoint = Endpoint::new(&center.get_secret_keys(KeyOwner::Gateway(CENTER)), center.fleet.context.genesis_hash);
+    let address = center.cluster.get_address(ProcessId::Gateway(CENTER)).unwrap();
+    let listener = wait_for_value("the gateway's port is free", async || bind_listener(address).ok()).await;
+    let expected_key = center.get_secret_keys(KeyOwner::Validator(LOG, ValidatorId(1))).get_ed25519_key();
+    let authorize_peer = move |key: &Ed25519PublicKey, service| {
+        (*key == expected_key && service == Service::Anchoring).then_some(()).ok_or(String::new())
+    };
+    let (sender, mut connections) = mpsc::unbounded_channel();
+    let pass_connection = move |connection, ()| std::future::ready(drop(sender.send(connection)));
+    let server = tokio::spawn(endpoint.serve_connections(listener, authorize_peer, pass_connection));
+    let connection = timeout(TIMEOUT, connections.recv()).await.unwrap().unwrap();
+    server.abort();
+    connection
+}
+
+async fn read_message(connection: &mut Connection) -> ToGateway {
+    timeout(TIMEOUT, connection.reader.read_message()).await.unwrap().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn send_sixteen_megabytes_of_open_commands_on_one_connection() {
+    const COMMAND_COUNT: u64 = 4_000;
+    const BATCH_SIZE: u64 = 40;
+    let center = TestCenter::start_processes().await;
+    let client = FleetSpec::FIRST_OPERATOR;
+    let signer = center.fleet.create_signer(KeyOwner::Principal(client));
+    let mut packet = vec![0; 4_096];
+    packet[..6].copy_from_slice(&[0x10, HOUSEKEEPING_APID as u8, 0xc0, 0, 0x0f, 0xf9]);
+    let create_entry = |nonce: u64| {
+        let mut order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, nonce.into());
+        order.action = CommandAction::Packet { bytes: packet.clone() };
+        Entry::Command(Box::new(center.fleet.sign_command(order, &[client])))
+    };
+    let mut submitter = center.connect_client(client, 1).await;
+    for sequence in 0..COMMAND_COUNT / BATCH_SIZE {
+        let entries = (sequence * BATCH_SIZE..).take(BATCH_SIZE as usize).map(create_entry).collect();
+        let submission = Submission { log: LOG, client, sequence, stream: Default::default(), entries };
+        submitter.submit_signed(&submission.sign(&center.fleet.context, &*signer)).await.unwrap();
+    }
+    let mut connection = accept_validator(&center).await;
+    let mut indexes = BTreeSet::new();
+    while (indexes.len() as u64) < COMMAND_COUNT {
+        if let ToGateway::Command(bundle) = read_message(&mut connection).await {
+            indexes.insert(bundle.index);
+        }
+    }
+}
