@@ -1,6 +1,6 @@
 //! What validators send to a gateway that connects.
 
-use super::center::*;
+use super::{center::*, epochs::TestGateway};
 use orbital_cluster::ProcessId;
 use orbital_fixtures::TestFleet;
 use orbital_net::{Connection, Endpoint, Service, bind_listener};
@@ -8,7 +8,7 @@ use orbital_protocol::*;
 use std::collections::BTreeSet;
 use tokio::{sync::mpsc, time::timeout};
 
-/// Returns a connection of validator 1 to the center's gateway.
+/// Returns a connection of validator 1 to the center's gateway, which has sent the genesis head.
 async fn accept_validator(center: &TestCenter) -> Connection {
     let endpoint = Endpoint::new(&center.get_secret_keys(KeyOwner::Gateway(CENTER)), center.fleet.context.genesis_hash);
     let address = center.cluster.get_address(ProcessId::Gateway(CENTER)).unwrap();
@@ -18,9 +18,14 @@ async fn accept_validator(center: &TestCenter) -> Connection {
         (*key == expected_key && service == Service::Anchoring).then_some(()).ok_or(String::new())
     };
     let (sender, mut connections) = mpsc::unbounded_channel();
-    let pass_connection = move |connection, ()| std::future::ready(drop(sender.send(connection)));
+    let pass_connection = move |connection, ()| {
+        let _closed = sender.send(connection);
+        std::future::ready(())
+    };
     let server = tokio::spawn(endpoint.serve_connections(listener, authorize_peer, pass_connection));
-    let connection = timeout(TIMEOUT, connections.recv()).await.unwrap().unwrap();
+    let mut connection: Connection = timeout(TIMEOUT, connections.recv()).await.unwrap().unwrap();
+    let head = FromGateway::Head(Box::new(center.fleet.genesis.create_snapshot().create_update(None)));
+    connection.writer.write_message(&head).await.unwrap();
     server.abort();
     connection
 }
@@ -56,4 +61,29 @@ async fn send_sixteen_megabytes_of_open_commands_on_one_connection() {
             indexes.insert(bundle.index);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn give_the_head_to_a_gateway_with_an_old_registry_and_then_repeat_an_operation() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+    wait_until("validator 1 has the head", async || center.get_status(1).await.root_height == 1).await;
+    drop(gateway);
+    center.supervisor.stop_process(get_process_id(1), TIMEOUT);
+    center.start_process(1);
+    let client = FleetSpec::FIRST_OPERATOR;
+    let operation = center.fleet.sign_governance(1, vec![GovernanceAction::RevokePrincipal { id: CLIENTS[1] }]);
+    let entries = vec![Entry::Governance(Box::new(operation.clone()))];
+    let submission = Submission { log: LOG, client, sequence: 0, stream: Default::default(), entries };
+    let signed = submission.sign(&center.fleet.context, &*center.fleet.create_signer(KeyOwner::Principal(client)));
+    center.connect_client(client, 1).await.submit_signed(&signed).await.unwrap();
+
+    let mut connection = accept_validator(&center).await;
+    let update = Box::new(center.head.create_update(None));
+    while read_message(&mut connection).await != ToGateway::Head(update.clone()) {}
+    let expected = ToGateway::Governance(operation);
+    while read_message(&mut connection).await != expected {}
+    connection.writer.write_message(&FromGateway::Head(update)).await.unwrap();
+    while read_message(&mut connection).await != expected {}
 }

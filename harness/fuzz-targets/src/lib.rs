@@ -140,6 +140,10 @@ fn check_gateway_input(bytes: &[u8]) {
         ToGateway::PlanChange(signed) => {
             PlanChangeSet::new(&state.registry).insert_change(context, MissionTime::ZERO, signed.clone()).is_ok()
         }
+        ToGateway::Head(update) => {
+            let snapshot = update.clone().into_snapshot(&SAMPLES.fleet.genesis.create_snapshot());
+            snapshot.head.header.height > 0 && SAMPLES.fleet.create_verifier().verify_snapshot(&snapshot).is_ok()
+        }
         ToGateway::Command(bundle) => bundle.verify(&SAMPLES.fleet.create_verifier(), &state).is_ok(),
         ToGateway::FinalEntries { record, leaves } => leaves.iter().any(|included| {
             let verifier = SAMPLES.fleet.create_verifier();

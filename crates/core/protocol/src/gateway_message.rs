@@ -18,6 +18,14 @@ pub enum ToGateway {
     PlanChange(Arc<SignedPlanChange>),
     /// The answer to [`FromGateway::Claims`].
     Resolution(Resolution),
+    /// For the center's own gateway, if its head has an older registry. Without a WAN it would otherwise judge commands and
+    /// operations under that registry until its next pass.
+    Head(Box<RootUpdate>),
+}
+
+impl ToGateway {
+    /// Larger than any anchor, bundle, evidence or governance operation that fits in a ledger entry.
+    pub const MAX_BYTES: usize = 1 << 20;
 }
 
 /// A leaf with its path to a checkpoint that the context names.

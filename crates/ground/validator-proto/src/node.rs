@@ -32,8 +32,8 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     root_stage: StageSlot<RootStage>,
     /// Whether `root` or `epochs` has changed since the epochs last followed the root.
     has_root_changed: bool,
-    /// The gateways whose last head was older than that of `root`.
-    lagging_gateways: BTreeSet<NodeId>,
+    /// The gateways whose last head was older than that of `root`, each with whether its registry was too.
+    lagging_gateways: BTreeMap<NodeId, bool>,
     gateway_survey: GatewaySurvey,
     epochs: BTreeMap<LogId, Epoch<Log, ReplyAddress>>,
     control_copies: BTreeMap<LogId, ControlCopy>,
@@ -56,7 +56,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             root: root_stage.get_output(),
             root_stage: StageSlot::new(root_stage),
             has_root_changed: true,
-            lagging_gateways: BTreeSet::new(),
+            lagging_gateways: BTreeMap::new(),
             gateway_survey: GatewaySurvey::default(),
             epochs: BTreeMap::new(),
             control_copies: BTreeMap::new(),
@@ -192,14 +192,15 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         let (log, input) = match message {
             FromGateway::Head(update) => {
                 if update.head.header.get_position() < self.root.snapshot.head.header.get_position() {
-                    self.lagging_gateways.insert(gateway);
-                    return;
+                    return self.handle_lagging_gateway(gateway, &update);
                 }
-                // A gateway on an old head, after a lost disk for example, cannot use anchors on top of a newer one.
-                if self.lagging_gateways.remove(&gateway) {
-                    for epoch in epochs {
-                        epoch.finality.push_input(origin, FinalityInput::GatewayCaughtUp(gateway));
-                    }
+                // A gateway on an old head, after a lost disk for example, cannot use anchors on top of a newer one. Under an
+                // old registry it may have rejected any message.
+                match self.lagging_gateways.remove(&gateway) {
+                    Some(true) => self.epochs.values_mut().for_each(|epoch| epoch.repeat_gateway_messages(gateway)),
+                    Some(false) => epochs
+                        .for_each(|epoch| epoch.finality.push_input(origin, FinalityInput::GatewayCaughtUp(gateway))),
+                    None => {}
                 }
                 return self.root_stage.push_input(origin, RootInput::Update(update));
             }
@@ -233,7 +234,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     /// Returns whether a head at `position` from `gateway` would have any effect.
     pub fn is_head_relevant(&self, gateway: NodeId, position: (u32, u64)) -> bool {
         let own_position = self.root.snapshot.head.header.get_position();
-        position > own_position || (position < own_position) != self.lagging_gateways.contains(&gateway)
+        position > own_position || (position < own_position) != self.lagging_gateways.contains_key(&gateway)
     }
 
     /// Returns whether `anchor` would have any effect.
@@ -336,6 +337,18 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             deadline.mission_time = deadline.mission_time.into_iter().chain(mission_time).min();
         }
         deadline
+    }
+
+    fn handle_lagging_gateway(&mut self, gateway: NodeId, update: &RootUpdate) {
+        let snapshot = &self.root.snapshot;
+        let lacks_registry = update.registry.as_ref().is_some_and(|(registry, _)| *registry != snapshot.state.registry);
+        *self.lagging_gateways.entry(gateway).or_default() |= lacks_registry;
+        if lacks_registry && gateway == self.config.center {
+            let message = ToGateway::Head(Box::new(snapshot.create_update(None)));
+            if codec::get_encoded_size(&message) <= ToGateway::MAX_BYTES {
+                self.effects.gateway_messages.push((Some(gateway), message));
+            }
+        }
     }
 
     fn route_peer_message(

@@ -5,7 +5,15 @@ use orbital_config::{CONFIG_POLL_INTERVAL, ConfigWatcher, ValidatorConfig};
 use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, Service};
 use orbital_protocol::{FromGateway, NodeId, Signer, ToGateway};
 use parking_lot::{Mutex, RwLock};
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 use tokio::{sync::Notify, task::JoinHandle};
 
 const OPTIONS: PeerOptions = PeerOptions {
@@ -23,6 +31,8 @@ struct Outbox {
     /// `None` while the connection is down. A new connection receives everything that is still pending.
     queue: Mutex<Option<GatewayQueue>>,
     arrival: Notify,
+    /// The pending messages follow the first head of a connection, so that a gateway that is behind gets the newer head first.
+    awaits_head: AtomicBool,
 }
 
 struct GatewayLink {
@@ -152,10 +162,14 @@ async fn handle_event(node: Arc<Node>, center: NodeId, outbox: Arc<Outbox>, even
     match event {
         PeerEvent::Up => {
             *outbox.queue.lock() = Some(GatewayQueue::default());
-            deliver_message(&node, center, FromGateway::RepeatCommands).await
+            outbox.awaits_head.store(true, Ordering::Relaxed);
         }
         PeerEvent::Received(payload) => match orbital_net::decode_message(&payload) {
             Ok(FromGateway::ValidatorAddresses(addresses)) => node.addresses.replace_addresses(center, addresses),
+            Ok(head @ FromGateway::Head(_)) if outbox.awaits_head.swap(false, Ordering::Relaxed) => {
+                deliver_message(&node, center, head).await;
+                deliver_message(&node, center, FromGateway::RepeatCommands).await;
+            }
             Ok(message) => deliver_message(&node, center, message).await,
             Err(error) => tracing::debug!(%center, %error, "ignored a gateway's message"),
         },

@@ -171,6 +171,10 @@ impl GatewayMachine for GatewayNode {
             ToGateway::Governance(governance) => self.submit_item(now, Item::Governance(governance.into())),
             ToGateway::Resolution(resolution) => self.relay.get_replica_mut().submit_resolution(now, resolution),
             ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
+            ToGateway::Head(update) => self
+                .relay
+                .get_replica_mut()
+                .handle_unauthenticated_message(now, &orbital_root::Message::Jump(update.into())),
             ToGateway::Command(bundle) => {
                 let source = Source::Validator(log, validator);
                 if let Err(error) = self.relay.get_courier_mut().insert_bundle(now, source, Arc::from(bundle)) {

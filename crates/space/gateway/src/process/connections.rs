@@ -12,8 +12,6 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// Larger than any anchor, bundle, evidence or governance operation that fits in a ledger entry.
-const MAX_VALIDATOR_FRAME_BYTES: usize = 1 << 20;
 const MAX_CLIENT_FRAME_BYTES: usize = 4096;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const WAN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -96,7 +94,7 @@ pub async fn serve_validator(
 ) -> anyhow::Result<()> {
     let Connection { peer_key, mut reader, writer, .. } = connection;
     let budget = network.get_peer_budget(peer_key);
-    reader.set_max_frame_bytes(MAX_VALIDATOR_FRAME_BYTES);
+    reader.set_max_frame_bytes(orbital_protocol::ToGateway::MAX_BYTES);
     let (link, _guard, dropped) = Link::new(network, writer);
     link.try_send_frame(Frame::encode_message(&network.addresses.borrow().create_announcement()));
     network.send_input(Input::ValidatorConnected { log, validator, link });
