@@ -177,3 +177,19 @@ fn retire_center_without_wan_and_rotate_key_afterwards() {
     child.kill().unwrap();
     assert!(has_ended && child.wait().unwrap().success());
 }
+
+#[test]
+fn refuse_a_new_key_for_the_number_of_a_retired_satellite() {
+    let cluster = TestCluster::start_with_passes(3, "validator,gateway");
+    for name in ["added", "replacement"] {
+        get_stdout(cluster.run_orbital(&format!("key generate {name}.key")));
+    }
+    cluster.write_file("own.key.pub", get_stdout(cluster.run_orbital("key show cluster/satellite-4/secret.key")));
+    cluster.draft_and_sign("retire.json", &["set-satellite 5 added.key.pub", "retire-satellite 4"]);
+    cluster.submit_pending_operation("retire.json");
+    assert_refusal(
+        cluster.run_client("governance draft reuse.json set-satellite 4 replacement.key.pub"),
+        "needs a new number",
+    );
+    get_stdout(cluster.run_client("governance draft return.json set-satellite 4 own.key.pub"));
+}

@@ -74,6 +74,23 @@ fn check_validator_numbers(id: NodeId, previous: &Center, center: &Center) -> an
     Ok(())
 }
 
+/// Checks that no new satellite takes the number of a retired one. A command names its target only by that number, so the
+/// new one would run the commands that the retired one has run, or that its retirement has voided.
+pub fn check_satellite_numbers(session: &ClientSession, before: &Registry, after: &Registry) -> anyhow::Result<()> {
+    let session = session.client.get_session();
+    let verifier = session.get_verifier();
+    let committees = Vec::from_iter((0..).map_while(|epoch| verifier.get_committee(epoch).ok()));
+    for Satellite { id, keys } in &after.committee.members {
+        let last_keys = committees.iter().rev().find_map(|committee| committee.get_keys(*id));
+        ensure!(
+            before.committee.get_keys(*id).is_some() || last_keys.is_none_or(|last_keys| last_keys == keys),
+            "satellite {id} is retired, or its retirement is pending, and can return only with its last key; a replacement \
+             needs a new number, or it would run the commands of the retired one"
+        );
+    }
+    Ok(())
+}
+
 /// Checks that a log remains to take the next operation.
 pub fn check_open_epochs(before: &RootState, after: &RootState) -> anyhow::Result<()> {
     let has_open_center = |state: &RootState| state.registry.list_active_centers().any(|id| has_open_epoch(state, id));

@@ -232,7 +232,12 @@ impl CommandTracker {
     ) -> Result<(), MerkleError> {
         for (index, open) in self.open.iter_mut().filter(|(_, open)| !open.is_expired) {
             if let Entry::Command(command) = view.read_leaf(*index)?.entry {
-                open.class = command.authorize(context, registry).ok();
+                let class = command.authorize(context, registry).ok();
+                if class != open.class {
+                    // Gateways drop a bundle that no longer verifies.
+                    open.released = None;
+                }
+                open.class = class;
                 self.shares.entry(open.share_id).or_default().set_class(*index, open.class);
                 match open.class {
                     Some(CommandClass::Hazardous) => self.hazardous_indexes.insert(*index),

@@ -174,3 +174,22 @@ fn keep_a_command_closed_whose_outcome_precedes_the_replacement_of_its_key() {
     branch.now = MissionTime::from_seconds(100);
     assert_eq!(list_open_indexes(&restart_validator(&branch, &snapshot)), [indexes[1]]);
 }
+
+#[test]
+fn release_a_command_again_once_its_target_has_returned() {
+    let spec = FleetSpec::new(5, 2);
+    let fleet = TestFleet::create_stand_in(&spec);
+    let mut snapshot = fleet.genesis.create_snapshot();
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
+    let id = NodeId(1);
+    let keys = snapshot.state.registry.committee.get_keys(id).unwrap().clone();
+    let steps = [(GovernanceAction::RetireSatellite { id }, 0), (GovernanceAction::SetSatellite { id, keys }, 1)];
+    for (sequence, (action, expected_count)) in (0..).zip(steps) {
+        let operation = fleet.sign_governance(sequence, vec![action]);
+        snapshot = fleet.finalize_block(&snapshot, |state| state.apply_governance(&fleet.context, &operation).unwrap());
+        branch.gateway_messages.clear();
+        branch.receive_snapshot(&snapshot);
+        assert_eq!(list_classes(&branch, &branch.gateway_messages, &snapshot).len(), expected_count);
+    }
+}
