@@ -151,6 +151,8 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
     fleet.wait_until("the retired center has anchored its closing entry", async || {
         read_log_state(added).await.certificate.is_some_and(|anchor| anchor.statement.is_closing)
     });
+    let output = fleet.create_command(&format!("submit action late --center {added}")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("center {added} is retired")), "{output:?}");
     for node in [added, ADDED_SATELLITE] {
         fleet.run_once(&format!("cluster remove {node}"));
     }

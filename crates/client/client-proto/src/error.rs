@@ -33,6 +33,9 @@ pub enum ClientError {
     SubmitterDropped,
     #[error("{0} has forked; use another center until governance has replaced its validators")]
     Forked(LogId),
+    /// The root has closed the center's last epoch, and no fork is known.
+    #[error("{}", describe_closed_log(*log, *is_retired))]
+    LogClosed { log: LogId, is_retired: bool },
     #[error("the root has closed {} below index {}, so that entry is orphaned", .0.log, .0.index)]
     Orphaned(EntryLocation),
     #[error("{log} has no entry at index {index}", log = .0.log, index = .0.index)]
@@ -121,6 +124,13 @@ fn describe_unread_centers(centers: &[NodeId]) -> String {
         return String::new();
     }
     format!(", but {} could not be read and may have it; do not issue it again", format_centers(centers))
+}
+
+fn describe_closed_log(log: LogId, is_retired: bool) -> String {
+    match is_retired {
+        true => format!("center {} is retired; use another center", log.center),
+        false => format!("{log} is closed; use another center until governance has replaced its validators"),
+    }
 }
 
 // `#[from]` would also make the refusal the source, and an error chain would print it twice.

@@ -168,6 +168,16 @@ impl Session {
         self.get_evidence(log).is_none() && self.get_head().state.get_active_validators(log).is_some()
     }
 
+    /// Returns why `log`, which is not open, takes no entries.
+    pub fn explain_closed_log(&self, log: LogId) -> ClientError {
+        let head = self.get_head();
+        let is_undecided = head.state.chain.logs.get(&log).is_some_and(|state| state.is_tail_undecided());
+        match self.has_forked(log) || is_undecided {
+            true => ClientError::Forked(log),
+            false => ClientError::LogClosed { log, is_retired: head.state.registry.is_center_retired(log.center) },
+        }
+    }
+
     pub fn get_timeouts(&self) -> Timeouts {
         self.0.timeouts
     }

@@ -79,7 +79,9 @@ impl From<ClientError> for ApiError {
             | ClientError::Refused(Refusal::NotFound) => Self::from_not_found(error),
             ClientError::Refused(Refusal::SequenceGap { .. }) => create_conflict("sequence-gap"),
             ClientError::Refused(Refusal::SequenceConflict) => create_conflict("sequence-conflict"),
-            ClientError::Refused(Refusal::EpochClosed { .. }) => create_conflict("epoch-closed"),
+            ClientError::Refused(Refusal::EpochClosed { .. }) | ClientError::LogClosed { .. } => {
+                create_conflict("epoch-closed")
+            }
             ClientError::Refused(Refusal::Forked) | ClientError::Forked(_) => create_conflict("forked"),
             ClientError::Refused(Refusal::Unavailable) => create_conflict("unavailable"),
             ClientError::CommandRefused(refusal) => refusal.clone().into(),

@@ -283,7 +283,7 @@ impl Ground {
             Err(error) => error,
         };
         tracing::debug!(now = %context.now, ?id, %center, %error, "a submission failed");
-        let has_newer_epoch = matches!(error, ClientError::UnknownResult { log, .. } | ClientError::Forked(log) if log < self.get_current_log(center));
+        let has_newer_epoch = matches!(error, ClientError::UnknownResult { log, .. } | ClientError::LogClosed { log, .. } | ClientError::Forked(log) if log < self.get_current_log(center));
         // A second copy of a command is harmless, but one that may have lost a fork is never replayed. While the old
         // log has a quorum, the client must resolve the result itself.
         let is_repeatable = match (&item.entry, &error) {

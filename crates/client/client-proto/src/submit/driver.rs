@@ -190,7 +190,8 @@ impl<'a> Driver<'a> {
     }
 
     fn check_open(&self, log: LogId) -> Result<(), ClientError> {
-        if self.shared.client.get_session().is_log_open(log) { Ok(()) } else { Err(ClientError::Forked(log)) }
+        let session = self.shared.client.get_session();
+        if session.is_log_open(log) { Ok(()) } else { Err(session.explain_closed_log(log)) }
     }
 
     /// Dials the next validator, and further ones while none has answered.
@@ -308,7 +309,7 @@ impl<'a> Driver<'a> {
             result = client.limit_request(log.center, client.get_timeouts().request, resolve_submissions).fuse() => result,
             error = self.detect_dead_quorum(log).fuse() => Err(error),
         };
-        self.shared.fail_signed(&result.err().unwrap_or(ClientError::Forked(log)));
+        self.shared.fail_signed(&result.err().unwrap_or_else(|| client.get_session().explain_closed_log(log)));
     }
 
     /// Completes once the oldest submission has waited for the request timeout, and the center's newest epoch answers

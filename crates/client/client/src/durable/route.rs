@@ -109,7 +109,7 @@ impl SubmissionRoute {
 
 fn get_open_log(client: &Client, center: NodeId) -> Result<LogId, ClientError> {
     let log = client.get_session().get_current_log(center)?;
-    if client.get_session().is_log_open(log) { Ok(log) } else { Err(ClientError::Forked(log)) }
+    if client.get_session().is_log_open(log) { Ok(log) } else { Err(client.get_session().explain_closed_log(log)) }
 }
 
 /// Succeeds only if the center's log is open and a quorum of its validators answers.

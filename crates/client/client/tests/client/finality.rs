@@ -135,7 +135,10 @@ async fn reject_receipt_in_a_closed_epoch() {
     client.get_session().accept_head(head).unwrap();
     assert!(matches!(submitter.submit_entries(create_entries([1])).await, Err(ClientError::UnknownResult { .. })));
     assert_eq!(fleet.list_entries(LOG), create_entries([0, 1]), "the validators did certify the entry");
-    assert!(matches!(submitter.submit_entries(create_entries([2])).await, Err(ClientError::Forked(LOG))));
+    assert!(matches!(
+        submitter.submit_entries(create_entries([2])).await,
+        Err(ClientError::LogClosed { log: LOG, is_retired: false })
+    ));
 }
 
 #[tokio::test]

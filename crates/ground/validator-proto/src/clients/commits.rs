@@ -5,7 +5,7 @@ use crate::{BranchReader, EpochView, NodeView};
 use orbital_ledger::{Outcome, Placement, Rejection, Reply, SharedSubmission};
 use orbital_merkle::RangeProof;
 use orbital_protocol::ledger::{CommittedRun, Refusal, ServerMessage};
-use orbital_protocol::{Checkpoint, LogId, MissionTime, PrincipalId, Role, SignedSubmission};
+use orbital_protocol::{Checkpoint, EpochStatus, LogId, MissionTime, PrincipalId, Role, SignedSubmission};
 use std::ops::Range;
 
 pub enum SubmissionReply {
@@ -204,9 +204,13 @@ fn look_up_submission(epoch: &EpochView<impl BranchReader>, signed: &SignedSubmi
         _ => final_size == root_log.get_size(),
     };
     let current_log = prover.get_knowledge().snapshot.state.registry.get_current_log(epoch.log.center);
-    Err(match current_log.filter(|current_log| *current_log != epoch.log) {
-        Some(current_log) if is_never_final => Refusal::EpochClosed { current_log },
-        None if !prover.is_acknowledging() => Refusal::Forked,
+    let has_forked = prover.get_knowledge().evidence.is_some() || matches!(root_log.status, EpochStatus::Forked { .. });
+    Err(match current_log {
+        Some(current_log) if current_log == epoch.log && has_forked => Refusal::Forked,
+        // Without a successor, `current_log` is the closed log itself.
+        Some(current_log) if is_never_final && (current_log != epoch.log || !root_log.status.is_active()) => {
+            Refusal::EpochClosed { current_log }
+        }
         _ => Refusal::NotReady,
     })
 }

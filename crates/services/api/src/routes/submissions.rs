@@ -113,7 +113,7 @@ pub(super) async fn get_next_sequence(
     let log = state.get_current_log(center)?;
     let session = state.client.get_session();
     if session.get_head().state.get_active_validators(log).is_none() || session.get_evidence(log).is_some() {
-        return Err(ClientError::Forked(log).into());
+        return Err(session.explain_closed_log(log).into());
     }
     let proof = state.client.find_last_entry(log, 0).await?.map(|proven| proven.proof);
     let newest = state.client.find_submission(log, caller.0, None).await?;
