@@ -134,16 +134,6 @@ fn upload_plan_in_the_encoding_that_the_registry_names() {
 }
 
 #[test]
-fn refuse_validator_keys_in_another_order() {
-    let cluster = TestCluster::start_with_passes(1, "validator,gateway");
-    cluster.export_validator_keys(1001);
-    let action =
-        TestCluster::format_replacement(1001).replace("-1/", "-0/").replace("-2/", "-1/").replace("-0/", "-2/");
-    let output = cluster.run_client(&format!("governance draft rotation.json {action}"));
-    assert_refusal(output, "validator 2 of center 1001 is at position 1");
-}
-
-#[test]
 fn retire_center_without_wan_and_rotate_key_afterwards() {
     let cluster = TestCluster::create_with_passes(3);
     std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();

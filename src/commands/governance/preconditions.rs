@@ -41,9 +41,6 @@ pub fn check_transition(operation: &GovernanceOperation, before: &RootState, aft
                 "center {id} is retired, or its retirement is pending; draft the operation again, without that center"
             );
         }
-        if center.epochs.len() > previous.epochs.len() {
-            check_validator_numbers(id, previous, center)?;
-        }
         let opens_closed_epoch = center.epochs.len() > previous.epochs.len() && !has_open_epoch(after, id);
         ensure!(
             !operation.is_queued() || !(opens_closed_epoch || center.is_retired() != previous.is_retired()),
@@ -54,21 +51,6 @@ pub fn check_transition(operation: &GovernanceOperation, before: &RootState, aft
         ensure!(
             after.registry.parameters.has_wan || !(opens_closed_epoch && is_closing && changes_plan),
             "without a WAN, center {id} needs its passes until its log is closed; set the plan with the second `retire-center`"
-        );
-    }
-    Ok(())
-}
-
-/// A validator's number is both the position of its key and a part of its `node.toml`, so a key that stays cannot move.
-fn check_validator_numbers(id: NodeId, previous: &Center, center: &Center) -> anyhow::Result<()> {
-    let Some((old_set, new_set)) = previous.epochs.last().zip(center.epochs.last()) else { return Ok(()) };
-    for (index, keys) in new_set.members.iter().enumerate() {
-        let number = ValidatorId::from_index(index);
-        let old_number = old_set.find_validator(&keys.ed25519).unwrap_or(number);
-        ensure!(
-            old_number == number,
-            "the key of validator {old_number} of center {id} is at position {number}; list the keys in order of their \
-             numbers, and give a validator that changes its number a new key"
         );
     }
     Ok(())
