@@ -131,7 +131,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub(super) fn start_admission_jobs(&mut self) {
         for submission in self.reservations.take_released(self.now) {
             if self.admission.has_waiter(&submission) {
-                self.queue_own_submission(submission, false);
+                let is_express = self.admission.is_express(&submission);
+                self.queue_own_submission(submission, is_express);
             }
         }
         while self.is_due(self.admission.get_release_time(self.replica.get_status().timeout)) {
