@@ -198,3 +198,15 @@ fn keep_promises_in_default_mode_on_random_seeds() {
 fn keep_promises_when_only_gateway_forges_time() {
     assert_seeds_pass(5352..5353);
 }
+
+#[test]
+fn keep_promises_when_first_final_block_changes_committee() {
+    assert_seeds_pass(701_482..701_483);
+}
+
+/// The target, both of its neighbors and the only gateway share a clock error of 274 days.
+#[test]
+#[should_panic(expected = "ended as Expired before the end of its window")]
+fn keep_commands_when_every_time_source_is_wrong() {
+    assert_seeds_pass(11_709..11_710);
+}
