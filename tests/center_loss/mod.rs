@@ -223,9 +223,12 @@ fn serve_a_partly_lost_epoch_from_one_restored_validator() {
     assert_eq!(prove_entry(&fleet, kept_index), "root-final");
     assert!(fleet.try_orbital(&format!("get {lost_index} --epoch 0")).unwrap_err().contains("does not have its data"));
     check_command(&fleet, &command);
-    wait_until("a peer of the restored validator backs up the surviving entries", || {
-        fleet.try_orbital(&format!("store backup {CONFIG} --to second-backup")).is_ok()
+    let backup_command = format!("store backup {CONFIG} --to second-backup");
+    wait_until("a peer of the restored validator backs up the surviving entries, and names the lost ones", || {
+        let loss = format!("cannot prove entries {provable_size} to");
+        fleet.try_orbital(&backup_command).is_err_and(|error| error.contains(&loss))
     });
+    fleet.run_orbital(&format!("{backup_command} --allow-lost-entries"));
     fleet.destroy_center(CENTER);
     let (report, _) = fleet.run_orbital(&format!("store restore {CONFIG} --from second-backup"));
     assert!(report.contains(&format!("epoch 0: {provable_size} root-final entries")), "{report}");
