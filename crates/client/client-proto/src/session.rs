@@ -143,6 +143,11 @@ impl Session {
         self.0.trust.get_head()
     }
 
+    /// Returns the verifier that knows each committee up to the newest head.
+    pub fn get_verifier(&self) -> &RootVerifier {
+        &self.0.trust.verifier
+    }
+
     /// Verifies a head that was obtained by other means, and keeps it if it is newer.
     pub fn accept_head(&self, snapshot: RootSnapshot) -> Result<(), ClientError> {
         self.0.trust.accept_head(snapshot)

@@ -10,7 +10,7 @@ use axum::{
     body::Bytes,
     extract::{FromRequest, Request, State, rejection::BytesRejection},
 };
-use orbital_client::{ClientError, SubmissionLookup};
+use orbital_client::SubmissionLookup;
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
