@@ -7,7 +7,8 @@ use crate::trust::TrustStore;
 use crate::{ClientError, Clock};
 use orbital_protocol::Ed25519PublicKey;
 use orbital_protocol::{
-    CryptoContext, ForkEvidence, Genesis, LogId, NodeId, RootSnapshot, SignatureScheme, StandardScheme, ValidatorId,
+    CryptoContext, ForkEvidence, Genesis, LogId, NodeId, RootSnapshot, RootVerifier, SignatureScheme, StandardScheme,
+    ValidatorId,
 };
 use orbital_protocol::{gateway::GatewayAddress, ledger::ValidatorAddress};
 use parking_lot::Mutex;
