@@ -9,7 +9,7 @@ use crate::{Client, ClientError};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use orbital_protocol::ledger::Refusal;
-use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId};
+use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot};
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -48,6 +48,8 @@ pub(super) struct Driver<'a> {
     stalled_submission: Option<((LogId, u64), Duration)>,
     /// Whether an earlier root head had the client's key.
     was_registered: bool,
+    /// A root head from before every signed submission that has no result.
+    signing_head: Arc<RootSnapshot>,
 }
 
 pub(super) async fn run_driver(shared: Arc<SharedState>) {
@@ -78,7 +80,8 @@ pub(super) async fn run_driver(shared: Arc<SharedState>) {
 
 impl<'a> Driver<'a> {
     pub fn new(shared: &'a SharedState, route: Route) -> Self {
-        Self { shared, route, refusals: None, stalled_submission: None, was_registered: false }
+        let signing_head = shared.client.get_session().get_head();
+        Self { shared, route, refusals: None, stalled_submission: None, was_registered: false, signing_head }
     }
 
     /// Uses one validator for as long as it works. A timeout or connection error is retried; any other error ends
@@ -162,6 +165,9 @@ impl<'a> Driver<'a> {
         let newest = client.find_submission(log, principal, None).await?;
         let mut pipeline = self.shared.pipeline.lock();
         let unanswered_sequence = pipeline.list_signed(..).last().map(|(submission, _)| submission.sequence);
+        if unanswered_sequence.is_none() {
+            self.signing_head = session.get_head();
+        }
         let last_sequence = newest.map(|(_, leaf)| leaf.sequence).max(unanswered_sequence);
         let next_sequence = last_sequence.map_or(0, |sequence| sequence + 1);
         // A gateway is the only user of its key, and it also logs at centers whose validators may not know streams.
@@ -286,8 +292,11 @@ impl<'a> Driver<'a> {
             self.shared.complete_submission(sequence, Ok(acknowledgement));
             return Ok(());
         }
-        // A block that got its votes before a revocation can still commit.
-        if client.fetch_client_registry(submission.log.center).await.get_client(submission.client).is_some() {
+        // A block that got its votes before a change of the principal's key or roles can still commit.
+        client.refresh_head_from(submission.log.center).await?;
+        let registry = client.fetch_client_registry(submission.log.center).await;
+        let authority = registry.get_client(submission.client);
+        if authority.is_some() && authority == self.signing_head.state.registry.get_client(submission.client) {
             self.shared.complete_submission(sequence, Err(error.clone()));
         }
         Ok(())

@@ -450,3 +450,32 @@ async fn acknowledge_logged_submission_that_validators_now_refuse() {
     let signed = submission.sign(&FLEET.context, &create_keys(KeyOwner::Principal(OPERATOR)));
     assert_eq!(client.relay_submission(&signed).await.unwrap(), create_location(1));
 }
+
+#[tokio::test]
+async fn report_unknown_result_if_role_is_removed_while_submission_is_pending() {
+    let fleet = MockFleet::start_fleet();
+    let admitted = Arc::new(tokio::sync::Notify::new());
+    let notifier = admitted.clone();
+    fleet.set_behavior(
+        1..=7,
+        Arc::new(move |message, answer_honestly| match message {
+            ClientMessage::Submit(_) => {
+                notifier.notify_one();
+                refuse_submissions(Refusal::NotReady)(message, answer_honestly)
+            }
+            _ => answer_honestly(),
+        }),
+    );
+    let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
+    let pending = submitter.submit_entries(create_entries([0]));
+    admitted.notified().await;
+
+    let principal = Principal { roles: vec![Role::Auditor], ..FLEET.genesis.registry.principals[&OPERATOR].clone() };
+    let removal = GovernanceAction::SetPrincipal { id: OPERATOR, principal };
+    fleet.set_head(CENTER, &finalize_governance(&FLEET.genesis.create_snapshot(), vec![removal]));
+    fleet.set_behavior(1..=7, refuse_submissions(Refusal::Invalid("missing role".into())));
+    let result = pending.await;
+    assert!(matches!(result, Err(ClientError::UnknownResult { sequence: 0, .. })), "{result:?}");
+    let result = submitter.submit_entries(create_entries([1])).await;
+    assert!(matches!(result, Err(ClientError::Refused(Refusal::Invalid(_)))), "{result:?}");
+}
