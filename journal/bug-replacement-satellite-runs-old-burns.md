@@ -11,6 +11,9 @@ released after gateways had dropped it as unauthorized.
 **Fix.** `draft` and `submit` refuse a new key for a retired number. The root cannot refuse it, since satellites of every release must compute the same
 registry. A command whose class changes is released again.
 
+**Wrong guess.** The first check compared only the registries before and after. A second tester put `retire-satellite` and `set-satellite` into one file, which
+looked like a key rotation, and the burn ran twice. The check reads the actions too.
+
 **Rejected.** Allowing the number once every command has expired: root blocks have no time, so only a lower bound on the retirement's is known.
 
 **Cost.** Each replacement takes one of 1,000 numbers.

@@ -176,6 +176,13 @@ fn refuse_a_new_key_for_the_number_of_a_retired_satellite() {
     }
     cluster.write_file("own.key.pub", get_stdout(cluster.run_orbital("key show cluster/satellite-4/secret.key")));
     cluster.draft_and_sign("retire.json", &["set-satellite 5 added.key.pub", "retire-satellite 4"]);
+    for action in ["set-satellite 5 added.key.pub", "retire-satellite 4"] {
+        get_stdout(cluster.run_client(&format!("governance draft combined.json {action}")));
+    }
+    assert_refusal(
+        cluster.run_client("governance draft combined.json set-satellite 4 replacement.key.pub"),
+        "needs a new number",
+    );
     cluster.submit_pending_operation("retire.json");
     assert_refusal(
         cluster.run_client("governance draft reuse.json set-satellite 4 replacement.key.pub"),

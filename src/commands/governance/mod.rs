@@ -158,7 +158,7 @@ async fn draft_action(
     };
     preconditions::check_urgent_actions(&operation)?;
     preconditions::check_transition(&operation, before, &after)?;
-    preconditions::check_satellite_numbers(session, &before.registry, &after.registry)?;
+    preconditions::check_satellite_numbers(session, &operation, &before.registry, &after.registry)?;
     preconditions::check_remaining_principals(&operation, &head.state.registry, &pending_state.registry)?;
     // A further action of the same file can still open an epoch or set a plan.
     let share_result = preconditions::check_planner_shares(session, &before.registry, &after.registry).await;

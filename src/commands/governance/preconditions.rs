@@ -58,14 +58,22 @@ pub fn check_transition(operation: &GovernanceOperation, before: &RootState, aft
 
 /// Checks that no new satellite takes the number of a retired one. A command names its target only by that number, so the
 /// new one would run the commands that the retired one has run, or that its retirement has voided.
-pub fn check_satellite_numbers(session: &ClientSession, before: &Registry, after: &Registry) -> anyhow::Result<()> {
+pub fn check_satellite_numbers(
+    session: &ClientSession,
+    operation: &GovernanceOperation,
+    before: &Registry,
+    after: &Registry,
+) -> anyhow::Result<()> {
     let session = session.client.get_session();
     let verifier = session.get_verifier();
     let committees = Vec::from_iter((0..).map_while(|epoch| verifier.get_committee(epoch).ok()));
     for Satellite { id, keys } in &after.committee.members {
-        let last_keys = committees.iter().rev().find_map(|committee| committee.get_keys(*id));
+        let present_keys = before.committee.get_keys(*id);
+        let is_rotation =
+            present_keys.is_some() && !operation.actions.contains(&GovernanceAction::RetireSatellite { id: *id });
+        let last_keys = present_keys.or_else(|| committees.iter().rev().find_map(|committee| committee.get_keys(*id)));
         ensure!(
-            before.committee.get_keys(*id).is_some() || last_keys.is_none_or(|last_keys| last_keys == keys),
+            is_rotation || last_keys.is_none_or(|last_keys| last_keys == keys),
             "satellite {id} is retired, or its retirement is pending, and can return only with its last key; a replacement \
              needs a new number, or it would run the commands of the retired one"
         );

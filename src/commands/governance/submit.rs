@@ -100,7 +100,7 @@ async fn check_operation(
         Err(_) => (head.state.clone(), expected_state.clone()),
     };
     preconditions::check_transition(operation, &before, &after)?;
-    preconditions::check_satellite_numbers(session, &before.registry, &after.registry)?;
+    preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
     preconditions::check_open_epochs(&before, &after)?;
     preconditions::check_planner_shares(session, &before.registry, &after.registry).await?;
     preconditions::check_remaining_principals(operation, &head.state.registry, &pending_state.registry)?;
