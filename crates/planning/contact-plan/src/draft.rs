@@ -93,13 +93,23 @@ impl FleetPlan {
         (share - self.get_heartbeat_reserve()).saturating_sub(self.count_notices(planner).max(share / 8))
     }
 
-    /// Counts the unfinished passes that would change under `registry` only because it gives each planner a smaller share.
+    /// Counts the unfinished passes that would change under `registry` only because it gives each planner a smaller share,
+    /// at once or when notices take their part of it.
     pub fn count_evicted_passes(&self, registry: &Registry, now: MissionTime) -> usize {
         let mut kept = self.changes.clone();
         kept.set_registry(registry);
         let planners = BTreeSet::from_iter(kept.list_changes().map(|(_, signed)| signed.change.planner));
         let mut valid = self.changes.clone();
         valid.retain_changes(|change| planners.contains(&change.planner));
+        let smaller = Self { changes: kept.clone(), ..self.clone() };
+        for &planner in &planners {
+            let mut differences = smaller.list_differences().rev().filter(|change| change.planner == planner);
+            if let Some(evicted) = differences.nth(smaller.get_difference_capacity(planner)) {
+                kept.retain_changes(|change| {
+                    change.planner != planner || is_notice(change) || change.sequence > evicted.sequence
+                });
+            }
+        }
         let [before, after] =
             [valid, kept].map(|changes| self.base.0.apply_changes(&changes).select_unfinished_contacts(now));
         before.subtract_plan(&after).merge_plan(&after.subtract_plan(&before)).list_contact_pairs().count()

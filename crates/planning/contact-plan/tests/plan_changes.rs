@@ -478,5 +478,16 @@ fn detect_passes_that_a_smaller_share_would_evict() {
         let registry = Fixture::new(ContactPlan::default(), planner_count).keys.genesis.registry;
         fixture.get_plan().count_evicted_passes(&registry, MissionTime::ZERO)
     };
-    assert_eq!([2, 4].map(count_lost_passes), [0, 22]);
+    assert_eq!([2, 4].map(count_lost_passes), [0, 54]);
+}
+
+#[test]
+fn keep_room_for_notices_in_a_smaller_share() {
+    let registry = Fixture::new(ContactPlan::default(), 4).keys.genesis.registry;
+    let mut fixture = Fixture::new(ContactPlan::default(), 1);
+    for pass_count in 1..=125 {
+        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], MissionTime::ZERO).unwrap();
+        let evicted_count = fixture.get_plan().count_evicted_passes(&registry, MissionTime::ZERO);
+        assert_eq!(evicted_count > 0, pass_count > 96, "pass_count is {pass_count}");
+    }
 }
