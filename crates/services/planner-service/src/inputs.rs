@@ -27,6 +27,8 @@ pub(crate) struct InputFiles {
     horizon_ms: u64,
     /// The last content that was valid.
     accepted: Option<(FileVersions, Inputs)>,
+    /// The `governance_sequence` of the registry under which that content was valid.
+    validated_sequence: u64,
 }
 
 pub(crate) struct Inputs {
@@ -44,7 +46,7 @@ struct Orbits {
 
 impl InputFiles {
     pub fn new(config: PlannerConfig, utc: UtcScale, horizon_ms: u64) -> Self {
-        Self { config, utc, horizon_ms, accepted: None }
+        Self { config, utc, horizon_ms, accepted: None, validated_sequence: 0 }
     }
 
     pub fn get_inputs(&self) -> Option<&Inputs> {
@@ -57,7 +59,7 @@ impl InputFiles {
         Some(self.utc.to_timestamp(now)?.duration_since(epoch).as_hours().try_into().unwrap_or(0))
     }
 
-    /// Takes the files' content if it has changed. After an error, the previous content is still renewed.
+    /// Takes the files' content if it or the registry has changed. After an error, the previous content is still renewed.
     pub fn refresh_inputs(&mut self, now: MissionTime, registry: &Registry, plan: &ContactPlan) -> anyhow::Result<()> {
         let result = self.reread_files(now, registry, plan);
         if let Some((_, Inputs { opportunities, orbits: Some(orbits), .. })) = &mut self.accepted
@@ -75,10 +77,13 @@ impl InputFiles {
             |path| std::fs::metadata(path).ok().map(|file| (file.ino(), file.size(), file.ctime(), file.ctime_nsec()));
         let versions =
             Vec::from_iter([elements, stations, opportunities, names, budget].into_iter().flatten().map(read_version));
-        if self.accepted.as_ref().is_none_or(|(accepted_versions, _)| *accepted_versions != versions) {
+        if self.validated_sequence != registry.governance_sequence
+            || self.accepted.as_ref().is_none_or(|(accepted_versions, _)| *accepted_versions != versions)
+        {
             let inputs = self.read_inputs(now, registry, plan)?;
             tracing::info!(opportunity_count = inputs.opportunities.get_contacts().len() / 2, "read the input files");
             self.accepted = Some((versions, inputs));
+            self.validated_sequence = registry.governance_sequence;
         }
         Ok(())
     }
@@ -200,6 +205,10 @@ mod tests {
         std::fs::write(&elements, &tles).unwrap();
         files.refresh_inputs(MissionTime::ZERO, registry, &ContactPlan::default()).unwrap();
         let plan = files.get_inputs().unwrap().opportunities.clone();
+        let mut grown = Registry::clone(&TestFleet::create_stand_in(&FleetSpec::new(32, 6)).genesis.registry);
+        grown.governance_sequence += 1;
+        let error = files.refresh_inputs(MissionTime::ZERO, &grown, &plan).unwrap_err().to_string();
+        assert!(error.contains("lacks satellite 32"), "{error}");
 
         let lines = Vec::from_iter(tles.lines());
         let reordered = [&lines[30..], &lines[..30]].concat().join("\n");

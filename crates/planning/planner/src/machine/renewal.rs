@@ -5,6 +5,7 @@ use super::{BookingReason, DAY_MS, HOUR_MS};
 use crate::retiming::match_opportunities;
 use orbital_contact_plan::Pass;
 use orbital_protocol::MissionTime;
+use std::collections::HashSet;
 
 /// The plan is extended once the opportunities reach this far beyond it.
 const MIN_EXTENSION_MS: u64 = 12 * HOUR_MS;
@@ -15,7 +16,10 @@ impl Step<'_> {
     /// Shifts each booking to the times at which it is now offered, and cancels those that are no longer offered.
     pub fn retime_bookings(&mut self) {
         let (Some(first), Some(last)) = (self.opportunities.first(), self.opportunities.last()) else { return };
-        let covered = self.draft.list_overlapping_passes(first.start..last.end);
+        // Opportunities say nothing about a node that they never name, such as one that governance has just added.
+        let nodes: HashSet<_> = self.opportunities.iter().flat_map(|pass| [pass.satellite, pass.peer]).collect();
+        let overlapping = self.draft.list_overlapping_passes(first.start..last.end);
+        let covered = overlapping.filter(|pass| nodes.contains(&pass.satellite) && nodes.contains(&pass.peer));
         let (crosslinks, ground_passes): (Vec<Pass>, Vec<Pass>) =
             covered.filter(|pass| self.is_cancellable(pass)).partition(Pass::is_crosslink);
         self.retime_passes(&ground_passes);

@@ -205,3 +205,16 @@ fn renew_period_without_ground_passes_before_later_bookings() {
         .map(|plan| count_passes(plan, |pass| !pass.is_crosslink() && is_in_hours(pass, 0..24)));
     assert!(10 * pass_count >= 9 * budget_count, "{pass_count} of {budget_count}");
 }
+
+#[test]
+fn keep_passes_of_node_that_opportunities_do_not_name() {
+    for node in [NodeId(3), CENTER] {
+        let mut fleet = create_fleet(0);
+        fleet.opportunities =
+            fleet.opportunities.filter_contacts(|contact| ![contact.sender, contact.receiver].contains(&node));
+        fleet.run_until(convert_hours(1));
+        let changes =
+            Vec::from_iter(fleet.changes.iter().filter(|(_, change)| change.reason == BookingReason::Prediction));
+        assert!(changes.is_empty(), "node {node} has {} changes", changes.len());
+    }
+}
