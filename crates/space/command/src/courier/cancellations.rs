@@ -110,13 +110,16 @@ impl Courier {
         }
         let may_have_other_copy =
             self.bundles.list_copies(command).nth(1).is_some() && self.is_accepted(satellite, command);
+        let is_listed = |tag: Tag| target_inventory.is_some_and(|tags| tags.contains(&tag));
         !self.list_unconditional_cancellations(command).any(|(id, cancellation)| {
             let signed = get_command(&cancellation.bundle);
             // Of the copies that it cannot judge yet, a gate signs for only the first. Its courier keeps the others.
-            let is_further_copy = cancellation.copy_tag != cancellation.tag
-                && target_inventory.is_some_and(|tags| tags.contains(&cancellation.copy_tag))
-                && self.find_kind(satellite, id).is_some();
-            (may_have_other_copy || is_further_copy || self.find_copy_kind(id, signed).is_some())
+            let is_copy_listed = cancellation.copy_tag != cancellation.tag && is_listed(cancellation.copy_tag);
+            // A gate does not repeat an acceptance after a restart, so only its inventory shows that it still has the
+            // cancellation. Release 10e8ad4 lists every copy by the tag of the order.
+            let is_still_on_board = (is_copy_listed && self.has_outcome(satellite, id))
+                || (is_listed(cancellation.tag) && self.has_outcome_for_copy(id, signed));
+            (may_have_other_copy || is_still_on_board || self.find_copy_kind(id, signed).is_some())
                 && signed.may_cancel(target, self.config.verifier.get_context(), &self.root.registry)
         })
     }

@@ -57,11 +57,13 @@ impl Courier {
         if kind.is_terminal() {
             return signed.order.is_ended_by(kind).then_some(kind);
         }
-        if !signed.order.action.is_control() {
-            return Some(kind);
-        }
-        let mut copies =
-            store.list_command_reports(command).filter_map(|held| held.report.as_ref()?.get_link()?.get_copy());
-        copies.any(|copy| copy.command == *signed).then_some(kind)
+        (!signed.order.action.is_control() || self.has_outcome_for_copy(command, signed)).then_some(kind)
+    }
+
+    /// Returns whether the target has signed an outcome for the copy `signed` of `command` in any boot.
+    pub(super) fn has_outcome_for_copy(&self, command: CommandId, signed: &SignedCommand) -> bool {
+        let store = self.get_store(signed.order.satellite);
+        let reports = store.into_iter().flat_map(|store| store.list_command_reports(command));
+        reports.filter_map(|held| held.report.as_ref()?.get_link()?.get_copy()).any(|copy| copy.command == *signed)
     }
 }

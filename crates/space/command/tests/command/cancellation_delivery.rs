@@ -111,6 +111,37 @@ fn withhold_command_until_target_signs_that_it_has_the_cancellation() {
     }
 }
 
+/// Returns a gateway with a burn and its approver's cancellation, which the target has accepted before a restart. Also
+/// returns the burn's index, and the cancellation's inventory tags in this release and in 10e8ad4.
+fn create_gateway_after_restart_of_target() -> (Courier, u64, [Tag; 2]) {
+    let mut ledger = Ledger::new();
+    let burn = ledger.finalize_order(&create_burn(1));
+    let cancellation = log_cancellation(&mut ledger, &create_burn(1), BOTH_OPERATORS[1]);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &cancellation]);
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&cancellation]);
+    let unrelated = ledger.log_order(&create_routine(2), &[OWNER]);
+    report_acceptances(&ledger, &mut gateway, BootId::derive(&[1; 32]), &[&unrelated]);
+    let order = &cancellation.get_command().unwrap().order;
+    (gateway, burn.index, [Tag::from_signers(order, &[BOTH_OPERATORS[1]].into()), Tag::from_order(order)])
+}
+
+#[test]
+fn release_command_to_restarted_target_only_if_it_lists_the_cancellation() {
+    let (mut gateway, burn_index, [copy_tag, order_tag]) = create_gateway_after_restart_of_target();
+    for (tags, is_released) in [(Vec::new(), false), (vec![copy_tag], true), (vec![order_tag], true)] {
+        open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, tags);
+        assert_eq!(poll_indexes(&mut gateway, TARGET).contains(&burn_index), is_released);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the burn is withheld from the carrier")]
+fn release_command_to_carrier_after_restart_of_target() {
+    let (mut gateway, burn_index, [copy_tag, _]) = create_gateway_after_restart_of_target();
+    open_session(&mut gateway, CARRIER, SessionKind::TwoWayPass, vec![copy_tag]);
+    assert!(poll_indexes(&mut gateway, CARRIER).contains(&burn_index), "the burn is withheld from the carrier");
+}
+
 #[test]
 fn replace_receipt_with_root_proof_and_send_bundle_again_in_same_pass() {
     for order in [create_routine(1), create_burn(1).create_cancellation([0; 16])] {

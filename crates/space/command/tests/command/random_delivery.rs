@@ -1,9 +1,11 @@
-//! Seeds that draw small quotas, the end of the epoch and lost messages, with cancellations in flight.
+//! Seeds that draw small quotas, the end of the epoch, restarts and lost messages, with cancellations in flight.
 
 use crate::cancellation_delivery::{create_current_boot, create_filled_courier, set_epoch_status};
+use crate::courier::restore_courier;
 use crate::{ledger::*, satellite::*};
 use orbital_command::GateLimits;
 use orbital_command::courier::*;
+use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,11 +22,12 @@ struct Network {
     cancelled: BTreeSet<(NodeId, CommandId)>,
     /// The commands that the gateway has sent before it received their cancellations.
     released: BTreeSet<CommandId>,
+    saved_states: BTreeMap<NodeId, Vec<u8>>,
+    has_message_loss: bool,
 }
 
 impl Network {
-    fn new(seed: u64) -> Self {
-        let max_pending_count = 4 + seed as usize % 13;
+    fn new(seed: u64, max_pending_count: usize) -> Self {
         let satellite =
             TestSatellite::with_limits(GateLimits { max_pending_count, max_record_count: 2 * max_pending_count });
         let ledger = &satellite.ledger;
@@ -33,7 +36,17 @@ impl Network {
         let config = ChainConfig { boot: create_current_boot(), is_disk_current: true, disk_time: MissionTime(1) };
         couriers.get_mut(&TARGET).unwrap().start_chain(satellite.now, config, Arc::default());
         let signer = ledger.keys.create_signer(KeyOwner::Satellite(TARGET));
-        Self { satellite, couriers, signer, seed, draw_count: 0, cancelled: BTreeSet::new(), released: BTreeSet::new() }
+        Self {
+            satellite,
+            couriers,
+            signer,
+            seed,
+            draw_count: 0,
+            cancelled: BTreeSet::new(),
+            released: BTreeSet::new(),
+            saved_states: BTreeMap::new(),
+            has_message_loss: true,
+        }
     }
 
     fn draw_number(&mut self, bound: usize) -> usize {
@@ -52,7 +65,23 @@ impl Network {
         let _ = self.get_courier(GATEWAY).insert_bundle(now, Source::Local, bundle);
     }
 
-    /// Loses a quarter of the messages, as a pass that is cut does with those before a gap.
+    fn restart_node(&mut self, node: NodeId) {
+        let now = self.satellite.now;
+        if let Some(state) = self.get_courier(node).take_state() {
+            self.saved_states.insert(node, codec::encode(&state));
+        }
+        let state = self.saved_states.get(&node).map(|bytes| codec::decode(bytes).unwrap()).unwrap_or_default();
+        let mut courier = restore_courier(&self.satellite.ledger, now, node, ContactPlan::default(), state);
+        if node == TARGET {
+            self.satellite.restart_gate();
+            let chain_state = self.get_courier(TARGET).take_chain_state();
+            courier.start_chain(now, self.satellite.gate.create_chain_config(), chain_state);
+        }
+        self.couriers.insert(node, courier);
+        self.run_gate_until(now);
+    }
+
+    /// With `has_message_loss`, loses a quarter of the messages, as a pass that is cut does with those before a gap.
     fn run_pass(&mut self, first: NodeId, second: NodeId) {
         let now = self.satellite.now;
         for (node, peer) in [(first, second), (second, first)] {
@@ -67,7 +96,7 @@ impl Network {
             }
             let commands = orders.iter().map(CommandOrder::compute_id);
             self.released.extend(commands.filter(|command| !self.cancelled.contains(&(GATEWAY, *command))));
-            if self.draw_number(4) > 0 {
+            if !self.has_message_loss || self.draw_number(4) > 0 {
                 let cancelled = orders.iter().filter_map(CommandOrder::compute_cancelled_id);
                 self.cancelled.extend(cancelled.map(|command| (receiver, command)));
                 self.get_courier(receiver).handle_message(now, sender, message, true);
@@ -106,7 +135,7 @@ impl Network {
 fn start_no_command_that_was_cancelled_before_its_uplink_or_on_board() {
     let mut execution_count = 0;
     for seed in 0..150 {
-        let mut network = Network::new(seed);
+        let mut network = Network::new(seed, 4 + seed as usize % 13);
         let mut orders = Vec::<CommandOrder>::new();
         let closing_step = 20 + network.draw_number(60) as u128;
         for step in 0..70 {
@@ -144,4 +173,51 @@ fn start_no_command_that_was_cancelled_before_its_uplink_or_on_board() {
         execution_count += network.satellite.executed.len();
     }
     assert!(execution_count > 150, "execution_count {execution_count}");
+}
+
+#[test]
+fn end_every_command_and_cancellation_after_restarts_and_message_loss_stop() {
+    for seed in 0..100 {
+        let mut network = Network::new(seed, 256);
+        let mut burns = Vec::<CommandOrder>::new();
+        let mut open_commands = BTreeSet::new();
+        for step in 0..50 {
+            network.run_gate_until(network.satellite.now.add_ms(from_minutes(10).0));
+            match network.draw_number(8) {
+                0 => {
+                    let mut order = network.satellite.issue_order(create_burn(step));
+                    order.extensions.owner = Some(BOTH_OPERATORS[0]);
+                    let bundle = network.satellite.ledger.finalize_order(&order);
+                    network.submit_bundle(bundle);
+                    open_commands.insert(order.compute_id());
+                    burns.push(order);
+                }
+                1 | 2 if !burns.is_empty() => {
+                    let order = burns.remove(network.draw_number(burns.len())).create_cancellation([0; 16]);
+                    let signer = BOTH_OPERATORS[network.draw_number(2)];
+                    let bundle = network.satellite.ledger.log_order(&order, &[signer]);
+                    network.submit_bundle(bundle);
+                    open_commands.insert(order.compute_id());
+                }
+                3 | 4 => {
+                    let node = [GATEWAY, CARRIER, TARGET][network.draw_number(3)];
+                    network.restart_node(node);
+                }
+                5 => network.run_pass(GATEWAY, CARRIER),
+                6 => network.run_pass(CARRIER, TARGET),
+                _ => network.run_pass(GATEWAY, TARGET),
+            }
+        }
+        network.has_message_loss = false;
+        // These passes precede every `not_after`, so no expiry ends a stalled command.
+        for _ in 0..4 {
+            network.run_gate_until(network.satellite.now.add_ms(from_hours(1).0));
+            network.satellite.open_ground_pass();
+            network.run_pass(GATEWAY, TARGET);
+        }
+        for outcome in network.get_courier(GATEWAY).list_outcomes(TARGET).filter(|outcome| outcome.kind.is_terminal()) {
+            open_commands.remove(&outcome.command);
+        }
+        assert!(open_commands.is_empty(), "seed {seed}: no terminal outcome for {open_commands:?}");
+    }
 }
