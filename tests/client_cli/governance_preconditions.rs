@@ -81,6 +81,20 @@ fn apply_retirement_only_to_the_registry_of_its_draft() {
 }
 
 #[test]
+fn refuse_to_extend_draft_whose_key_was_revoked_meanwhile() {
+    let cluster = TestCluster::start_with_passes(1, ALL_NODES);
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    let registration = "set-principal 20 new.key.pub --name new --roles operator";
+    get_stdout(cluster.run_client(&format!("governance draft outdated.json {registration},approver")));
+    get_stdout(cluster.run_client("governance draft unaffected.json revoke-principal 2"));
+    cluster.draft_and_sign("revoke.json", &[registration, "revoke-principal 20"]);
+    get_stdout(cluster.run_client("governance submit revoke.json --wait"));
+
+    assert_refusal(cluster.run_client("governance draft outdated.json revoke-principal 4"), "a revocation overrides");
+    get_stdout(cluster.run_client("governance draft unaffected.json revoke-principal 4"));
+}
+
+#[test]
 fn register_operator_after_revocation_of_the_last_one() {
     let cluster = TestCluster::start_with_passes(1, ALL_NODES);
     get_stdout(cluster.run_orbital("key generate new.key"));

@@ -113,6 +113,7 @@ async fn draft_action(
 ) -> anyhow::Result<()> {
     let context = session.client.get_session().get_context();
     let head = session.client.get_session().get_head();
+    let pending_state = session.client.get_pending_state(None).await;
     let mut earlier_actions = Vec::new();
     let mut keeps_commands = consent.keep_commands;
     let mut sequence = head.state.registry.governance_sequence;
@@ -122,7 +123,14 @@ async fn draft_action(
         let OperationFile { governance, open_commands, .. } = read_operation(path, context)?;
         keeps_commands = consent.keeps_commands(&open_commands);
         ensure!(governance.signatures.is_empty(), "{} is already signed; draft into a new file", path.display());
-        if !governance.operation.is_queued() {
+        if governance.operation.is_queued() {
+            check_earlier_actions(context, &governance.operation, &head.state, &pending_state).with_context(|| {
+                format!(
+                    "the earlier actions no longer apply; {} is unchanged, so draft into a new file",
+                    path.display()
+                )
+            })?;
+        } else {
             is_queued = false;
             sequence = governance.operation.sequence;
         }
@@ -134,7 +142,6 @@ async fn draft_action(
         true => GovernanceOperation::create_queued(sequence, drafted_unix_ms, actions),
         false => GovernanceOperation { sequence, actions },
     };
-    let pending_state = session.client.get_pending_state(None).await;
     if !is_queued {
         preconditions::check_exclusive_sequence(sequence, &head.state.registry, &pending_state.registry)?;
     }
@@ -190,6 +197,18 @@ async fn draft_action(
         &file.governance,
         format!("{}: action_count {action_count}; needs {threshold} signatures", path.display()),
     )
+}
+
+/// Checks `operation` under its own [`DraftOrder`]. Appending an action renews that order, which would let the earlier
+/// actions undo the revocations and operations since their draft.
+fn check_earlier_actions(
+    context: &CryptoContext,
+    operation: &GovernanceOperation,
+    current: &RootState,
+    pending: &RootState,
+) -> anyhow::Result<()> {
+    let applies_after_pending = operation.compute_next_state(&*context.scheme, pending).is_ok();
+    predict_state(context, operation, if applies_after_pending { pending } else { current }).map(drop)
 }
 
 /// Returns the state after `operation`. Fails unless every action would take effect.
