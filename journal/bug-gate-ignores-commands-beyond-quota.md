@@ -11,6 +11,6 @@ each command that its target lists in two passes without an outcome, also for ea
 **Rejected.** A signed refusal: without a record the gate could not keep it, and earlier images cannot relay a new kind of outcome. Pruning a full share early: it needs a new field in the
 gate's record, which a fallback image would not honor. A refusal at the issue: no client knows the gate's records, and a gateway's word is unproven, so one gateway could block an urgent burn.
 
-**Cost.** The gate's record, which is written for each decision, can grow to eight times as many entries. A link report with stalled commands has a suffix that earlier clients cannot decode.
+**Cost.** The gate's record, which is written for each decision, can grow to eight times as many entries.
 
 **Tests.** `quotas::` in `orbital-command`, and `explanations::name_limit_that_keeps_a_command_from_the_gate`.

@@ -1,6 +1,10 @@
 //! What `orbital command status` says while the ground lacks the satellite's last word.
 
 use super::{ALL_NODES, TestCluster, get_stdout};
+use orbital_config::{ClientProfile, ConfigFile};
+use orbital_net::{Endpoint, RemotePeer, Service};
+use orbital_protocol::LinkReport;
+use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
 use serde_json::Value;
 
 #[track_caller]
@@ -105,4 +109,25 @@ fn name_limit_that_keeps_a_command_from_the_gate() {
         .wait_for_status(excess["id"].as_str().unwrap(), |status| status["explanation"]["awaited"] == "capacity");
     assert_explanation(&status, "capacity", "too many waiting or recent commands");
     assert!(status["forecast"].is_null(), "{status:#}");
+    assert_eq!(fetch_link_report_as_earlier_client(&cluster).stalled_commands, []);
+}
+
+/// Sends the request of release 59c83e23, which cannot decode a report with `stalled_commands`.
+#[tokio::main(flavor = "current_thread")]
+async fn fetch_link_report_as_earlier_client(cluster: &TestCluster) -> LinkReport {
+    let profile_path = cluster.directory.path().join("cluster/clients/operator-1/profile.toml");
+    let profile = ClientProfile::read_file(&profile_path).unwrap();
+    let client = orbital_client::Client::from_profile(&profile).unwrap();
+    let session = client.get_session();
+    let keys = orbital_config::read_secret_keys(&profile.key).unwrap();
+    let gateway = profile.gateways[0];
+    let key = session.get_head().state.registry.centers[&gateway.center].gateway.ed25519;
+    let endpoint = Endpoint::new(&keys, session.get_context().genesis_hash);
+    let peer = RemotePeer { address: gateway.address, key };
+    let mut connection = endpoint.connect_peer(&peer, Service::GatewayClient).await.unwrap();
+    connection.writer.write_message(&GatewayRequest::GetLinkReport).await.unwrap();
+    match connection.reader.read_message().await.unwrap() {
+        GatewayResponse::LinkReport(report) => report,
+        response => panic!("expected LinkReport, got {response:?}"),
+    }
 }

@@ -43,10 +43,12 @@ pub enum GatewayRequest {
     GetRecoveryReport,
     /// Answered by [`GatewayResponse::Dictionary`], if the registry names the blob as a dictionary.
     GetDictionary(BlobId),
-    /// Answered by [`GatewayResponse::LinkReport`].
+    /// Answered by [`GatewayResponse::LinkReport`] without `stalled_commands`, which clients of 59c83e23 cannot decode.
     GetLinkReport,
     /// Like [`Self::UploadBlob`]. From a client with the relay role, the blob counts against the share of `uploader`.
     RelayBlob { uploader: crate::PrincipalId, bytes: Vec<u8> },
+    /// Answered by [`GatewayResponse::LinkReport`].
+    GetLinkReportWithStalls,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -266,7 +266,12 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                 Some(bytes) => GatewayResponse::Dictionary(bytes),
                 None => GatewayResponse::Refused("this gateway does not have the dictionary".into()),
             },
-            GatewayRequest::GetLinkReport => GatewayResponse::LinkReport(self.node.get_link_report(now)),
+            GatewayRequest::GetLinkReport => {
+                let mut report = self.node.get_link_report(now);
+                report.stalled_commands.clear();
+                GatewayResponse::LinkReport(report)
+            }
+            GatewayRequest::GetLinkReportWithStalls => GatewayResponse::LinkReport(self.node.get_link_report(now)),
             GatewayRequest::UploadBlob(bytes) => self.store_blob(now, principal, &bytes),
             GatewayRequest::RelayBlob { uploader, bytes } => {
                 let registry = self.node.get_snapshot().state.registry.clone();
