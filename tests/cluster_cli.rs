@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-const INIT: &str = "cluster init --satellite-count 4 --center-count 1 --plan-days 2";
+const INIT: &str = "cluster init --satellite-count 4 --center-count 1 --plan-days 2 --finality witness";
 
 /// A working directory, whose cluster is stopped also if the test fails.
 struct Workspace(tempfile::TempDir);
@@ -133,7 +133,11 @@ fn write_equal_reports_for_generated_scenario() {
         "scenario generate --satellite-count 4 --center-count 2 --days 4 --command-count 5 --output-directory input";
     workspace.run_orbital(generate).unwrap();
     let [first, second] = ["first.json", "second.json"].map(|name| {
-        workspace.run_orbital(&format!("scenario run input/scenario.toml --mode simulation --report {name}")).unwrap();
+        workspace
+            .run_orbital(&format!(
+                "scenario run input/scenario.toml --mode simulation --set finality=witness --report {name}"
+            ))
+            .unwrap();
         fs::read_to_string(workspace.0.path().join(name)).unwrap()
     });
     assert_eq!(first, second);

@@ -181,7 +181,7 @@ fn remove_processes_and_data_on_interrupt() {
     let temporary_directory = directory.path().join("temporary");
     fs::create_dir(&temporary_directory).unwrap();
     fs::write(directory.path().join("workload.toml"), format_workload(600, 100, "")).unwrap();
-    let mut child = create_command(directory.path(), "workload run workload.toml")
+    let mut child = create_command(directory.path(), "workload run workload.toml --finality witness")
         .env("TMPDIR", &temporary_directory)
         .spawn()
         .unwrap();

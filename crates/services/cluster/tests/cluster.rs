@@ -14,7 +14,9 @@ const SATELLITE: ProcessId = ProcessId::Satellite(NodeId(1));
 const VALIDATOR: ProcessId = ProcessId::Validator { center: NodeId(1002), number: ValidatorId(3) };
 
 fn create_options(has_wan: bool) -> ClusterOptions {
-    ClusterOptions::new(4, 2, ContactPlan::default(), has_wan)
+    let mut options = ClusterOptions::new(4, 2, ContactPlan::default(), has_wan);
+    options.spec = options.spec.with_witness_votes();
+    options
 }
 
 fn create_temporary_cluster(options: &ClusterOptions) -> (TemporaryDirectory, Cluster) {

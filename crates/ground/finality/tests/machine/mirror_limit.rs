@@ -113,6 +113,7 @@ fn delay_a_command_by_one_hour_at_most_whatever_the_mirror_claims() {
     // The command was logged 20 s before its anchor was due.
     let expected = (3_600 - 20, false);
     assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s), expected);
+    assert_eq!(measure_command_delay(1_000_000, |delay_s| 200_000 * delay_s.min(100) + delay_s), expected);
     assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s % 2 * 10_000_000), expected);
 }
 
