@@ -13,6 +13,8 @@ leaf hash. The catalog keeps them apart from the entries by index. A lookup of o
 **Rejected.** Merging those indexes into `ListControlEntries`: a page of them, with other entries on the winning branch, looks like the end of the
 log to a client that expects control entries.
 
-**Cost.** One new request. At a center that has ever forked, the lookup of an unknown command also asks every center for its branches.
+**Wrong guess.** The first fix read only the branches of the caller's center. A second tester followed the recovery steps, which switch to another center, and got "not logged" again.
 
-**Test.** `report_the_commands_of_a_losing_branch_as_orphaned` on real processes.
+**Cost.** One new request. Once any center has forked, the lookup of an unknown command also asks every center for its branches.
+
+**Test.** `report_the_commands_of_a_losing_branch_as_orphaned` and `find_a_command_of_a_losing_branch_through_another_center` on real processes.

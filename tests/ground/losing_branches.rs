@@ -61,3 +61,14 @@ async fn report_the_commands_of_a_losing_branch_as_orphaned() {
         assert_eq!([&report, listed].map(|report| report.stage == CommandStage::Orphaned), [is_orphaned; 2]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn find_a_command_of_a_losing_branch_through_another_center() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let gateway = TestGateway::start(&center);
+    let [_, id, _] = roll_back_commands(&mut center, &gateway).await;
+    let client = center.create_client(FleetSpec::AUDITOR, NUMBERS);
+    client.get_session().accept_head(center.head.clone()).unwrap();
+    let report = client.get_command_report(NodeId(CENTER.0 + 1), id).await.unwrap();
+    assert_eq!(report.stage, CommandStage::Orphaned);
+}

@@ -164,10 +164,12 @@ struct Lookup<'a> {
     centers: Vec<NodeId>,
     /// Those of `centers` that have listed an entry that nobody has proven.
     partial_centers: Vec<NodeId>,
+    /// The centers with a forked log whose branches could not be read.
+    partial_branch_centers: Vec<NodeId>,
     catalog: CommandCatalog,
     home_error: Option<ClientError>,
-    /// `None` while every order has been found on an active branch.
-    has_read_branches: Option<bool>,
+    /// False while every order has been found on an active branch.
+    has_read_branches: bool,
 }
 
 impl<'a> Lookup<'a> {
@@ -178,9 +180,10 @@ impl<'a> Lookup<'a> {
             home,
             centers: client.list_centers(),
             partial_centers: Vec::new(),
+            partial_branch_centers: Vec::new(),
             catalog: Default::default(),
             home_error: None,
-            has_read_branches: None,
+            has_read_branches: false,
         })
     }
 
@@ -199,7 +202,7 @@ impl<'a> Lookup<'a> {
         centers.retain(|center| {
             !self.centers.contains(center)
                 || self.partial_centers.contains(center)
-                || (*center == self.home && self.has_read_branches == Some(false))
+                || self.partial_branch_centers.contains(center)
                 || mirrored_logs.iter().any(|log| log.center == *center)
         });
         centers
@@ -262,27 +265,31 @@ impl<'a> Lookup<'a> {
                 Err(error) => tracing::debug!(%center, %error, "cannot look up a command"),
             }
         }
-        if self.has_read_branches.is_none() && ids.iter().any(|id| self.catalog.find_order(*id).is_none()) {
-            self.has_read_branches = Some(self.add_branch_orders().await.is_ok());
+        if !self.has_read_branches && ids.iter().any(|id| self.catalog.find_order(*id).is_none()) {
+            self.add_branch_orders().await;
         }
         Ok(())
     }
 
-    /// Adds the orders that have lost a fork at the home center, or may still lose it.
-    async fn add_branch_orders(&mut self) -> Result<(), ClientError> {
+    /// Adds the orders that have lost a fork at any center, or may still lose it.
+    async fn add_branch_orders(&mut self) {
+        self.has_read_branches = true;
         let client = self.client;
         let head = client.get_session().get_head();
-        let logs = head
-            .state
-            .chain
-            .logs
-            .keys()
-            .filter(|log| log.center == self.home && client.get_session().has_forked(**log));
-        for log in Vec::from_iter(logs.copied()) {
-            let orders =
-                Box::pin(async { client.collect_branch_orders(&client.collect_certified_trees(log).await?).await });
-            orders.await?.into_iter().for_each(|order| self.catalog.add_branch_order(order));
+        let mut logs = Vec::from_iter(head.state.chain.logs.keys().copied());
+        logs.retain(|log| client.get_session().has_forked(*log));
+        let read_orders = |log| async move {
+            let orders = async { client.collect_branch_orders(&client.collect_certified_trees(log).await?).await };
+            (log, orders.await)
+        };
+        for (log, result) in join_all(logs.into_iter().map(read_orders)).await {
+            match result {
+                Ok(orders) => orders.into_iter().for_each(|order| self.catalog.add_branch_order(order)),
+                Err(error) => {
+                    tracing::debug!(%log, %error, "cannot read the orders of a branch");
+                    self.partial_branch_centers.push(log.center);
+                }
+            }
         }
-        Ok(())
     }
 }
