@@ -1,5 +1,8 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
+mod deferral;
+
+use crate::command_index::Fingerprint;
 use crate::{CommandIndex, Prover, SpillSet, SpillStorage, outcome_keys::OutcomeKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
@@ -15,8 +18,8 @@ const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
 /// The clock may be ahead, so this many commands without a terminal outcome are kept after their delivery has ended.
 const MAX_EXPIRED_COUNT: usize = 65_536;
 
-/// A validator tracks this many commands of one submitting principal, and as many of its cancellations. Later ones are
-/// deferred until earlier ones end.
+/// A validator tracks this many commands of one submitting principal, and as many of its cancellations. Its later commands
+/// and its earlier cancellations are deferred until tracked ones end.
 pub const MAX_OPEN_COMMANDS_PER_AUTHOR: usize = 32_768;
 
 /// Cancellations have a share of their own, so that no number of commands defers one.
@@ -24,6 +27,8 @@ pub const MAX_OPEN_COMMANDS_PER_AUTHOR: usize = 32_768;
 struct ShareId {
     author: PrincipalId,
     is_cancellation: bool,
+    /// The share of the cancellations that [`CommandTracker::attach_cancellations`] has resumed. It has no limit.
+    is_attached: bool,
 }
 
 /// One submitting principal's part of the tracker.
@@ -60,6 +65,7 @@ impl AuthorShare {
 /// A command entry that may still need delivery.
 struct OpenCommand {
     id: CommandId,
+    cancelled_id: Option<CommandId>,
     share_id: ShareId,
     satellite: NodeId,
     delivery_end: MissionTime,
@@ -81,6 +87,12 @@ pub(crate) struct CommandTracker {
     shares: BTreeMap<ShareId, AuthorShare>,
     /// The share and index of each command that has exceeded its share.
     deferred: SpillSet<(ShareId, u64)>,
+    /// The cancelled command and the index of each cancellation in `deferred`.
+    deferred_cancellations: SpillSet<(Fingerprint, u64)>,
+    /// The open commands whose deferred cancellations from the given index on are not examined yet. They are not released.
+    unchecked_commands: BTreeMap<CommandId, u64>,
+    /// The index of the attached cancellation of a command.
+    attached_indexes: BTreeMap<CommandId, u64>,
     /// The first command that waits for a receipt, or that was resumed after the last release.
     first_awaiting_index: Option<u64>,
     /// The latest `delivery_end` of an expired command.
@@ -114,16 +126,16 @@ impl CommandTracker {
         let entry = &leaf.entry;
         match entry {
             Entry::Command(command) if !command.signatures.is_empty() => {
-                let share_id = ShareId { author: leaf.client, is_cancellation: is_cancellation(command) };
+                let share_id =
+                    ShareId { author: leaf.client, is_cancellation: is_cancellation(command), is_attached: false };
                 let share = self.shares.entry(share_id).or_default();
                 if share.has_capacity() && share.first_deferred_index.is_none() {
                     self.open_command(verifier.get_context(), registry, now, index, share_id, command);
+                } else if share_id.is_cancellation && command.authorize(verifier.get_context(), registry).is_ok() {
+                    self.reserve_capacity(share_id);
+                    self.open_command(verifier.get_context(), registry, now, index, share_id, command);
                 } else {
-                    if share.first_deferred_index.is_none() {
-                        tracing::warn!(author = leaf.client.0, index, "deferring commands: too many are open");
-                        share.first_deferred_index = Some(index);
-                    }
-                    self.deferred.insert_item((share_id, index));
+                    self.defer_command(share_id, index, command.order.compute_cancelled_id());
                 }
             }
             _ if let Some(&Outcome { command: id, satellite, kind, .. }) = entry.get_outcome() => {
@@ -156,9 +168,10 @@ impl CommandTracker {
             while let Some(share) = self.shares.get_mut(&share_id).filter(|share| share.has_capacity())
                 && let Some(first_index) = share.first_deferred_index
             {
-                let item = self
-                    .deferred
-                    .read_first_from((share_id, first_index))
+                let is_open = |(found, index): &(ShareId, u64)| *found == share_id && self.open.contains_key(index);
+                let item = (self.deferred.read_items_from((share_id, first_index)))
+                    .find(|item| !item.as_ref().is_ok_and(is_open))
+                    .transpose()
                     .map_err(|error| SourceError(error.to_string()))?;
                 let Some((_, index)) = item.filter(|(found, _)| *found == share_id) else {
                     share.first_deferred_index = None;
@@ -175,7 +188,7 @@ impl CommandTracker {
                 self.shares.entry(share_id).or_default().first_deferred_index = Some(index + 1);
             }
         }
-        Ok(())
+        self.attach_cancellations(view, command_index, context, registry, now)
     }
 
     fn open_command(
@@ -188,8 +201,9 @@ impl CommandTracker {
         command: &SignedCommand,
     ) {
         let share = self.shares.entry(share_id).or_default();
-        if share.deliverable_indexes.len() + share.undeliverable_indexes.len() >= MAX_OPEN_COMMANDS_PER_AUTHOR {
-            let evicted_index = *share.undeliverable_indexes.first().expect("the caller has checked has_capacity");
+        if share.deliverable_indexes.len() + share.undeliverable_indexes.len() >= MAX_OPEN_COMMANDS_PER_AUTHOR
+            && let Some(&evicted_index) = share.undeliverable_indexes.first()
+        {
             self.remove_command(evicted_index);
         }
         let CommandOrder { satellite, not_after, .. } = command.order;
@@ -206,9 +220,23 @@ impl CommandTracker {
         self.shares.entry(share_id).or_default().set_class(index, class);
         self.indexes_by_id.insert((id, index));
         let is_cancellable = command.order.is_ended_by(OutcomeKind::Cancelled);
+        let cancelled_id = command.order.compute_cancelled_id();
+        if class.is_some() {
+            self.schedule_cancellation_check(id, 0);
+        }
         self.open.insert(
             index,
-            OpenCommand { id, share_id, satellite, delivery_end, class, is_expired, is_cancellable, released: None },
+            OpenCommand {
+                id,
+                cancelled_id,
+                share_id,
+                satellite,
+                delivery_end,
+                class,
+                is_expired,
+                is_cancellable,
+                released: None,
+            },
         );
     }
 
@@ -220,6 +248,9 @@ impl CommandTracker {
         let command = self.open.remove(&index).expect("index names an open command");
         self.shares.entry(command.share_id).or_default().remove_index(index);
         self.indexes_by_id.remove(&(command.id, index));
+        if let Some(target) = command.cancelled_id.filter(|target| self.attached_indexes.get(target) == Some(&index)) {
+            self.attached_indexes.remove(&target);
+        }
         self.hazardous_indexes.remove(&index);
     }
 
@@ -230,6 +261,9 @@ impl CommandTracker {
         context: &CryptoContext,
         registry: &Registry,
     ) -> Result<(), MerkleError> {
+        for id in Vec::from_iter(self.open.values().map(|open| open.id)) {
+            self.schedule_cancellation_check(id, 0);
+        }
         for (index, open) in self.open.iter_mut().filter(|(_, open)| !open.is_expired) {
             if let Entry::Command(command) = view.read_leaf(*index)?.entry {
                 let class = command.authorize(context, registry).ok();
@@ -284,7 +318,8 @@ impl CommandTracker {
     ) -> Result<Vec<CommandBundle>, MerkleError> {
         let mut releases = Vec::new();
         for (index, command) in self.open.range_mut(first_index..).filter(|(_, command)| now <= command.delivery_end) {
-            let status = source.select_status(*index, command);
+            let status =
+                source.select_status(*index, command).filter(|_| !self.unchecked_commands.contains_key(&command.id));
             if let Some(status) = status.filter(|status| Some(*status) != command.released) {
                 releases.push((source.read_bundle(*index, status)?, status, command));
             }
@@ -305,7 +340,8 @@ impl CommandTracker {
         let read_bundle = |(index, command): (&u64, &OpenCommand)| {
             Some(source.read_bundle(*index, source.select_status(*index, command)?))
         };
-        self.open.iter().filter_map(read_bundle).collect()
+        let checked = self.open.iter().filter(|(_, command)| !self.unchecked_commands.contains_key(&command.id));
+        checked.filter_map(read_bundle).collect()
     }
 }
 

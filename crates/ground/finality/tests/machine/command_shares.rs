@@ -31,11 +31,15 @@ fn commit_leaves(branch: &mut Branch, leaves: impl IntoIterator<Item = Leaf>) ->
     let receipt = branch.fleet.sign_receipt(Checkpoint::read(log, LOG, log.get_size()).unwrap(), ALL);
     machine.handle_commit(log, branch.now, log.get_size(), branch.now, &leaves).unwrap();
     machine.handle_receipt(log, branch.now, receipt).unwrap();
+    list_command_indexes(machine.poll_effects().gateway_messages)
+}
+
+fn list_command_indexes(messages: Vec<ToGateway>) -> Vec<u64> {
     let get_index = |message| match message {
         ToGateway::Command(bundle) => Some(bundle.index),
         _ => None,
     };
-    machine.poll_effects().gateway_messages.into_iter().filter_map(get_index).collect()
+    messages.into_iter().filter_map(get_index).collect()
 }
 
 #[test]
@@ -69,4 +73,29 @@ fn release_cancellation_despite_full_share_of_commands() {
     let entry = create_cancellation(&fleet, HOUSEKEEPING_APID);
     let leaf = Leaf { client: FLOODER, ..TestFleet::create_leaf(MissionTime::ZERO, entry) };
     assert_eq!(commit_leaves(&mut branch, [leaf]), [SHARE_SIZE + 10]);
+}
+
+fn create_cancellation_leaf(fleet: &TestFleet, nonce: u64) -> Leaf {
+    let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, nonce.into()).create_cancellation([1; 16]);
+    let entry = Entry::Command(Box::new(fleet.sign_command(order, &[FLOODER])));
+    Leaf { client: FLOODER, ..TestFleet::create_leaf(MissionTime::ZERO, entry) }
+}
+
+#[test]
+fn release_each_cancellation_before_its_command_despite_full_share_of_cancellations() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &[1]);
+    let create_command_leaf = |nonce| create_order_leaf(&fleet, OTHER_OPERATOR, OTHER_OPERATOR, nonce);
+    commit_leaves(&mut branch, [create_command_leaf(1)]);
+    // The index of each cancellation is the nonce of its command.
+    commit_leaves(&mut branch, (1..=SHARE_SIZE).map(|nonce| create_cancellation_leaf(&fleet, nonce)));
+    // The cancellation that this one displaces has an open command, so it is attached and released again.
+    assert_eq!(commit_leaves(&mut branch, [create_cancellation_leaf(&fleet, SHARE_SIZE + 1)]), [1, SHARE_SIZE + 1]);
+    for nonce in SHARE_SIZE + 2..=SHARE_SIZE + 3 {
+        assert_eq!(commit_leaves(&mut branch, [create_cancellation_leaf(&fleet, nonce)]), [nonce]);
+    }
+    assert_eq!(commit_leaves(&mut branch, [create_command_leaf(2)]), [2, SHARE_SIZE + 4]);
+
+    let repeated_indexes = list_command_indexes(branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap());
+    assert!(repeated_indexes.into_iter().eq([1, 2].into_iter().chain(4..=SHARE_SIZE + 3).chain([0, SHARE_SIZE + 4])));
 }
