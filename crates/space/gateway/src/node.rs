@@ -194,7 +194,6 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {
-        self.relay.schedule_courier_write();
         self.relay.get_courier_mut().upload_blob(now, uploader, bytes)
     }
 

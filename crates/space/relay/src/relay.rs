@@ -279,17 +279,18 @@ impl Relay {
     }
 
     /// Makes the next [`Self::take_courier_writes`] return every change.
-    pub fn schedule_courier_write(&mut self) {
+    fn schedule_courier_write(&mut self) {
         self.last_courier_write = None;
     }
 
     pub fn take_courier_writes(&mut self, now: MissionTime) -> Vec<Write> {
         let is_recent = |time: MissionTime| (time..time.add_ms(COURIER_WRITE_INTERVAL_MS)).contains(&now);
-        if self.last_courier_write.is_some_and(is_recent) && !self.protocols.courier.has_unsaved_cancellation() {
+        let courier = &mut self.protocols.courier;
+        let is_urgent = courier.has_unsaved_cancellation() || courier.has_unsaved_upload();
+        if self.last_courier_write.is_some_and(is_recent) && !is_urgent {
             return Vec::new();
         }
         self.last_courier_write = Some(now);
-        let courier = &mut self.protocols.courier;
         let blobs = courier.take_blob_changes().into_iter();
         let blobs = blobs.map(|(name, blob)| Write { name: RecordName::Blob(name), value: blob.map(RecordValue::new) });
         let plan_changes = self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state));

@@ -181,3 +181,20 @@ fn report_lost_image_and_load_it_after_second_upload() {
     gateway.upload_blob(now, FleetSpec::FIRST_OPERATOR, &image).unwrap();
     fleet.wait_for_outcome(TARGET, load, Executed);
 }
+
+#[test]
+fn load_image_although_the_only_gateway_that_acknowledged_it_loses_its_disk() {
+    let mut fleet = VirtualFleet::start();
+    let image = vec![9; 30_000];
+    fleet.stop_node(CENTERS[1]);
+    let order = upload_image(&mut fleet, &image);
+    fleet.start_node(CENTERS[1]);
+    for gateway in CENTERS {
+        fleet.run_for(60_000);
+        fleet.disks.insert(gateway, Disk::new());
+        CENTERS.into_iter().for_each(|gateway| fleet.start_node(gateway));
+    }
+    let load = fleet.submit_order(&order);
+    fleet.wait_for_outcome(TARGET, load, Executed);
+    assert!(fleet.flight.executions[0].image == Some(image));
+}

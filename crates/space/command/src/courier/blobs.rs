@@ -3,12 +3,12 @@
 use super::{Limits, RETENTION_MS, Share, ShareUsage};
 use crate::{Blob, Chunk, ChunkError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{BlobId, Hash, MissionTime, PrincipalId, codec};
+use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, MissionTime, PrincipalId, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// A small upload is charged as much as keeps their number below this.
-const MAX_UPLOAD_COUNT: usize = 1024;
+pub const MAX_UPLOAD_COUNT: usize = 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Upload {
@@ -22,7 +22,7 @@ pub struct BlobStore {
     blobs: BTreeMap<BlobId, Blob>,
     /// The registry's blobs, then the images of held commands, most important first, as far as they fit in `max_bytes`.
     needed: Vec<BlobId>,
-    /// Blobs that a client has uploaded ahead of their command.
+    /// Blobs that a client has uploaded ahead of their command, to this gateway or to another.
     uploads: BTreeMap<BlobId, Upload>,
     changed: BTreeSet<BlobId>,
 }
@@ -54,7 +54,30 @@ impl BlobStore {
 
     /// Lists the incomplete blobs that this node needs, each with its number of missing chunks.
     pub fn list_requests(&self) -> Vec<(BlobId, u32)> {
-        let requests = self.needed.iter().filter_map(|id| Some((*id, self.blobs.get(id)?.get_missing_count())));
+        self.list_incomplete_blobs(self.needed.iter())
+    }
+
+    /// Lists the incomplete copies of other gateways' uploads, as far as [`Self::list_requests`] omits them.
+    pub fn list_copy_requests(&self) -> Vec<(BlobId, u32)> {
+        self.list_incomplete_blobs(self.uploads.keys().filter(|id| !self.needed.contains(id)))
+    }
+
+    /// Lists the complete uploads of which other gateways should have a copy.
+    pub fn list_offers(&self, now: MissionTime) -> impl Iterator<Item = BlobId> {
+        let recent = self.uploads.iter().filter(move |(_, upload)| now.0.abs_diff(upload.time.0) <= RETENTION_MS);
+        recent.map(|(id, _)| *id).filter(|id| self.is_complete_upload(*id))
+    }
+
+    pub fn has_unsaved_upload(&self) -> bool {
+        self.changed.iter().any(|id| self.is_complete_upload(*id))
+    }
+
+    fn is_complete_upload(&self, id: BlobId) -> bool {
+        self.uploads.contains_key(&id) && self.get_blob(id).is_some_and(Blob::is_complete)
+    }
+
+    fn list_incomplete_blobs<'a>(&self, ids: impl Iterator<Item = &'a BlobId>) -> Vec<(BlobId, u32)> {
+        let requests = ids.filter_map(|id| Some((*id, self.blobs.get(id)?.get_missing_count())));
         requests.filter(|(_, missing_count)| *missing_count > 0).collect()
     }
 
@@ -90,10 +113,30 @@ impl BlobStore {
     }
 
     /// Returns `false` if the uploads that no command names have exhausted the store or the share of `uploader`.
-    /// Old uploads are deleted only to make space, because a clock that is ahead must not lose an image.
     pub fn insert_upload(&mut self, now: MissionTime, uploader: PrincipalId, blob: Blob) -> bool {
         let id = blob.get_id();
-        let share = Share::Uploader(uploader);
+        if !self.reserve_upload(now, id, Share::Uploader(uploader)) {
+            return false;
+        }
+        self.blobs.insert(id, blob);
+        self.changed.insert(id);
+        true
+    }
+
+    /// Begins a copy of another gateway's upload, and returns whether that is new. No signature names its uploader, so all
+    /// copies are in one share, and a faulty gateway cannot exhaust that of a client.
+    pub fn insert_offer(&mut self, now: MissionTime, id: BlobId) -> bool {
+        let is_new = (1..=MAX_BLOB_BYTES).contains(&id.size)
+            && !(self.uploads.contains_key(&id) && self.blobs.contains_key(&id))
+            && self.reserve_upload(now, id, Share::Superseded);
+        if is_new {
+            self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
+        }
+        is_new
+    }
+
+    /// Old uploads are deleted only to make space, because a clock that is ahead must not lose an image.
+    fn reserve_upload(&mut self, now: MissionTime, id: BlobId, share: Share) -> bool {
         if !self.has_upload_capacity(id, share) {
             self.uploads.retain(|_, upload| now.0.abs_diff(upload.time.0) <= RETENTION_MS);
             self.delete_obsolete_blobs();
@@ -102,8 +145,6 @@ impl BlobStore {
             return false;
         }
         self.uploads.insert(id, Upload { time: now, share });
-        self.blobs.insert(id, blob);
-        self.changed.insert(id);
         true
     }
 

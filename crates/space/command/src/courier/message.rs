@@ -79,7 +79,8 @@ pub enum CourierMessage {
         tags: Vec<Tag>,
         is_starting: bool,
     },
-    /// Replaces the list of blobs that the sender needs, each with the number of chunks that it lacks.
+    /// Replaces the list of blobs that the sender needs, each with the number of chunks that it lacks. On the WAN, a
+    /// number of 0 offers an upload; earlier releases ignore it.
     BlobRequests(Vec<(BlobId, u32)>),
     /// The recipient's own outcomes that its inventory lacked.
     ReturnedOutcomes(Vec<ForwardedReport>),

@@ -277,6 +277,11 @@ impl Courier {
         Ok(id)
     }
 
+    /// Returns whether [`Self::take_blob_changes`] has a complete upload, or a complete copy of another gateway's.
+    pub fn has_unsaved_upload(&self) -> bool {
+        self.blobs.has_unsaved_upload()
+    }
+
     /// Returns the bytes of a complete blob.
     pub fn read_blob(&self, id: BlobId) -> Option<Vec<u8>> {
         self.blobs.get_blob(id).filter(|blob| blob.is_complete())?.assemble_bytes()
@@ -286,7 +291,7 @@ impl Courier {
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: CourierMessage, is_fresh: bool) {
         match message {
             CourierMessage::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, is_starting),
-            CourierMessage::BlobRequests(requests) => self.handle_blob_requests(peer, requests),
+            CourierMessage::BlobRequests(requests) => self.handle_blob_requests(now, peer, requests),
             CourierMessage::ReturnedOutcomes(outcomes) => {
                 self.has_returned_outcomes |= self.handle_reports(now, peer, outcomes) && is_fresh;
             }

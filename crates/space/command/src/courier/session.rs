@@ -1,5 +1,6 @@
 //! What a courier sends to one peer, and in which order.
 
+use super::blobs::MAX_UPLOAD_COUNT;
 use super::bundles::{HeldBundle, Priority};
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
@@ -64,7 +65,8 @@ pub struct CourierSession {
     known: BTreeSet<Tag>,
     /// The peer's requests. A count decreases with each chunk sent.
     blob_requests: Vec<(BlobId, u32)>,
-    announced_blobs: Vec<BlobId>,
+    /// Each blob of the last [`CourierMessage::BlobRequests`], and whether it was an offer.
+    announced_blobs: Vec<(BlobId, bool)>,
     queue: SendQueue,
     /// After the first round of the queue, its messages alternate with chunks.
     is_chunk_turn: bool,
@@ -222,8 +224,12 @@ impl Courier {
         self.handle_report_tags(now, peer, &known);
     }
 
-    pub(super) fn handle_blob_requests(&mut self, peer: NodeId, requests: Vec<(BlobId, u32)>) {
+    pub(super) fn handle_blob_requests(&mut self, now: MissionTime, peer: NodeId, mut requests: Vec<(BlobId, u32)>) {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
+        let is_offer = |(_, missing_count): &mut (BlobId, u32)| session.kind == SessionKind::Wan && *missing_count == 0;
+        for (id, _) in requests.extract_if(.., is_offer).take(MAX_UPLOAD_COUNT) {
+            self.is_dirty |= self.blobs.insert_offer(now, id);
+        }
         // Chunks in flight are not yet reflected in a repeated request.
         let get_progress = |(id, missing_count): (BlobId, u32)| {
             let previous = session.blob_requests.iter().find(|request| request.0 == id && request.1 > 0);
@@ -296,9 +302,9 @@ impl Courier {
             session.charge_budget(usize::MAX);
         }
         session.is_chunk_turn = !session.is_chunk_turn && !session.queue.is_in_first_round();
-        (session.is_chunk_turn.then(|| self.select_blob_message(peer, session)).flatten())
+        (session.is_chunk_turn.then(|| self.select_blob_message(now, peer, session)).flatten())
             .or_else(|| self.pop_queued_message(now, peer, session))
-            .or_else(|| self.select_blob_message(peer, session))
+            .or_else(|| self.select_blob_message(now, peer, session))
     }
 
     /// Returns whether carriage must end, because the data for `peer` and from this node needs the rest of the pass's budget.
@@ -318,11 +324,16 @@ impl Courier {
         direct_bytes * frame_bytes_percent / 100 >= session.remaining_pass_bytes as u64
     }
 
-    fn select_blob_message(&self, peer: NodeId, session: &mut CourierSession) -> Option<CourierMessage> {
+    fn select_blob_message(
+        &self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &mut CourierSession,
+    ) -> Option<CourierMessage> {
         if self.is_retired_peer(peer) {
             return None;
         }
-        self.announce_blob_requests(session).or_else(|| self.select_chunk(peer, session))
+        self.announce_blob_requests(now, session).or_else(|| self.select_chunk(peer, session))
     }
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> CourierMessage {
@@ -512,9 +523,13 @@ impl Courier {
         Some(message)
     }
 
-    fn announce_blob_requests(&self, session: &mut CourierSession) -> Option<CourierMessage> {
-        let requests = self.blobs.list_requests();
-        let ids: Vec<_> = requests.iter().map(|request| request.0).collect();
+    fn announce_blob_requests(&self, now: MissionTime, session: &mut CourierSession) -> Option<CourierMessage> {
+        let mut requests = self.blobs.list_requests();
+        if session.kind == SessionKind::Wan {
+            requests.extend(self.blobs.list_copy_requests());
+            requests.extend(self.blobs.list_offers(now).map(|id| (id, 0)));
+        }
+        let ids: Vec<_> = requests.iter().map(|(id, missing_count)| (*id, *missing_count == 0)).collect();
         if session.kind == SessionKind::OneWayPass || ids == session.announced_blobs {
             return None;
         }

@@ -14,6 +14,7 @@ pub enum Share {
     Operator(PrincipalId, Priority),
     Satellite(NodeId),
     /// Data of format version 1, and reports that others can replay or forge: root-final ones and those of replaced keys.
+    /// Among uploads, the copies from other gateways.
     Superseded,
     Uploader(PrincipalId),
 }
