@@ -86,8 +86,10 @@ impl Replica {
         let head =
             CertifiedHeader { header: node.header.clone(), certificate: Some(Arc::unwrap_or_clone(certificate)) };
         if head.is_witnessed() {
+            // The gate obeys a witnessed revocation, also after a restart.
+            let known_state = self.get_witnessed_block().map_or(self.get_final_state(), |known| &known.state);
+            self.needs_sync |= self.config.node.is_center() || node.state.registry != known_state.registry;
             self.witnessed = Some((block, Arc::new(WitnessedBlock { head, state: node.state.clone() })));
-            self.needs_sync |= self.config.node.is_center();
             self.revision += 1;
             return;
         }

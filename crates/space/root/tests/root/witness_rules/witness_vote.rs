@@ -59,3 +59,15 @@ fn stop_while_complaining() {
     deliver_blocks(&mut replica, &[&build_anchor(&FORGE.get_genesis_block(), 1, "b"), &child]);
     assert!(has_voted(&replica, Phase::Prepare, &child) && has_voted(&replica, Phase::Witness, &locked));
 }
+
+#[test]
+fn keep_a_witnessed_revocation_across_a_restart() {
+    let id = FleetSpec::FIRST_OPERATOR;
+    let block = build_item(&FORGE.get_genesis_block(), 1, sign_actions(vec![GovernanceAction::RevokePrincipal { id }]));
+    let mut replica = FORGE.start_voter(StoredState::Provisioned);
+    deliver_blocks(&mut replica, &[&block]);
+    let state_at_vote = replica.take_durable_state().unwrap();
+    deliver_certificate(&mut replica, Phase::Witness, &block);
+    let replica = FORGE.start_voter(StoredState::Restored(replica.take_durable_state().unwrap_or(state_at_vote)));
+    assert!(replica.get_witnessed_block().is_some_and(|block| block.state.registry.get_client(id).is_none()));
+}
