@@ -430,3 +430,55 @@ fn load_image_while_clock_is_a_year_ahead() {
     let load = crate::delivery::submit_load(&mut fleet, &vec![7; 600_000]);
     fleet.run_until(12, |fleet| fleet.count_executions(load) == 1);
 }
+
+#[test]
+fn report_recovery_command_of_wiped_satellite_without_root_quorum() {
+    let mut fleet = VirtualFleet::start();
+    let rules = vec![RoutineRule { apid: HOUSEKEEPING_APID, offset: 0, pattern: Vec::new() }];
+    fleet.apply_governance(vec![GovernanceAction::SetRecoveryRules { rules }]);
+    fleet.stop_node(NodeId(1));
+    fleet.disks.remove(&TARGET);
+    fleet.start_node(TARGET);
+    fleet.run_for(HOUR_MS);
+    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    let command = fleet.submit_order(&order);
+    fleet.run_for(3 * HOUR_MS);
+    assert_eq!((fleet.count_executions(command), fleet.ground.list_outcomes(TARGET, command)), (1, vec![Executed]));
+
+    fleet.start_node(NodeId(1));
+    let is_link_of_command =
+        |entry: &Entry| entry.get_link().is_some() && entry.get_outcome().is_some_and(|found| found.command == command);
+    fleet.run_until(24, |fleet| fleet.ground.gateway_entries.iter().any(|(_, entry)| is_link_of_command(entry)));
+    assert_eq!(fleet.count_executions(command), 1);
+}
+
+/// The gate's inputs equal those after an outage of 5 minutes. See `journal/bug-undetectable-start-faults.md`.
+#[test]
+#[should_panic(expected = "the burn ran before execute_at")]
+fn execute_no_burn_early_after_start_with_plausible_wrong_clock() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS + 6 * MINUTE_MS, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS);
+    fleet.set_clock_offset(TARGET, 5 * MINUTE_MS as i64);
+    fleet.start_node(TARGET);
+    fleet.run_for(2 * MINUTE_MS);
+    assert_eq!(fleet.count_executions(burn), 0, "the burn ran before execute_at");
+}
+
+/// The gate's inputs equal those after an outage of 61 s. See `journal/bug-undetectable-start-faults.md`.
+#[test]
+#[should_panic(expected = "the burn ran twice")]
+fn never_repeat_burn_after_counter_is_restored_with_disk() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS, Some(30 * HOUR_MS));
+    let burn = fleet.submit_order(&order);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS - MINUTE_MS);
+    let (old_disk, old_counter) = (fleet.disks[&TARGET].clone(), fleet.counters[&TARGET]);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS + 1000);
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.counters.insert(TARGET, old_counter);
+    fleet.start_node(TARGET);
+    fleet.run_for(2 * HOUR_MS);
+    assert!(fleet.count_executions(burn) < 2, "the burn ran twice");
+}

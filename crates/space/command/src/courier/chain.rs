@@ -76,6 +76,8 @@ pub struct OutcomeChain {
     is_dirty: bool,
     /// Whether a link was released since the last heartbeat.
     has_released_link: bool,
+    /// The number of unsigned events that [`Self::sign_unchained_outcomes`] has examined.
+    unchained_count: usize,
 }
 
 impl OutcomeChain {
@@ -97,6 +99,7 @@ impl OutcomeChain {
             usage: None,
             is_dirty: false,
             has_released_link: false,
+            unchained_count: 0,
         };
         // Boots that signed nothing and only held commands merge into this one, so that a restart loop takes no memory.
         let state = chain.get_state_mut();
@@ -131,6 +134,7 @@ impl OutcomeChain {
             return Vec::new();
         }
         self.signer = Some(signer.clone());
+        self.unchained_count = 0;
         let mut replacements = Vec::new();
         for index in 0..self.state.unproven.len() {
             let signed = self.state.unproven[index].get_signed_link();
@@ -148,11 +152,14 @@ impl OutcomeChain {
     }
 
     /// Appends the queued events and returns their links. `incarnation` is absent while the satellite rejoins: then the
-    /// chain on the disk continues, or the events wait if there is none.
+    /// chain on the disk continues, or the events wait if there is none; see [`Self::sign_unchained_outcomes`].
     pub fn sign_links(&mut self, now: MissionTime, incarnation: Option<u32>) -> Vec<Arc<Report>> {
         let Some(signer) = self.signer.clone() else { return Vec::new() };
         if let Some(incarnation) = incarnation.filter(|new| self.state.tip.is_none_or(|tip| tip.incarnation < *new)) {
             self.begin_incarnation(now, incarnation);
+        }
+        if self.state.tip.is_none() {
+            return self.sign_unchained_outcomes(&*signer);
         }
         let mut reports = Vec::new();
         while let Some(ChainTip { incarnation, link_count: sequence, hash: previous }) = self.state.tip
@@ -248,6 +255,19 @@ impl OutcomeChain {
     pub fn take_state(&mut self) -> Arc<OutcomeChainState> {
         self.is_dirty = false;
         self.state.clone()
+    }
+
+    /// A rejoin needs a root quorum, which a recovery command may be meant to restore. What has run or was cancelled is
+    /// therefore reported at once, and again by its link.
+    fn sign_unchained_outcomes(&mut self, signer: &dyn Signer) -> Vec<Arc<Report>> {
+        let first_index = std::mem::replace(&mut self.unchained_count, self.state.unsigned.len());
+        let sign_outcome = |unsigned: &UnsignedEvent| match &unsigned.event {
+            ChainEvent::Outcome { outcome, .. } if outcome.kind.is_terminal() && !outcome.kind.is_effect_unknown() => {
+                Some(Arc::new(Report::Unchained(outcome.clone().sign(&self.context, signer))))
+            }
+            _ => None,
+        };
+        self.state.unsigned.range(first_index..).filter_map(sign_outcome).collect()
     }
 
     fn begin_incarnation(&mut self, now: MissionTime, incarnation: u32) {

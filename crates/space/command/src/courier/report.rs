@@ -8,7 +8,7 @@ use std::sync::Arc;
 /// A statement of a satellite that must reach the logs.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Report {
-    /// An outcome from a record of format version 1.
+    /// An outcome from a record of format version 1, or of a wiped satellite that has not rejoined.
     Unchained(SignedOutcome),
     Link(SignedLink),
 }
