@@ -8,7 +8,7 @@ use orbital_bft::{self as bft, Effect, MemberIndex};
 use orbital_protocol::{CryptoContext, Hash, MissionTime, NodeId, NodeKeys, Registry, Signer, codec};
 use orbital_root::{Authorization, Proposal, Replica as RootReplica};
 
-use crate::ordering::{SequencedProposal, advance_position};
+use crate::ordering::{Era, SequencedProposal, advance_position};
 use crate::release::{CommittedProposal, ShareCollector};
 use crate::{Clock, Content, DurableState, ProposalBuilder, SequencerMessage, Status};
 
@@ -30,22 +30,25 @@ pub(crate) struct Membership {
     pub signer: Arc<dyn Signer>,
     gateways: Vec<(NodeId, NodeKeys)>,
     own_node: NodeId,
+    era: Era,
 }
 
 impl Membership {
     /// Returns `None` if the fleet has no sequencer, or if `own_node` holds no key that `registry` names.
-    pub fn from_registry(registry: &Registry, root: &RootReplica, own_node: NodeId) -> Option<Self> {
+    pub fn from_registry(registry: &Registry, root: &RootReplica, own_node: NodeId, era: Era) -> Option<Self> {
         if !(registry.parameters.has_sequencer && registry.parameters.has_wan && own_node.is_center()) {
             return None;
         }
         let gateways: Vec<_> =
             registry.list_active_centers().map(|node| (node, registry.centers[&node].gateway.clone())).collect();
+        let id = codec::hash_value("orbital/1/sequencer", &gateways);
         Some(Self {
-            id: codec::hash_value("orbital/1/sequencer", &gateways),
+            id: if era == Era::default() { id } else { codec::hash_value("orbital/1/sequencer-era", &(id, era)) },
             context: root.get_context().clone(),
             signer: root.find_signer(registry)?,
             gateways,
             own_node,
+            era,
         })
     }
 
@@ -289,7 +292,7 @@ impl Instance {
         let is_censoring = self.censored_view.is_some_and(|(view, _)| view == self.core.get_status().view);
         let is_valid = !self.shares.is_collecting()
             && !is_censoring
-            && advance_position(parent.position, root.get_tip().id, &payload.0) == Some(*position)
+            && advance_position(self.membership.era, parent.position, root.get_tip().id, &payload.0) == Some(*position)
             && root.check_sequencer_proposal(clock.now, &payload.0);
         check.check_count += 1;
         if is_valid || check.check_count == MAX_CHECK_COUNT {
@@ -304,7 +307,8 @@ impl Instance {
         if !self.shares.is_collecting()
             && let Some(slot) = self.core.get_proposal_slot()
             && let Some(proposal) = build_proposal(root)
-            && let Some(position) = advance_position(slot.parent.position, root.get_tip().id, &proposal)
+            && let Some(position) =
+                advance_position(self.membership.era, slot.parent.position, root.get_tip().id, &proposal)
             && let Err(error) = self.core.propose(clock.elapsed, SequencedProposal(Arc::new(proposal)), position)
         {
             tracing::error!(%error, "the sequencer lost its proposal slot");

@@ -24,7 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Hash, MissionTime, NodeId, codec};
 
 use crate::instance::{Instance, Membership};
-use crate::ordering::SequencedProposal;
+use crate::ordering::{Era, SequencedProposal, compute_era};
 use crate::release::{CommittedProposal, Share};
 
 /// One peer's messages between two polls. The core retransmits what is dropped beyond this count.
@@ -95,6 +95,7 @@ pub struct Sequencer {
     message_counts: BTreeMap<NodeId, usize>,
     /// The hash of the registry that `instance` was last compared with.
     registry_hash: Option<Hash>,
+    era: Era,
     instance: Option<Instance>,
     clock: Clock,
 }
@@ -133,6 +134,7 @@ impl Sequencer {
             inputs: VecDeque::new(),
             message_counts: BTreeMap::new(),
             registry_hash: None,
+            era: Era::default(),
             instance: None,
             clock: Clock::default(),
         }
@@ -209,16 +211,18 @@ impl Sequencer {
         self.instance.as_ref().map(Instance::get_status)
     }
 
-    /// Starts a new instance of the core when the gateways or their keys change.
+    /// Starts a new instance of the core when the gateways, their keys or the [`Era`] change.
     ///
     /// The tip decides, because the state of a block's parent names the keys that must sign the block. So exactly one
     /// instance sequences the children of any block.
     fn follow_registry(&mut self, root: &orbital_root::Replica) {
         let registry = &root.get_tip().state.registry;
-        if self.registry_hash.replace(registry.get_hash()) == Some(registry.get_hash()) {
+        let era = compute_era(root.get_final_state().registry.committee.epoch, root.get_view());
+        if self.registry_hash.replace(registry.get_hash()) == Some(registry.get_hash()) && self.era == era {
             return;
         }
-        let membership = Membership::from_registry(registry, root, self.config.node);
+        self.era = era;
+        let membership = Membership::from_registry(registry, root, self.config.node, era);
         if membership.as_ref().map(|membership| membership.id) == self.instance.as_ref().map(Instance::get_id) {
             return;
         }

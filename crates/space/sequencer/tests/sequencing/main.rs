@@ -142,3 +142,58 @@ fn keep_one_chain_under_random_faults() {
         assert!(network.is_everything_anchored(), "seed {seed}");
     }
 }
+
+#[test]
+fn continue_after_any_number_of_gateways_lose_their_disks() {
+    let mut stalled_cases = Vec::new();
+    for (wiped_count, first_index) in (2..=5).flat_map(|count| (0..6).map(move |index| (count, index))) {
+        let mut network = Network::new(6, 0);
+        (0..2).for_each(|_| assert_anchored_within(&mut network, 250));
+        let wiped_indexes = (first_index..first_index + wiped_count).map(|index| index % 6);
+        for index in wiped_indexes.clone() {
+            network.stop_gateway(index);
+            network.disks[index] = Disk::default();
+        }
+        wiped_indexes.for_each(|index| network.start_gateway(index));
+        network.submit_anchor(0);
+        network.run_for(10 * MINUTE_MS);
+        if !network.is_everything_anchored() {
+            stalled_cases.push((wiped_count, first_index));
+        }
+    }
+    assert_eq!(stalled_cases, []);
+}
+
+/// The four commit heartbeats from height 1 of the core before they hear of the other two.
+#[test]
+fn continue_after_quorum_without_sequencer_state_has_run_alone() {
+    for block_count in [1, 6, 12] {
+        let mut network = Network::new(6, 0);
+        (0..block_count).for_each(|_| assert_anchored_within(&mut network, 250));
+        (0..6).for_each(|index| network.stop_gateway(index));
+        for index in 0..4 {
+            network.disks[index].sequencer = None;
+            network.start_gateway(index);
+        }
+        network.run_for(30 * MINUTE_MS);
+        assert_anchored_within(&mut network, MINUTE_MS);
+        (4..6).for_each(|index| network.start_gateway(index));
+        network.run_for(MINUTE_MS);
+        network.submit_anchor(0);
+        network.run_for(10 * MINUTE_MS);
+        assert!(network.is_everything_anchored(), "the sequencer stalls with block_count {block_count}");
+        // A gateway on the other chain of the core jumps once its peers have pruned the first conflicting block.
+        network.run_for(48 * 60 * MINUTE_MS);
+        network.stop_gateway(0);
+        assert_anchored_within(&mut network, 5 * MINUTE_MS);
+    }
+}
+
+#[test]
+fn continue_beyond_term_65535() {
+    let mut network = Network::new(6, 0);
+    for term in [65_535, 65_536, 65_537] {
+        network.enter_term(term);
+        assert_anchored_within(&mut network, 5 * MINUTE_MS);
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use orbital_contact_plan::ContactPlan;
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
-use orbital_root::{Item, Proposal, Replica, ReplicaConfig, SessionKind, StoredState};
+use orbital_root::{Complaint, Item, Proposal, Replica, ReplicaConfig, SessionKind, StoredState, ViewCertificate};
 use orbital_sequencer::{Sequencer, SequencerConfig};
 
 const WAN_DELAY_MS: u64 = 60;
@@ -168,6 +168,22 @@ impl Network {
             if !is_censored && let Some(gateway) = gateway {
                 gateway.root.submit_item(self.now, item.clone());
             }
+        }
+    }
+
+    /// Gives every gateway the satellites' certificate for the sequencer's view of `term`.
+    pub fn enter_term(&mut self, term: u32) {
+        let TestFleet { context, genesis, .. } = &self.fleet;
+        let complaint = Complaint { committee_epoch: 0, target: View { term, rank: 0 }, period: 0 };
+        let sign_complaint =
+            |id| (id, context.sign_bls(&*self.fleet.create_signer(KeyOwner::Satellite(id)), &complaint));
+        let signatures = BTreeMap::from([1, 2, 3].map(NodeId).map(sign_complaint));
+        let certificate = ViewCertificate::aggregate(context, &genesis.registry.committee, complaint, &signatures);
+        let message = orbital_root::Message::View(Arc::new(certificate.unwrap()));
+        for gateway in self.gateways.iter_mut().flatten() {
+            gateway.root.open_session(self.now, NodeId(1), SessionKind::Wan);
+            gateway.root.handle_message(self.now, NodeId(1), message.clone());
+            gateway.root.close_session(NodeId(1));
         }
     }
 
