@@ -110,3 +110,35 @@ fn plan_from_the_branch_that_intact_satellites_accept() {
         assert!(plan.base == base.get_id() && plan.conflicting_blocks.contains(&rival.get_id()), "{vote:?}");
     }
 }
+
+/// The draft cannot tell which branch the lost disks supported. See `journal/bug-readmission-halts-root.md`.
+#[test]
+#[should_panic(expected = "the intact satellite refuses the base")]
+fn resume_from_the_base_although_an_unreported_lock_is_on_its_rival() {
+    let (report, shorter, longer) = report_two_branches();
+    let (mut intact, certified) = start_locked("a");
+    deliver_blocks(&mut intact, &[&shorter]);
+    deliver_certificate(&mut intact, Phase::Prepare, &certified);
+    report.blocks.iter().for_each(|signed| deliver(&mut intact, Message::Block(signed.clone())));
+    let (_, plan) = start_readmitted(&[report]);
+    deliver(&mut intact, Message::Item(sign_actions(plan.create_actions())));
+    assert_eq!(plan.base, longer.get_id());
+    assert!(
+        accepts_chain(&intact, &[&FORGE.build_block(&longer, 2, Vec::new())]),
+        "the intact satellite refuses the base"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a block that can be final is reverted")]
+fn keep_every_block_that_can_be_final_after_discarding_uncertified_blocks() {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let report = report_blocks(Phase::Prepare, &[&certified, &build_anchor(&certified, 1, "aa")]);
+    let (mut replica, mut plan) = start_readmitted(&[report]);
+    let rival = build_anchor(&certified, 2, "aa");
+    assert!(!accepts_chain(&replica, &[&rival]));
+    plan.discard_uncertified_blocks();
+    let operation = FORGE.fleet.sign_queued_governance(0, 1, plan.create_actions());
+    deliver(&mut replica, Message::Item(Item::Governance(operation.into())));
+    assert!(!accepts_chain(&replica, &[&rival]), "a block that can be final is reverted");
+}
