@@ -392,3 +392,39 @@ async fn run_epoch_that_lists_the_keys_in_another_order() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vote_on_an_empty_disk_only_with_the_closing_epoch() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    let records = commit_records(&center, 3, 100).await;
+    let has_records = |center: &TestCenter, number| read_stored_records(center, number).as_ref() == Some(&records);
+    wait_until("all have stored the log", async || NUMBERS.into_iter().all(|number| has_records(&center, number)))
+        .await;
+
+    // Four keys remain, so the consensus of the closing epoch can restore no disk.
+    let next_log = LogId { epoch: 1, ..LOG };
+    let mut validators = center.fleet.fleet.create_validator_set(LOG, 7);
+    validators.members[..3].clone_from_slice(&center.fleet.fleet.create_validator_set(next_log, 7).members[..3]);
+    (1..=3).for_each(|number| center.kill_process(number));
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    (1..=3).for_each(|number| restart_with_key_of(&mut center, next_log, number));
+    let is_ready = async |center: &TestCenter, number| {
+        let status = center.get_status(number).await;
+        status.log == next_log && status.is_ready
+    };
+    center.kill_process(6);
+    center.start_process(6);
+    for number in NUMBERS {
+        wait_until("a validator with an intact disk is ready", async || is_ready(&center, number).await).await;
+    }
+
+    center.kill_process(7);
+    center.cluster.wipe_data(get_process_id(7)).unwrap();
+    center.start_process(7);
+    wait_until("validator 7 knows the new epoch", async || center.get_status(7).await.log == next_log).await;
+    tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;
+    assert!(!is_ready(&center, 7).await);
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    wait_until("validator 7 is ready", async || is_ready(&center, 7).await && has_records(&center, 7)).await;
+}

@@ -433,7 +433,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 epoch.finality.request_job();
             }
             epoch.advance_survey(self.gateway_survey.phase, lacks_earlier_epoch);
-            lacks_earlier_epoch |= epoch.is_behind_peers(&self.root);
+            lacks_earlier_epoch |= epoch.is_behind_peers();
             epoch.poll_effects(self.clocks, &self.root, &mut self.effects);
         }
         for copy in self.control_copies.values_mut() {

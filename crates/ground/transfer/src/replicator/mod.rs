@@ -123,6 +123,8 @@ pub struct Replicator {
     is_settled: bool,
     /// See [`Self::has_whole_tail`].
     has_heard_mirrors: bool,
+    /// Whether [`Self::has_caught_up_with_peers`] has been true for a closing log that consensus writes.
+    has_whole_closing_log: bool,
     effects: ReplicatorEffects,
 }
 
@@ -151,6 +153,7 @@ impl Replicator {
             resume_at: Some(Duration::ZERO),
             is_settled: false,
             has_heard_mirrors: false,
+            has_whole_closing_log: false,
             effects: ReplicatorEffects::default(),
         }
     }
@@ -264,6 +267,7 @@ impl Replicator {
             // `view` lacks the write, so the next step waits for the next poll.
             self.resume_at = Some(now);
         }
+        self.has_whole_closing_log |= self.is_comparing_closing_log() && self.has_caught_up_with_peers(view);
         if self.needs_sources() {
             self.effects.requests.extend(self.sources.start_polls(now, self.needs_new_receipts()));
         }
@@ -307,15 +311,16 @@ impl Replicator {
     }
 
     /// Returns whether no quorum of the own center can hold more of the log than `view`: as many peers as a quorum leaves
-    /// out have stated that they do not. It is false while consensus writes the log.
+    /// out have stated that they do not. It is false while consensus writes an open log.
     pub fn has_caught_up_with_peers(&self, view: &dyn LogView) -> bool {
-        if !self.is_following() {
-            return !self.is_written_by_consensus();
+        if !self.is_following() && !self.is_comparing_closing_log() {
+            return !self.is_written_by_consensus() || self.has_whole_closing_log;
         }
         let offers_nothing = |summary: &&LogSummary| {
             let has_longer_tail =
                 summary.receipt.as_ref().is_some_and(|receipt| receipt.checkpoint.size > view.get_size());
             match self.holds_anchor() {
+                _ if self.is_written_by_consensus() => !has_longer_tail && summary.matching_size <= view.get_size(),
                 true => !has_longer_tail,
                 false => summary.matching_size <= self.matching_size,
             }
@@ -375,8 +380,16 @@ impl Replicator {
         !self.is_written_by_consensus() && (!self.holds_anchor() || self.may_have_tail())
     }
 
+    /// A closing epoch may have no quorum left, and its consensus then never shows whether this log is complete.
+    fn is_comparing_closing_log(&self) -> bool {
+        self.config.is_member && self.get_log_state().status == EpochStatus::Closing && !self.has_whole_closing_log
+    }
+
     fn needs_sources(&self) -> bool {
-        self.damage.is_some() || self.catch_up_target.is_some() || self.is_following()
+        self.damage.is_some()
+            || self.catch_up_target.is_some()
+            || self.is_following()
+            || self.is_comparing_closing_log()
     }
 
     fn pause_after_error(&mut self, now: Duration, error: MerkleError) {

@@ -360,12 +360,11 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
     }
 
-    /// Returns whether this is a log of the own center that is fetched outside consensus, and the peers may hold more of it.
-    pub fn is_behind_peers(&self, root: &RootOutput) -> bool {
-        let log = self.view.log;
-        let is_written_by_consensus =
-            self.view.own_id.is_some() && root.snapshot.state.get_active_validators(log).is_some();
-        log.center == self.config.center && !is_written_by_consensus && !self.has_caught_up_with_peers
+    /// Returns whether this is a log of the own center of which the peers may hold more.
+    pub fn is_behind_peers(&self) -> bool {
+        let has_caught_up_in_consensus =
+            matches!(&self.writer, WriterState::Consensus(consensus) if consensus.ledger.get_status().is_ready());
+        self.view.log.center == self.config.center && !has_caught_up_in_consensus && !self.has_caught_up_with_peers
     }
 
     /// Asks the mirrors once the gateways, which supply their addresses, can be heard.
