@@ -56,7 +56,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 
     let mut mirror_reports = Vec::new();
-    for mirror in copy.open_mirrors(arguments.archive.as_deref())? {
+    let archive_location = if copy.is_archive() { Some(&*arguments.source) } else { arguments.archive.as_deref() };
+    for mirror in copy.open_mirrors(archive_location, &head)? {
+        copy.omissions.extend(mirror.omissions.iter().map(|omission| format!("mirror-{}/{omission}", mirror.center)));
         mirror_reports.extend(mirror.audit_logs(&genesis, Some(head.clone()), |_, _| Ok(()))?.0);
     }
     let is_intact = is_intact

@@ -25,7 +25,7 @@ pub struct CenterCopy {
     pub center: NodeId,
     /// By epoch. One that is empty or lost has none.
     pub logs: BTreeMap<u32, LogCopy>,
-    /// Describes the records of an archive that no head or tail covers, and that are therefore not in `logs`.
+    /// Describes what an archive lacks of `logs`: absent epochs, and records that no head or tail covers.
     pub omissions: Vec<String>,
     /// The unverified root heads that were stored with the logs.
     pub heads: Vec<RootSnapshot>,
@@ -106,20 +106,38 @@ impl CenterCopy {
         Ok(())
     }
 
-    /// Opens the full copies of other centers in the data directory. They get this copy's governance operations.
-    pub fn open_mirrors(&self, archive_location: Option<&str>) -> anyhow::Result<Vec<Self>> {
-        let Some(data_directory) = &self.data_directory else { return Ok(Vec::new()) };
+    /// Opens the full copies of other centers, which `head` names. They get this copy's governance operations.
+    pub fn open_mirrors(&self, archive_location: Option<&str>, head: &RootSnapshot) -> anyhow::Result<Vec<Self>> {
+        let Some(data_directory) = &self.data_directory else {
+            return self.open_archived_mirrors(archive_location, head);
+        };
         let mut mirrors = Vec::new();
         for center in list_mirrored_centers(data_directory)? {
             let path = get_mirror_directory(data_directory, center);
             let archive = find_mirror_archive(archive_location.map(Path::new), center);
-            let mut mirror =
-                Self { operations: self.operations.clone(), is_mirror: true, ..Self::create_empty(center) };
+            let mut mirror = self.create_mirror(center);
             mirror.open_store(&path, archive.as_deref())?;
             mirror.add_local_operations(&path, archive.as_deref())?;
             mirrors.push(mirror);
         }
         Ok(mirrors)
+    }
+
+    fn open_archived_mirrors(&self, location: Option<&str>, head: &RootSnapshot) -> anyhow::Result<Vec<Self>> {
+        let mut mirrors = Vec::new();
+        for &center in head.state.registry.centers.keys() {
+            let Some(path) = find_mirror_archive(location.map(Path::new), center) else { continue };
+            let mut mirror = self.create_mirror(center);
+            mirror.open_archive(&path.to_string_lossy())?;
+            if !mirror.logs.is_empty() || !mirror.omissions.is_empty() {
+                mirrors.push(mirror);
+            }
+        }
+        Ok(mirrors)
+    }
+
+    fn create_mirror(&self, center: NodeId) -> Self {
+        Self { operations: self.operations.clone(), is_mirror: true, ..Self::create_empty(center) }
     }
 
     /// Returns the directory of the control copies, whose proofs only their readers verify.
@@ -282,12 +300,21 @@ impl CenterCopy {
         let objects = open_object_store(location)?;
         let mut epoch = 0;
         let mut last_epoch = 0;
+        let mut absent_epochs = Vec::new();
         while epoch <= last_epoch + MAX_ABSENT_EPOCH_COUNT {
             let archive = LogArchive::new(objects.clone(), epoch);
-            if epoch <= last_epoch || archive.has_objects()? {
+            let has_objects = archive.has_objects()?;
+            if !has_objects {
+                absent_epochs.push(epoch);
+            }
+            if epoch <= last_epoch || has_objects {
                 last_epoch = last_epoch.max(epoch).max(self.add_archived_log(archive, epoch)?);
             }
             epoch += 1;
+        }
+        // The head of an earlier epoch need not show that a later one has entries, so an empty epoch has objects too.
+        for epoch in absent_epochs.into_iter().filter(|epoch| *epoch <= last_epoch && !self.logs.is_empty()) {
+            self.omissions.push(format!("epoch-{epoch} is absent: it was deleted or is not uploaded yet"));
         }
         Ok(())
     }

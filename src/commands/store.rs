@@ -4,7 +4,7 @@ use super::center_copy::{CenterCopy, open_object_store};
 use anyhow::{Context, bail, ensure};
 use orbital_audit::{Cause, LogCopy, LogReport};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
-use orbital_protocol::{Genesis, RootSnapshot, RootVerifier, StandardScheme};
+use orbital_protocol::{Genesis, LogId, NodeId, RootSnapshot, RootVerifier, StandardScheme};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::log::{ArchiveProgress, Archiver};
@@ -53,6 +53,9 @@ enum Action {
         config: PathBuf,
         #[arg(long, value_name = "LOCATION")]
         from: String,
+        /// Succeed although the copy lacks root-final entries.
+        #[arg(long)]
+        allow_lost_entries: bool,
         #[command(flatten)]
         keys: KeyArguments,
     },
@@ -79,7 +82,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Action::Backup { config, to, allow_lost_entries, keys } => {
             back_up_logs(&ValidatorConfig::read_file(&config)?, &to, allow_lost_entries, &keys)
         }
-        Action::Restore { config, from, keys } => restore_logs(&ValidatorConfig::read_file(&config)?, &from, &keys),
+        Action::Restore { config, from, allow_lost_entries, keys } => {
+            restore_logs(&ValidatorConfig::read_file(&config)?, &from, allow_lost_entries, &keys)
+        }
     }
 }
 
@@ -108,21 +113,16 @@ fn back_up_logs(
     };
     reports.iter().for_each(|report| println!("{} in {location}", describe_extent(report)));
     let newest_head = copy.heads.iter().max_by_key(|head| head.head.header.get_position()).expect("heads is not empty");
-    for (log, state) in newest_head.state.chain.logs.iter().filter(|(log, _)| log.center == copy.center) {
-        let size = reports.iter().find(|report| report.log == *log).map_or(0, |report| report.root_final_count);
-        if size < state.get_size() {
-            ensure!(
-                !state.status.is_active(),
-                "the validator does not hold the anchor of {log} yet; retry, or back up another"
-            );
-            let loss =
-                format!("the validator cannot prove entries {size} to {} of {log} as root-final", state.get_size() - 1);
-            ensure!(
-                allows_lost_entries,
-                "{loss}; everything else is backed up. Retry, back up another, or pass --allow-lost-entries if no copy has them"
-            );
-            eprintln!("warning: {loss}");
-        }
+    for (log, loss) in list_lost_entries(newest_head, copy.center, &reports) {
+        ensure!(
+            !newest_head.state.chain.logs[&log].status.is_active(),
+            "the validator does not hold the anchor of {log} yet; retry, or back up another"
+        );
+        ensure!(
+            allows_lost_entries,
+            "the validator {loss}; everything else is backed up. Retry, back up another, or pass --allow-lost-entries if no copy has them"
+        );
+        eprintln!("warning: the validator {loss}");
     }
     if let Some(LogReport { log, unverified_signature_count, .. }) =
         reports.iter().find(|report| !keys.is_acceptable(report))
@@ -135,6 +135,19 @@ fn back_up_logs(
     Ok(())
 }
 
+/// Lists each log of `center` whose anchor in `head` exceeds what `reports` prove, with the predicate of a message.
+fn list_lost_entries(head: &RootSnapshot, center: NodeId, reports: &[LogReport]) -> Vec<(LogId, String)> {
+    let mut losses = Vec::new();
+    for (&log, state) in head.state.chain.logs.iter().filter(|(log, _)| log.center == center) {
+        let size = reports.iter().find(|report| report.log == log).map_or(0, |report| report.root_final_count);
+        if size < state.get_size() {
+            losses
+                .push((log, format!("cannot prove entries {size} to {} of {log} as root-final", state.get_size() - 1)));
+        }
+    }
+    losses
+}
+
 fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: bool) -> anyhow::Result<()> {
     let verifier = create_verifier(genesis);
     copy.heads.iter().try_for_each(|head| verifier.verify_snapshot(head))?;
@@ -144,6 +157,9 @@ fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: 
         Directory::open(location)?;
     }
     let objects = open_object_store(location)?;
+    for &log in heads[0].state.chain.logs.keys().filter(|log| log.center == copy.center) {
+        LogArchive::new(objects.clone(), log.epoch).claim_epoch(log, &verifier)?;
+    }
     for log_copy in copy.logs.values() {
         let LogCopy::Store(reader) = log_copy else { bail!("data_directory is an archive, not a validator's data") };
         let log = reader.get_log_id();
@@ -260,7 +276,12 @@ fn is_same_location(first: &Path, second: &Path) -> bool {
     first == second || first.canonicalize().is_ok_and(|first| second.canonicalize().is_ok_and(|second| first == second))
 }
 
-fn restore_logs(config: &ValidatorConfig, location: &str, keys: &KeyArguments) -> anyhow::Result<()> {
+fn restore_logs(
+    config: &ValidatorConfig,
+    location: &str,
+    allows_lost_entries: bool,
+    keys: &KeyArguments,
+) -> anyhow::Result<()> {
     let data_directory = &config.node.data_directory;
     let _lock = DirectoryLock::acquire(data_directory)?;
     discard_partial_installation(data_directory)?;
@@ -309,7 +330,14 @@ fn restore_logs(config: &ValidatorConfig, location: &str, keys: &KeyArguments) -
     write_restored_operations(&Directory::open(&staging_directory)?, &copy.operations)?;
     install_staged_files(data_directory)?;
     reports.iter().for_each(|report| println!("{}", describe_extent(report)));
-    copy.check_omissions().context("everything else was restored")
+    copy.check_omissions().context("everything else was restored")?;
+    for (_, loss) in list_lost_entries(&head, copy.center, &reports) {
+        ensure!(
+            allows_lost_entries,
+            "{location} {loss}; everything else was restored. Use another copy, or pass --allow-lost-entries to accept this one"
+        );
+    }
+    Ok(())
 }
 
 /// The list of names is durable before the first of them moves.

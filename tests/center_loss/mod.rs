@@ -230,6 +230,6 @@ fn serve_a_partly_lost_epoch_from_one_restored_validator() {
     });
     fleet.run_orbital(&format!("{backup_command} --allow-lost-entries"));
     fleet.destroy_center(CENTER);
-    let (report, _) = fleet.run_orbital(&format!("store restore {CONFIG} --from second-backup"));
+    let (report, _) = fleet.run_orbital(&format!("store restore {CONFIG} --from second-backup --allow-lost-entries"));
     assert!(report.contains(&format!("epoch 0: {provable_size} root-final entries")), "{report}");
 }

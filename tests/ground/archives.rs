@@ -58,6 +58,16 @@ async fn serve_released_entries_and_restore_destroyed_center() {
     assert_eq!(audit_source(&center, &[&data_path, &"--archive", &location]).unwrap()["root_final_count"], 160_000);
     assert_eq!(audit_source(&center, &[&location]).unwrap()["finding"], Value::Null);
 
+    // The archive loses a part whose records are released.
+    center.kill_process(1);
+    let objects = orbital_storage::object_stores::open_object_store(&location).unwrap();
+    let read_part = || objects.read_object("epoch-0/records-00000000", None).unwrap();
+    let expected_part = read_part();
+    objects.write_object("epoch-0/records-00000000", Vec::new()).unwrap();
+    center.start_process(1);
+    wait_until("the part is repaired from the peers", async || read_part() == expected_part).await;
+    assert!(center.get_status(1).await.scrub_error_count > 0);
+
     // Every disk and key of the center is lost. One new validator is restored, and the others fetch from it.
     let next_log = LogId { epoch: 1, ..LOG };
     for number in NUMBERS {

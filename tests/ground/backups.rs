@@ -125,8 +125,51 @@ async fn report_lost_epoch_and_keep_later_ones() {
     ]);
     assert!(output.status.success(), "{output:?}");
     assert_eq!(stored.audit_epochs(&stored.backup), expected);
-    stored.run_store(2, "restore").unwrap();
-    assert_eq!(stored.audit_epochs(get_data_path(&stored.center, 2)), expected);
+    let error = stored.run_store(2, "restore").unwrap_err();
+    assert!(error.contains("entries 0 to 1 of center 1001 epoch 1"), "{error}");
+    let config_path = stored.center.cluster.get_config_path(get_process_id(3));
+    let output = run_orbital(&[
+        &"store",
+        &"restore",
+        &"--config",
+        &config_path,
+        &"--from",
+        &stored.backup,
+        &"--allow-lost-entries",
+    ]);
+    assert!(output.status.success(), "{output:?}");
+    for number in [2, 3] {
+        assert_eq!(stored.audit_epochs(get_data_path(&stored.center, number)), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_on_absent_epoch_of_which_no_head_shows_entries() {
+    let stored = StoredCenter::create(0);
+    stored.run_store(1, "backup").unwrap();
+    let path = Path::new(&stored.backup).join("epoch-1");
+    assert!(fs::remove_dir_all(&path).is_ok() || !path.exists());
+    assert_eq!(stored.audit_epochs(&stored.backup), json!([false, [2, 0, 3]]));
+    let error = stored.run_store(2, "restore").unwrap_err();
+    assert!(error.contains("epoch-1 is absent"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_the_mirrors_in_an_archive() {
+    let stored = StoredCenter::create(2);
+    let mirror_path = get_mirror_directory(Path::new(&stored.backup), CENTER);
+    stored.run_store(1, "backup").unwrap();
+    run_store(&stored.center, 1, "backup", mirror_path.to_str().unwrap()).unwrap();
+    let audit_archive = || {
+        let report = run_audit(&stored.center, &[&stored.backup]).unwrap();
+        json!([report["is_intact"], report["mirrored_logs"][0]["finding"]["cause"]["kind"], report["omissions"]])
+    };
+    assert_eq!(audit_archive(), json!([true, null, []]));
+    fs::remove_file(mirror_path.join("epoch-2/tail")).unwrap();
+    let omissions = ["mirror-1001/epoch-2 has records after its anchor, and its tail was deleted"];
+    assert_eq!(audit_archive(), json!([false, null, omissions]));
+    fs::remove_file(mirror_path.join("epoch-0/records-00000000")).unwrap();
+    assert_eq!(audit_archive(), json!([false, "checksum", omissions]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 pub(crate) const PART_BYTES: u64 = 4 << 20;
+const PROBE_BYTES: u64 = 64;
 
 /// Blocking access to named objects.
 pub trait ObjectStore: Send + Sync {
@@ -144,11 +145,25 @@ impl LogArchive {
         Ok(())
     }
 
-    pub(crate) fn write_owner(&self, log: LogId, genesis_hash: Hash) -> Result<(), StorageError> {
+    /// Checks the owner, and writes that object if it is absent.
+    pub fn claim_epoch(&self, log: LogId, verifier: &RootVerifier) -> Result<(), StorageError> {
+        self.check_owner(log, verifier)?;
         match discard_corrupt(self.read_value::<(Hash, LogId)>("owner"))? {
             Some(_) => Ok(()),
-            None => self.write_value("owner", &(genesis_hash, log)),
+            None => self.write_value("owner", &(verifier.get_context().genesis_hash, log)),
         }
+    }
+
+    /// Returns whether `range` ends with zeros in one of its parts, as it does if that part is absent or truncated.
+    pub(crate) fn may_lack_record_bytes(&self, range: Range<u64>) -> Result<bool, StorageError> {
+        for (part_number, part) in split_by_part(range) {
+            let probed_range = part.end.saturating_sub(PROBE_BYTES).max(part.start)..part.end;
+            let bytes = self.read_object(&get_part_name(part_number), Some(probed_range.clone()))?.unwrap_or_default();
+            if bytes.len() < probed_range.count() || bytes.iter().all(|byte| *byte == 0) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Reads from the record stream without checking it. Missing bytes read as zeros, which no checksum accepts.

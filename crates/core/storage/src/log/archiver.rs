@@ -3,6 +3,7 @@
 //! Only records leave the disk. The tree, the indexes and the [pinned pages](super::pinned) stay.
 
 use super::format::{StreamKind, decode_records, get_record_bytes};
+use super::span::Span;
 use super::syncer::DurableLog;
 use super::{LogReader, LogSyncer};
 use crate::StorageError;
@@ -36,14 +37,19 @@ pub struct Archiver {
     has_tail_object: bool,
     /// The released segments that may lack their file of pinned pages.
     unchecked_segments: Range<u64>,
+    verifier: RootVerifier,
+    /// The record offset at which [`Self::scrub_archive`] continues.
+    scrubbed_offset: u64,
+    /// The start of the first span that the archive lacked in the current pass.
+    lost_offset: Option<u64>,
+    is_repairing: bool,
 }
 
 impl Archiver {
     /// Continues after the archive's head. Create a new archiver when `reader`'s branch is detached.
     pub fn open(reader: LogReader, archive: LogArchive, verifier: &RootVerifier) -> Result<Self, StorageError> {
         let log = reader.get_log_id();
-        archive.check_owner(log, verifier)?;
-        archive.write_owner(log, verifier.get_context().genesis_hash)?;
+        archive.claim_epoch(log, verifier)?;
         let is_valid = |head: &ArchiveHead| head.log == log && verifier.verify_snapshot(&head.snapshot).is_ok();
         let head = discard_corrupt(archive.read_head())?.filter(is_valid);
         let tail = match archive.read_tail() {
@@ -57,7 +63,20 @@ impl Archiver {
         let verified_offset = reader.branch.cold_records.get_released_offset();
         let has_tail_object = tail.is_some() || archive.has_tail_object()?;
         let unchecked_segments = 0..verified_offset / reader.branch.format.segment_bytes;
-        Ok(Self { reader, archive, head, tail, uploaded_offset, verified_offset, has_tail_object, unchecked_segments })
+        Ok(Self {
+            reader,
+            archive,
+            head,
+            tail,
+            uploaded_offset,
+            verified_offset,
+            has_tail_object,
+            unchecked_segments,
+            verifier: verifier.clone(),
+            scrubbed_offset: 0,
+            lost_offset: None,
+            is_repairing: false,
+        })
     }
 
     /// Makes the next uploads compare every part with the log, and write those that differ.
@@ -185,17 +204,100 @@ impl Archiver {
             self.verified_offset = range.end;
             return Ok(ArchiveProgress::Unfinished);
         }
-        // Only a log that holds the archived anchor may overwrite the archive.
-        if !head.get_anchor().map_or(Ok(false), |anchor| self.reader.holds_checkpoint(&anchor))? {
+        if !self.may_overwrite_archive()? {
             return Ok(ArchiveProgress::MissingAnchor);
         }
-        let end_offset = head.end_offset.max(self.uploaded_offset);
-        let mut offset = range.start - range.start % PART_BYTES;
-        while offset < range.end {
-            offset = self.upload_part(offset..end_offset)?;
+        self.is_repairing = true;
+        self.repair_span(&span, range.end)?;
+        Err(self.describe_loss(range.start))
+    }
+
+    /// Checks that the archive still has the next span of what was uploaded, and at the start of a pass its other objects.
+    ///
+    /// What is lost is uploaded again. A released span is reported to the [`Scrubber`](super::Scrubber) instead, which
+    /// needs a peer's copy. A pass ends with `Finished`, or with [`StorageError::Corrupt`] if it has met lost records.
+    pub fn scrub_archive(&mut self, syncer: &LogSyncer) -> Result<ArchiveProgress, StorageError> {
+        let branch = &self.reader.branch.clone();
+        let durable = match &*syncer.0.durable.lock() {
+            durable if Arc::ptr_eq(&durable.active_branch, branch) => {
+                durable.manifest.get_active_branch().state.clone()
+            }
+            _ => return Ok(ArchiveProgress::MissingAnchor),
+        };
+        if !self.may_overwrite_archive()? {
+            return Ok(ArchiveProgress::MissingAnchor);
         }
-        let path = self.archive.get_path(&get_part_name(range.start / PART_BYTES));
-        Err(StorageError::Corrupt { path, offset: range.start % PART_BYTES })
+        if self.scrubbed_offset == 0 {
+            self.restore_metadata()?;
+        }
+        let released_offset = self.reader.get_released_offset();
+        let end_offset =
+            self.uploaded_offset.max(released_offset).min(durable.position.get_length(StreamKind::Records));
+        if self.scrubbed_offset >= end_offset {
+            self.scrubbed_offset = 0;
+            self.is_repairing = self.lost_offset.is_some();
+            return self
+                .lost_offset
+                .take()
+                .map_or(Ok(ArchiveProgress::Finished), |offset| Err(self.describe_loss(offset)));
+        }
+        let span = branch.find_span(StreamKind::Records, self.scrubbed_offset, &durable)?;
+        let Range { start, end } = span.get_range(StreamKind::Records);
+        // The pass advances also on an error, so that one span cannot hide the later ones.
+        self.scrubbed_offset = end;
+        let end = end.min(end_offset);
+        if self.archive.may_lack_record_bytes(start..end)? && self.repair_span(&span, end)? {
+            self.lost_offset.get_or_insert(start);
+            self.is_repairing = true;
+        }
+        Ok(ArchiveProgress::Unfinished)
+    }
+
+    /// Returns whether records were found to be lost since the last pass of [`Self::scrub_archive`] without a loss.
+    pub fn is_repairing(&self) -> bool {
+        self.is_repairing
+    }
+
+    /// Only a log that holds the archived anchor may overwrite the archive.
+    fn may_overwrite_archive(&self) -> Result<bool, StorageError> {
+        let anchor = self.head.as_ref().and_then(ArchiveHead::get_anchor);
+        anchor.map_or(Ok(true), |anchor| self.reader.holds_checkpoint(&anchor))
+    }
+
+    fn restore_metadata(&self) -> Result<(), StorageError> {
+        self.archive.claim_epoch(self.reader.get_log_id(), &self.verifier)?;
+        if let Some(head) = &self.head
+            && discard_corrupt(self.archive.read_head())?.is_none()
+        {
+            self.archive.write_head(head)?;
+        }
+        if self.has_tail_object && !self.archive.has_tail_object()? {
+            self.archive.write_tail(self.tail.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the archive's copy of `span` below `end_offset` needed a repair, which is then done or requested.
+    fn repair_span(&self, span: &Span, end_offset: u64) -> Result<bool, StorageError> {
+        span.check_size()?;
+        let branch = &self.reader.branch;
+        let range = span.get_range(StreamKind::Records);
+        let bytes = self.reader.read_record_bytes(range.clone())?;
+        if span.encode_records(&branch.format, &decode_records(&bytes, range.start).0).is_err() {
+            branch.report_corruption(StreamKind::Records, range.start);
+            return Ok(true);
+        }
+        let expected = &bytes[..(end_offset - range.start) as usize];
+        let is_damaged = self.archive.read_record_bytes(range.start..end_offset)? != expected;
+        if is_damaged {
+            self.archive.overwrite_record_bytes(range.start, expected)?;
+        }
+        Ok(is_damaged)
+    }
+
+    fn describe_loss(&self, offset: u64) -> StorageError {
+        let path = self.archive.get_path(&get_part_name(offset / PART_BYTES));
+        StorageError::Corrupt { path, offset: offset % PART_BYTES }
     }
 
     /// Writes the pinned pages of one released segment from the archive, if their file is missing or damaged.
@@ -248,10 +350,11 @@ impl Archiver {
             self.has_tail_object = true;
         }
         let part_bytes = &bytes[(part.start - start) as usize..(part.end - start) as usize];
-        match self.archive.extend_record_bytes(part.start, part_bytes)? {
-            true => Ok(part.end),
-            false => Ok((part.start - 1) / PART_BYTES * PART_BYTES),
+        if self.archive.extend_record_bytes(part.start, part_bytes)? {
+            return Ok(part.end);
         }
+        self.is_repairing = true;
+        Ok((part.start - 1) / PART_BYTES * PART_BYTES)
     }
 }
 

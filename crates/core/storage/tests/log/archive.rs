@@ -388,3 +388,25 @@ fn upload_again_what_the_archive_has_lost_before_its_end() {
     run_steps(|| archiver.upload_records(&create_snapshot(&model, model.get_size()))).unwrap();
     assert!(read_archived_records(&store) == model.records);
 }
+
+#[test]
+fn refill_emptied_archive_from_the_log_and_from_a_peer() {
+    let model = Model::create_with_size(5, 10_000);
+    let store = Arc::<MemoryStore>::default();
+    let log = create_log(&FaultyDisk::new(0), &model);
+    archive_log(&log, &store, &create_snapshot(&model, 5000)).unwrap();
+    assert!(log.get_reader().get_released_offset() > 0);
+    let mut archiver = open_archiver(&log, &store);
+    run_steps(|| archiver.upload_records(&create_snapshot(&model, 9000))).unwrap();
+    let mut scrub_archive = || run_steps(|| archiver.scrub_archive(&log.get_syncer()));
+    assert_eq!(scrub_archive().unwrap(), ArchiveProgress::Finished);
+
+    let expected = std::mem::take(&mut *store.objects.lock());
+    for _ in 0..2 {
+        assert!(matches!(scrub_archive(), Err(StorageError::Corrupt { .. })));
+    }
+    while scrub_archive().is_err() {
+        assert!(scrub_log(&log, &mut create_peer(&model)).unwrap() > 0);
+    }
+    assert!(*store.objects.lock() == expected);
+}

@@ -4,9 +4,9 @@ use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::Receipt;
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver};
-use orbital_storage::{LogReader, LogSyncer};
+use orbital_storage::{LogReader, LogSyncer, StorageError};
 use orbital_validator_proto::EpochView;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const TAIL_INTERVAL: Duration = Duration::from_secs(30);
 /// A pause after this many steps limits the rate to about 80 MB/s.
 const MAX_STEPS_PER_CALL: usize = 4;
+/// The time per span, which takes one or two small reads, unless the archive is being repaired.
+const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
+const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) fn spawn_archiver(
     node: &Arc<Node>,
@@ -33,6 +36,8 @@ pub(crate) fn spawn_archiver(
         tail_receipt: None,
         next_tail_at: Instant::now(),
         uploaded_operation_count: 0,
+        upload_at: Instant::now(),
+        scrub_at: Instant::now(),
     };
     let epoch = epoch.clone();
     node.spawn_thread("archiver", move || {
@@ -40,15 +45,7 @@ pub(crate) fn spawn_archiver(
             crate::mirror::lower_thread_priority();
         }
         loop {
-            let delay = match task.node.find_copy(epoch.log).map(|view| task.run_steps(&view)) {
-                None => super::MIN_SLEEP,
-                Some(Ok(delay)) => delay,
-                Some(Err(_)) if task.node.stop_signal.is_cancelled() => return Ok(()),
-                Some(Err(error)) => {
-                    tracing::error!(log = %epoch.log, %error, "cannot archive the log");
-                    RETRY_DELAY
-                }
-            };
+            let delay = task.node.find_copy(epoch.log).map_or(super::MIN_SLEEP, |view| task.run_due_steps(&view));
             let sleep = async { tokio::time::sleep(delay).await };
             if task.node.runtime.block_on(task.node.stop_signal.run_until_cancelled(sleep)).is_none() {
                 return Ok(());
@@ -69,9 +66,46 @@ struct RetentionTask {
     tail_receipt: Option<Arc<Receipt>>,
     next_tail_at: Instant,
     uploaded_operation_count: usize,
+    upload_at: Instant,
+    scrub_at: Instant,
 }
 
 impl RetentionTask {
+    /// Returns the delay until the next call. Neither job waits for the other's retry: an upload may need a repair.
+    fn run_due_steps(&mut self, epoch: &EpochView<LogReader>) -> Duration {
+        let stop_signal = self.node.stop_signal.clone();
+        let compute_deadline = |result: anyhow::Result<Duration>| {
+            if let Err(error) = &result
+                && !stop_signal.is_cancelled()
+            {
+                tracing::error!(log = %epoch.log, %error, "cannot archive the log");
+            }
+            Instant::now() + result.unwrap_or(RETRY_DELAY)
+        };
+        if self.upload_at <= Instant::now() {
+            self.upload_at = compute_deadline(self.run_steps(epoch));
+        }
+        if self.scrub_at <= Instant::now() {
+            self.scrub_at = compute_deadline(self.scrub_archive());
+        }
+        self.upload_at.min(self.scrub_at).saturating_duration_since(Instant::now())
+    }
+
+    /// Returns the delay until the next call.
+    fn scrub_archive(&mut self) -> anyhow::Result<Duration> {
+        let Some(archiver) = &mut self.archiver else { return Ok(IDLE_DELAY) };
+        let result = archiver.scrub_archive(&self.syncer);
+        if matches!(result, Ok(ArchiveProgress::Unfinished)) {
+            return Ok(if archiver.is_repairing() { Duration::ZERO } else { SCRUB_INTERVAL });
+        }
+        if matches!(result, Err(StorageError::Corrupt { .. })) {
+            self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);
+        }
+        // The next upload compares the `governance` object.
+        self.uploaded_operation_count = 0;
+        Ok(result.map(|_| SCRUB_PASS_PAUSE)?)
+    }
+
     /// Returns the delay until the next call.
     fn run_steps(&mut self, epoch: &EpochView<LogReader>) -> anyhow::Result<Duration> {
         if self.orphaned_branch_count != epoch.orphaned_branches.len() {
