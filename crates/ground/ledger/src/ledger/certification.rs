@@ -87,7 +87,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     /// Consensus never waits for an archive. A peer that is so far behind catches up to a newer checkpoint.
-    fn read_local_root(&self, size: u64) -> Option<Hash> {
+    pub(super) fn read_local_root(&self, size: u64) -> Option<Hash> {
         if self.log.is_archived(size) { None } else { compute_root(self.log.get_view(), size).ok() }
     }
 

@@ -125,7 +125,16 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         if target.height > committed.height && target.position <= committed.position {
             return;
         }
-        if self.durable_size >= target_size {
+        if transfer.target_root.is_none() {
+            transfer.target_root = self.shares.find_attested_root(&mut transfer.shares);
+        }
+        let is_committed = target.height <= committed.height;
+        if self.durable_size >= target_size && (is_committed || transfer.target_root.is_some()) {
+            // A log that is ahead of its write-ahead log may have reached `target_size` on another branch.
+            if !is_committed && self.read_local_root(target_size).is_some_and(|root| Some(root) != transfer.target_root)
+            {
+                return;
+            }
             self.replica.handle_caught_up(self.now, transfer.certificate);
             let result = self.sign_durable_checkpoint();
             self.record_failure(result);
@@ -133,15 +142,13 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             return self.drain_replica();
         }
         if transfer.syncing.is_none()
+            && self.durable_size < target_size
             && (first_index >= target_size || transfer.unsynced_bytes >= MAX_UNSYNCED_BYTES / 2)
         {
             transfer.syncing = Some((first_index, transfer.unsynced_bytes));
             self.effects.push_back(Effect::SyncLog);
         }
-        if transfer.target_root.is_none() {
-            transfer.target_root = self.shares.find_attested_root(&mut transfer.shares);
-        }
-        if transfer.target_root.is_some() || first_index >= target_size {
+        if transfer.target_root.is_some() {
             transfer.request_shares_at = None;
         } else if self.is_due(transfer.request_shares_at) {
             transfer.request_shares_at = Some(self.now + RETRY_INTERVAL);

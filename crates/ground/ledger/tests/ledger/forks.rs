@@ -30,6 +30,13 @@ fn create_branches(client: PrincipalId) -> (Network, Network) {
     (first, second)
 }
 
+/// Lets `HONEST` fetch the first two blocks too. It still sees no conflicting receipt.
+fn serve_all_blocks(network: &mut Network) {
+    network.filter = Box::new(|_, recipient, message| {
+        (recipient != HONEST || !matches!(message, Message::Receipt(_))).then_some(message)
+    });
+}
+
 /// Connects `HONEST` to the other validators of `network`, which then commit submission `sequence` of `client`.
 fn extend_branch(network: &mut Network, client: PrincipalId, sequence: u64) {
     for peer in VALIDATORS.into_iter().filter(|peer| *peer != HONEST) {
@@ -58,6 +65,7 @@ fn append_no_block_of_other_branch_whose_position_fits() {
 #[should_panic(expected = "DivergentBlock")]
 fn report_divergence_if_sequence_number_of_other_branch_does_not_fit() {
     let (first, mut second) = create_branches(CLIENTS[0]);
+    serve_all_blocks(&mut second);
     // Without its write-ahead log, the validator does not know which blocks its entries came from.
     second.disks.insert(HONEST, Disk::from_log(first.ledgers[&HONEST].get_log().clone()));
     second.start_validator(HONEST);
@@ -74,4 +82,25 @@ fn sign_no_checkpoint_of_other_branch_after_power_loss() {
     second.start_validator(HONEST);
     extend_branch(&mut second, CLIENTS[2], 0);
     assert_eq!(get_checkpoint(&second), Some(signed_checkpoint.unwrap()));
+}
+
+#[test]
+fn append_no_block_of_other_branch_without_write_ahead_log() {
+    let (first, mut second) = create_branches(CLIENTS[1]);
+    second.disks.insert(HONEST, Disk::from_log(first.ledgers[&HONEST].get_log().clone()));
+    second.start_validator(HONEST);
+    extend_branch(&mut second, CLIENTS[2], 0);
+    assert_eq!(second.get_status(HONEST).size, 2);
+}
+
+/// A known bug: a block within the log is skipped without a comparison.
+#[test]
+#[should_panic(expected = "appended a block of the other branch")]
+fn append_no_block_of_other_branch_after_fetching_its_earlier_blocks() {
+    let (first, mut second) = create_branches(CLIENTS[1]);
+    serve_all_blocks(&mut second);
+    second.disks.insert(HONEST, Disk::from_log(first.ledgers[&HONEST].get_log().clone()));
+    second.start_validator(HONEST);
+    extend_branch(&mut second, CLIENTS[2], 0);
+    assert_eq!(second.get_status(HONEST).size, 2, "appended a block of the other branch");
 }
