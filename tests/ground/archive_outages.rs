@@ -156,3 +156,18 @@ async fn write_and_release_nothing_while_archive_is_unmounted() {
     assert_eq!(fs::read_dir(replacement_path.join("1")).unwrap().count(), 0);
     archived.check_archive_catches_up().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn mark_no_empty_mount_point_in_place_of_an_archive_without_a_marker() {
+    let mut archived = ArchivedCenter::start().await;
+    for number in NUMBERS {
+        fs::remove_file(archived.mount_path.join(format!("{number}/orbital-archive"))).unwrap();
+        for copy_number in 0..3 {
+            fs::remove_file(get_data_path(&archived.center, number).join(format!("archive-path.{copy_number}")))
+                .unwrap();
+        }
+    }
+    archived.check_outage(|location| fs::create_dir(location).unwrap()).await;
+    assert_eq!(fs::read_dir(archived.mount_path.with_extension("replacement").join("1")).unwrap().count(), 0);
+    archived.check_archive_catches_up().await;
+}

@@ -6,7 +6,7 @@ use orbital_protocol::LogId;
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::bounded_store::BoundedStore;
 use orbital_storage::object_stores::{RetryPolicy, open_directory_store, open_object_store, open_with_retry_policy};
-use orbital_storage::{Directory, StateStore, StoredState};
+use orbital_storage::{Directory, StateStore, StorageError, StoredState};
 use parking_lot::Mutex;
 use std::{
     io,
@@ -21,6 +21,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// An empty object that tells an archive directory from the mount point below it.
 const MARKER_NAME: &str = "orbital-archive";
 /// The state store, in the data directory, with the path of the directory in which the validator has seen the marker.
+/// The path is empty if the validator is known to have used none.
 const MARKED_PATH_NAME: &str = "archive-path";
 
 pub(crate) struct Archive {
@@ -36,7 +37,15 @@ pub(crate) struct LogArchives {
 
 impl Archive {
     /// Touches the archive only if it is a directory that this validator has not used yet, which must exist.
-    pub fn open(config: &ArchiveConfig, data_directory: &Directory) -> anyhow::Result<Self> {
+    pub fn open(config: Option<&ArchiveConfig>, data_directory: &Directory) -> anyhow::Result<Option<Self>> {
+        // A validator that has run without this state may have an archive without a marker.
+        if matches!(StateStore::read_state(data_directory, MARKED_PATH_NAME)?, StoredState::Empty)
+            && (config.is_none() || !crate::has_write_ahead_log(data_directory.get_path()).unwrap_or(false))
+            && let Err(error) = write_marked_path(data_directory, &[])
+        {
+            tracing::warn!(%error, "cannot record that no archive directory is in use");
+        }
+        let Some(config) = config else { return Ok(None) };
         let location = &config.location.to_string_lossy();
         let (reads, uploads) = if location.contains("://") {
             (open_with_retry_policy(location, RetryPolicy::Interactive)?, open_object_store(location)?)
@@ -44,10 +53,10 @@ impl Archive {
             let objects: Arc<dyn ObjectStore> = Arc::new(MarkedDirectory::open(&config.location, data_directory)?);
             (objects.clone(), objects)
         };
-        Ok(Self {
+        Ok(Some(Self {
             reads: Arc::new(BoundedStore::new(reads, Some(READ_TIMEOUT))),
             uploads: Arc::new(BoundedStore::new(uploads, None)),
-        })
+        }))
     }
 
     pub fn get_log_archives(&self, log: LogId, is_mirror: bool) -> LogArchives {
@@ -70,12 +79,16 @@ struct MarkedDirectory {
     data_directory: Directory,
     /// The path to store once the marker is written. `None` afterwards.
     unmarked_path: Mutex<Option<Vec<u8>>>,
+    /// Whether the validator may have archived here without a marker, so that an empty directory is not the archive.
+    expects_objects: bool,
 }
 
 impl MarkedDirectory {
     fn open(location: &Path, data_directory: &Directory) -> anyhow::Result<Self> {
         let path = normalize_path(location)?.into_os_string().into_encoded_bytes();
-        let is_marked = match StateStore::read_state(data_directory, MARKED_PATH_NAME)? {
+        let state = StateStore::read_state(data_directory, MARKED_PATH_NAME)?;
+        let expects_objects = matches!(state, StoredState::Empty);
+        let is_marked = match state {
             StoredState::Intact { payload, .. } => payload == path,
             StoredState::Corrupt => true,
             StoredState::Empty => false,
@@ -85,18 +98,30 @@ impl MarkedDirectory {
             objects: if is_marked { open_directory_store(location) } else { open_object_store(location)? },
             data_directory: data_directory.clone(),
             unmarked_path: Mutex::new((!is_marked).then_some(path)),
+            expects_objects,
         })
     }
 
     fn write_first_marker(&self) -> io::Result<()> {
         let mut unmarked_path = self.unmarked_path.lock();
         if let Some(path) = &*unmarked_path {
+            if self.expects_objects && !self.has_objects()? {
+                return Ok(());
+            }
             self.objects.write_object(MARKER_NAME, Vec::new())?;
-            let (mut store, _) = StateStore::open(&self.data_directory, MARKED_PATH_NAME).map_err(io::Error::other)?;
-            store.write_state(path).map_err(io::Error::other)?;
+            write_marked_path(&self.data_directory, path).map_err(io::Error::other)?;
             *unmarked_path = None;
         }
         Ok(())
+    }
+
+    fn has_objects(&self) -> io::Result<bool> {
+        for epoch in crate::list_stored_epochs(self.data_directory.get_path())? {
+            if LogArchive::new(self.objects.clone(), epoch).has_objects().map_err(io::Error::other)? {
+                return Ok(true);
+            }
+        }
+        Ok(self.objects.read_object(MARKER_NAME, None)?.is_some())
     }
 
     fn check_marker(&self) -> io::Result<()> {
@@ -132,6 +157,10 @@ impl ObjectStore for MarkedDirectory {
         self.objects.write_object(name, bytes)?;
         self.check_marker()
     }
+}
+
+fn write_marked_path(data_directory: &Directory, path: &[u8]) -> Result<(), StorageError> {
+    StateStore::open(data_directory, MARKED_PATH_NAME)?.0.write_state(path)
 }
 
 /// Returns a spelling of `path` that does not depend on the working directory, without any access to that path.

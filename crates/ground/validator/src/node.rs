@@ -98,7 +98,7 @@ impl Node {
         let identities: Vec<_> = key_paths.map(read_identity).collect::<Result<_, _>>()?;
         let clock = config.node.read_clock()?;
         Ok(Self {
-            archive: config.archive.as_ref().map(|archive| Archive::open(archive, &directory)).transpose()?,
+            archive: Archive::open(config.archive.as_ref(), &directory)?,
             operations: KnownOperations::open(&directory)?,
             client_limits: ClientLimits::new(),
             peer_limits: PeerLimits::default(),
