@@ -9,7 +9,7 @@
 **Fix.** A closing epoch counts as fetched once its consensus has caught up, or two peers state that they hold no more. The first condition alone was rejected:
 an epoch without a quorum never catches up, so a restart on an intact disk would have kept the validator out.
 
-**Cost.** A member polls the log's sources when its epoch begins to close. If that epoch has no quorum, a member that lacks entries waits for `close-epoch`,
+**Cost.** A member polls the log's sources when its epoch begins to close. If that epoch has no quorum, a member that lacks entries may wait for `close-epoch`,
 unless the new epoch needs its vote.
 
-**Test.** `vote_on_an_empty_disk_only_with_the_closing_epoch` on real processes.
+**Test.** `vote_on_an_empty_disk_only_with_the_closing_epoch` on real processes. Its first version wrongly assumed that consensus fetches no blocks without a quorum.

@@ -402,13 +402,13 @@ async fn vote_on_an_empty_disk_only_with_the_closing_epoch() {
     wait_until("all have stored the log", async || NUMBERS.into_iter().all(|number| has_records(&center, number)))
         .await;
 
-    // Four keys remain, so the consensus of the closing epoch can restore no disk.
+    // Two keys remain, so the closing epoch has no quorum.
     let next_log = LogId { epoch: 1, ..LOG };
     let mut validators = center.fleet.fleet.create_validator_set(LOG, 7);
-    validators.members[..3].clone_from_slice(&center.fleet.fleet.create_validator_set(next_log, 7).members[..3]);
-    (1..=3).for_each(|number| center.kill_process(number));
+    validators.members[..5].clone_from_slice(&center.fleet.fleet.create_validator_set(next_log, 7).members[..5]);
+    (1..=5).for_each(|number| center.kill_process(number));
     gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
-    (1..=3).for_each(|number| restart_with_key_of(&mut center, next_log, number));
+    (1..=5).for_each(|number| restart_with_key_of(&mut center, next_log, number));
     let is_ready = async |center: &TestCenter, number| {
         let status = center.get_status(number).await;
         status.log == next_log && status.is_ready
@@ -419,7 +419,8 @@ async fn vote_on_an_empty_disk_only_with_the_closing_epoch() {
         wait_until("a validator with an intact disk is ready", async || is_ready(&center, number).await).await;
     }
 
-    center.kill_process(7);
+    // Without validator 6, no peer supplies the closing epoch's blocks.
+    (6..=7).for_each(|number| center.kill_process(number));
     center.cluster.wipe_data(get_process_id(7)).unwrap();
     center.start_process(7);
     wait_until("validator 7 knows the new epoch", async || center.get_status(7).await.log == next_log).await;

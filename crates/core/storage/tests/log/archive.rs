@@ -405,8 +405,20 @@ fn refill_emptied_archive_from_the_log_and_from_a_peer() {
     for _ in 0..2 {
         assert!(matches!(scrub_archive(), Err(StorageError::Corrupt { .. })));
     }
-    while scrub_archive().is_err() {
-        assert!(scrub_log(&log, &mut create_peer(&model)).unwrap() > 0);
-    }
+    while scrub_archive().is_err() && scrub_log(&log, &mut create_peer(&model)).unwrap() > 0 {}
+    assert_eq!(scrub_archive().unwrap(), ArchiveProgress::Finished);
     assert!(*store.objects.lock() == expected);
+}
+
+/// A known bug: only the active branch is scrubbed.
+#[test]
+#[should_panic(expected = "the scrubber skipped the losing branch")]
+fn find_damage_in_losing_branch() {
+    let disk = FaultyDisk::new(0);
+    let mut log = create_log(&disk, &Model::create_with_size(7, 8000));
+    log.detach_branch(1).unwrap();
+    disk.flip_bit("/log/records-0-000001".as_ref(), 5);
+    let mut scrubber = open_log(&disk).get_syncer().create_scrubber(0.0);
+    let is_intact = |_| matches!(scrubber.scrub_span().unwrap(), orbital_storage::log::ScrubOutcome::Intact { .. });
+    assert!(!(0..1000).all(is_intact), "the scrubber skipped the losing branch");
 }

@@ -120,6 +120,14 @@ mod tests {
         assert_eq!(results, [true, true, true, false]);
     }
 
+    /// A known bug: the check ends with the first commit.
+    #[test]
+    #[should_panic(expected = "signs on a branch below a known certificate")]
+    fn stop_signing_at_a_certificate_that_arrives_after_a_commit() {
+        let state = check_disk(Passed { log_size: 50 }, true, 51, &[51; 6]);
+        assert!(!state.may_sign(), "signs on a branch below a known certificate");
+    }
+
     #[test]
     fn accept_a_late_certificate_until_the_log_grows() {
         assert_eq!(check_disk(Passed { log_size: 50 }, true, 50, &[50; 6]), Failed);
