@@ -6,48 +6,28 @@
 //! Only the anchor of a final head counts. A witnessed one can end up in an undecided tail, which later validators do not
 //! fetch, so the entries of such a tail are logged again.
 
+use super::observer::{FinalityObserver, POLL_INTERVAL};
 use super::outbox::{ReceiptSpan, Stage, StoredBatch};
-use super::route::fetch_sequence_bound;
 use super::{DurableEvent, SharedSubmitter};
 use crate::{ClientError, EntryLocation};
 use futures::future::join_all;
 use orbital_protocol::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{Checkpoint, LogId, PrincipalId};
+use orbital_protocol::{Checkpoint, LogId};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
-use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// This many spans of one level become one of the next level, so that their count grows slowly with the root gap.
 const MERGE_SPAN_COUNT: usize = 32;
 /// Bounds the entries that are read back when an epoch closes inside a span.
 const MAX_SPAN_ENTRY_COUNT: u64 = 1 << 23;
-/// The anchored entries of a closed epoch count as lost if nobody proves them for this many `failover_timeout`s.
-const PROOF_TIMEOUT_FACTOR: u32 = 6;
 
 type NumberedSpan = (Range<u64>, ReceiptSpan);
 
-/// What the submitter has observed of one log since its start.
-struct LogObservation {
-    /// The size of the largest receipt, and when it was first seen.
-    receipt_size: u64,
-    receipt_time: Instant,
-    has_closing_entry: bool,
-    /// Since when proofs have been failing.
-    failure_time: Option<Instant>,
-}
-
-impl LogObservation {
-    fn new() -> Self {
-        Self { receipt_size: 0, receipt_time: Instant::now(), has_closing_entry: false, failure_time: None }
-    }
-}
-
 impl SharedSubmitter {
     pub(super) async fn follow_finality(&self) -> Infallible {
-        let mut observations = BTreeMap::new();
+        let mut observer = FinalityObserver::new(&self.client, self.failover_timeout);
         loop {
             sleep(POLL_INTERVAL).await;
             let mut spans_by_log = BTreeMap::<_, Vec<_>>::new();
@@ -55,7 +35,7 @@ impl SharedSubmitter {
                 spans_by_log.entry(span.tree.log).or_default().push((numbers, span));
             }
             for (log, spans) in spans_by_log {
-                self.settle_spans(log, spans, observations.entry(log).or_insert_with(LogObservation::new)).await;
+                self.settle_spans(log, spans, &mut observer).await;
             }
             self.merge_spans().await;
             if let entry_count @ 1.. = self.outbox.take_discarded_count() {
@@ -64,54 +44,17 @@ impl SharedSubmitter {
         }
     }
 
-    /// Returns whether new validators have taken over from those of `log`, which give no receipts and have not closed it.
-    /// The root leaves such an epoch active until governance closes it.
-    async fn is_log_abandoned(&self, log: LogId, observation: &mut LogObservation) -> bool {
-        let is_replaced = self.client.get_session().get_current_log(log.center).is_ok_and(|current| current != log);
-        if !is_replaced || observation.has_closing_entry || observation.receipt_time.elapsed() < self.failover_timeout {
-            return false;
-        }
-        let probe_timeout = self.failover_timeout / 4;
-        if !matches!(timeout(probe_timeout, fetch_sequence_bound(&self.client, log.center)).await, Ok(Ok(_))) {
-            return false;
-        }
-        let wait_for_closing_entry = async {
-            while !matches!(self.client.find_submission(log, PrincipalId::LEDGER, Some(0)).await, Ok(Some(_))) {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        observation.has_closing_entry = timeout(probe_timeout, wait_for_closing_entry).await.is_ok();
-        !observation.has_closing_entry
-    }
-
     /// Applies the root's ruling to the `spans` of `log`.
-    async fn settle_spans(&self, log: LogId, spans: Vec<NumberedSpan>, observation: &mut LogObservation) {
+    async fn settle_spans(&self, log: LogId, spans: Vec<NumberedSpan>, observer: &mut FinalityObserver) {
         let receipt_size = spans.iter().map(|(_, span)| span.tree.size).max().unwrap_or_default();
-        if receipt_size > observation.receipt_size {
-            observation.receipt_size = receipt_size;
-            observation.receipt_time = Instant::now();
-        }
-        let head = self.client.get_session().get_head();
-        let Some(state) = head.state.chain.logs.get(&log) else { return };
-        let anchor = state.get_checkpoint(log);
-        let is_active = state.status.is_active() && !self.is_log_abandoned(log, observation).await;
+        let Some(mut ruling) = observer.observe_log(log, receipt_size).await else { return };
         let mut entry_count = 0;
         let mut rulings = Vec::new();
         for (numbers, span) in spans {
-            if is_active && anchor.size < span.tree.size {
-                continue;
-            }
             let mut unproven_numbers = numbers.clone();
-            match self.skip_root_final(&mut unproven_numbers, span, anchor).await {
-                Ok(()) => observation.failure_time = None,
-                Err(_) if is_active => break,
-                Err(error) => {
-                    tracing::debug!(%log, %error, "cannot compare a receipt with the anchor");
-                    let failure_time = observation.failure_time.get_or_insert_with(Instant::now);
-                    if failure_time.elapsed() < self.failover_timeout.saturating_mul(PROOF_TIMEOUT_FACTOR) {
-                        break;
-                    }
-                }
+            let proof = self.skip_root_final(&mut unproven_numbers, span, ruling.anchor);
+            if observer.run_proof(&mut ruling, span.tree.size, proof).await.is_none() {
+                continue;
             }
             entry_count += unproven_numbers.end - unproven_numbers.start;
             rulings.push((numbers, unproven_numbers));

@@ -5,10 +5,12 @@
 //! pending again. See `journal/durable-submission.md`.
 
 mod finality;
+mod observer;
 mod outbox;
 mod route;
 mod sender;
 
+pub use observer::{FinalityObserver, LogRuling};
 pub use outbox::{
     Attempt, ChangeNumber, Outbox, OutboxContents, OutboxError, OutboxLimits, OutboxStatus, SequenceBound,
 };
@@ -99,7 +101,7 @@ impl EventSender {
 /// submitter of that outbox resumes.
 ///
 /// While one center works, each entry is logged once and in order, also through crashes of this process. A change of
-/// center, or an epoch that ends without a closing entry, can log the submissions in flight twice.
+/// center, or an epoch that ends without a closing entry, can put the submissions in flight into two logs.
 ///
 /// ```no_run
 /// use orbital_client::{Client, DurableOptions, Outbox, OutboxLimits};

@@ -1,10 +1,11 @@
 //! Chooses the center to which a durable submitter sends.
 
-use super::{DurableEvent, EventSender, RETRY_DELAY, SequenceBound};
+use super::{Attempt, DurableEvent, EventSender, RETRY_DELAY, SequenceBound};
 use crate::{Client, ClientError, Submitter};
 use futures::future::select_ok;
 use orbital_protocol::ledger::list_mirror_centers;
 use orbital_protocol::{LogId, NodeId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -22,12 +23,21 @@ pub struct SubmissionRoute {
     events: EventSender,
     /// Known after the first answer from the center.
     pub(super) next_submission: Option<SequenceBound>,
+    /// What was in flight when the route left each center. That center may have logged it since.
+    pub(super) abandoned_attempts: BTreeMap<NodeId, Attempt>,
 }
 
 impl SubmissionRoute {
     pub(super) fn new(client: &Client, center: NodeId, failover_timeout: Duration, events: EventSender) -> Self {
         let (submitter, stream_tag) = client.open_tagged_submitter(center);
-        Self { submitter: Arc::new(submitter), stream_tag, failover_timeout, events, next_submission: None }
+        Self {
+            submitter: Arc::new(submitter),
+            stream_tag,
+            failover_timeout,
+            events,
+            next_submission: None,
+            abandoned_attempts: BTreeMap::new(),
+        }
     }
 
     pub fn get_center(&self) -> NodeId {
@@ -77,7 +87,8 @@ impl SubmissionRoute {
     pub(super) fn change_center(&mut self, center: NodeId) {
         if center != self.get_center() {
             self.events.send_event(DurableEvent::CenterChanged { previous_center: self.get_center(), center });
-            *self = Self::new(self.submitter.get_client(), center, self.failover_timeout, self.events.clone());
+            let route = Self::new(self.submitter.get_client(), center, self.failover_timeout, self.events.clone());
+            *self = Self { abandoned_attempts: std::mem::take(&mut self.abandoned_attempts), ..route };
         }
     }
 

@@ -2,7 +2,9 @@
 
 use super::outbox::{LeafFilter, ReceiptSpan, Stage, StoredBatch, count_submission_entries};
 use super::route::{fetch_sequence_bound, retry_operation};
-use super::{Attempt, DurableEvent, OutboxError, SequenceBound, SharedSubmitter, SubmissionRoute};
+use super::{
+    Attempt, DEFAULT_RECOVERY_ACTION, DurableEvent, OutboxError, SequenceBound, SharedSubmitter, SubmissionRoute,
+};
 use crate::{Acknowledgement, ClientError, SubmissionLookup};
 use orbital_protocol::{Entry, LogId, Submission, SubmissionStream};
 use std::convert::Infallible;
@@ -14,37 +16,43 @@ use tokio::time::sleep;
 const MAX_SUBMISSION_COUNT: usize = 8;
 
 impl SharedSubmitter {
-    /// Logs `recovery_entry`, and then looks up the previous run's last submissions. None of them can be committed any
-    /// more, since each but the first is valid only directly after its predecessor.
+    /// Logs `recovery_entry`, and settles the previous run's last submissions.
     pub(super) async fn recover_attempt(
         &self,
         route: &mut SubmissionRoute,
         recovery_entry: Entry,
     ) -> Result<(), OutboxError> {
-        let acknowledgement = loop {
-            let entries = vec![recovery_entry.clone()];
-            let result = route.get_submitter().submit_entries(entries.clone());
-            if let Some(acknowledgement) = wait_for_receipt(route, entries, result).await {
-                break acknowledgement;
-            }
+        if let Some(attempt) = self.outbox.read_state(|state| state.attempt.clone()) {
+            route.abandoned_attempts.insert(attempt.start.log.center, attempt);
+        }
+        while !self.settle_attempt(route, recovery_entry.clone()).await? {}
+        Ok(())
+    }
+
+    /// Logs `entry`, and then looks up the abandoned submissions of the route's center. None of them can be committed any
+    /// more, since each but the first is valid only directly after its predecessor. Returns whether `entry` is logged.
+    async fn settle_attempt(&self, route: &mut SubmissionRoute, entry: Entry) -> Result<bool, OutboxError> {
+        let center = route.get_center();
+        let result = route.get_submitter().submit_entries(vec![entry.clone()]);
+        let Some(acknowledgement) = wait_for_receipt(route, vec![entry.clone()], result).await else {
+            return Ok(false);
         };
         self.outbox.update_contents(|contents| {
-            if let Ok(number) = contents.append_entry(recovery_entry) {
+            if let Ok(number) = contents.append_entry(entry) {
                 contents.set_stage(number..number + 1, Some(create_stage(&acknowledgement)));
             }
         });
-        let Some(mut attempt) = self.outbox.read_state(|state| state.attempt.clone()) else {
-            return Ok(());
-        };
-        if attempt.start.log.center != route.get_center() {
-            return Ok(());
-        }
+        let Some(mut attempt) = route.abandoned_attempts.remove(&center) else { return Ok(true) };
         for entries in self.read_submissions(attempt.numbers.clone()).await? {
             let find_receipt = retry_operation(|| self.find_attempt(&attempt, entries.clone()));
-            let Some(Some(acknowledgement)) = route.run_with_failover(find_receipt).await else { break };
+            let Some(lookup) = route.run_with_failover(find_receipt).await else {
+                route.abandoned_attempts.insert(center, attempt);
+                break;
+            };
+            let Some(acknowledgement) = lookup else { break };
             self.record_receipt(&mut attempt, &acknowledgement);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Divides the start of `numbers` into submissions, up to the first missing entry. The division depends only on the
@@ -116,6 +124,12 @@ impl SharedSubmitter {
     async fn submit_oldest(&self, route: &mut SubmissionRoute) -> Result<(), OutboxError> {
         let start = route.find_next_submission().await;
         let mut numbers = self.outbox.wait_for_pending().await?;
+        if let Some(attempt) = route.abandoned_attempts.get(&start.log.center)
+            && attempt.numbers.start.max(numbers.start) < attempt.numbers.end.min(numbers.end)
+        {
+            let entry = Entry::OperatorAction { bytes: DEFAULT_RECOVERY_ACTION.into() };
+            return self.settle_attempt(route, entry).await.map(drop);
+        }
         let submissions = self.read_submissions(numbers.clone()).await?;
         if submissions.is_empty() {
             if let StoredBatch::Missing(entry_count) = self.outbox.read_batch(numbers.clone()).await? {
@@ -135,9 +149,18 @@ impl SharedSubmitter {
             results.push(submitter.submit_entries(entries.clone()));
         }
         for (entries, result) in submissions.into_iter().zip(results) {
-            let Some(acknowledgement) = wait_for_receipt(route, entries, result).await else { break };
+            let Some(acknowledgement) = wait_for_receipt(route, entries, result).await else {
+                route.abandoned_attempts.insert(start.log.center, attempt);
+                break;
+            };
             self.record_receipt(&mut attempt, &acknowledgement);
         }
+        let has_pending_entry = |attempt: &Attempt| {
+            self.outbox.read_state(|state| {
+                state.stages.overlapping(&attempt.numbers).any(|(_, stage)| *stage == Stage::Pending)
+            })
+        };
+        route.abandoned_attempts.retain(|_, attempt| has_pending_entry(attempt));
         Ok(())
     }
 

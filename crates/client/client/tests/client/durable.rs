@@ -272,3 +272,40 @@ async fn log_orphaned_entry_again_although_the_anchor_has_an_equal_one() {
         fixture.assert_logged_again(&submitter, 1..3).await;
     }
 }
+
+/// Returns a fixture whose three entries lie under the anchor of a tree that no validator holds, in an active epoch.
+async fn anchor_invented_tree() -> Fixture {
+    let fixture = Fixture::start_fleet();
+    let submitter = fixture.open_submitter(TIMEOUT);
+    log_entries(&submitter, 0..3).await;
+    submitter.close_submitter().await;
+    fixture.fleet.append_entries(LOG, 1, create_entries([255; 100]));
+    fixture.client.get_session().accept_head(fixture.fleet.finalize_branch(1)).unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn log_entries_under_invented_anchor_of_active_epoch_at_other_center() {
+    let fixture = anchor_invented_tree().await;
+    fixture.assert_logged_again(&fixture.open_submitter(Duration::from_secs(1)), 0..3).await;
+}
+
+#[tokio::test]
+async fn log_submission_in_flight_once_after_return_from_center_that_logged_nothing() {
+    let fixture = Fixture::start_fleet();
+    let withhold_receipts: Behavior = Arc::new(|message, answer_honestly| {
+        let answers = answer_honestly();
+        if matches!(message, ClientMessage::Submit(_)) { Vec::new() } else { answers }
+    });
+    fixture.fleet.set_behavior(1..=7, withhold_receipts);
+    fixture.fleet.update_validators(OTHER_CENTER, 1..=7, |validator| {
+        validator.behavior = Some(refuse_submissions(Refusal::NotReady));
+    });
+    let submitter = fixture.open_submitter(Duration::from_secs(1));
+    submitter.store_entries(create_entries([0])).await.unwrap();
+    let expected = DurableEvent::CenterChanged { previous_center: CENTER, center: OTHER_CENTER };
+    assert_eq!(limit_time(submitter.receive_event()).await, expected);
+    fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    log_entries(&submitter, [1]).await;
+    assert_eq!(fixture.list_digests(LOG), create_entries([0, 1]));
+}
