@@ -70,6 +70,9 @@ fn format_event(event: &GateEvent) -> String {
         GateEvent::CommandFailed { id, satellite, reason, .. } => {
             format!("FAILED: command {id} for satellite {satellite}: {reason}")
         }
+        GateEvent::CommandUnproven { id, satellite, reason, .. } => format!(
+            "UNPROVEN: the command for satellite {satellite} may not be root-final: {reason}; before sending it again, run: orbital command status {id}"
+        ),
         GateEvent::CommandsDropped { packet_count } => {
             format!("DROPPED: {packet_count} telecommands, because the queue was full")
         }

@@ -128,6 +128,20 @@ fn list_logged_events(cluster: &TestCluster) -> Vec<Value> {
     list_logged_values(cluster, "/bytes").into_iter().map(parse_action).collect()
 }
 
+/// Submits a governance operation at `center`, and waits until it is in effect.
+fn apply_action(cluster: &TestCluster, action: &str, center: u16) {
+    get_stdout(
+        cluster.run_client(&format!("governance draft --center {center} --void-commands operation.json {action}")),
+    );
+    for number in 1..=2 {
+        let options = format!("--key cluster/governance/governor-{number}.key --genesis cluster/genesis.json");
+        get_stdout(cluster.run_orbital(&format!("governance sign operation.json --void-commands {options}")));
+    }
+    get_stdout(
+        cluster.run_client(&format!("governance submit operation.json --center {center} --void-commands --wait")),
+    );
+}
+
 fn sum_field(events: &[Value], field: &str) -> u64 {
     events.iter().flat_map(|event| event[field].as_u64()).sum()
 }
@@ -375,14 +389,7 @@ fn start_at_center_that_saved_head_lacks() {
     get_stdout(cluster.run_orbital("cluster add 1002"));
     let nodes = ["gateway-1002".to_owned()].into_iter().chain((1..=7).map(|number| format!("validator-1002-{number}")));
     let keys = Vec::from_iter(nodes.map(|node| format!("cluster/{node}/secret.key.pub"))).join(" ");
-    get_stdout(cluster.run_client(&format!("governance draft add.json add-center 1002 {keys}")));
-    for number in 1..=2 {
-        let key = format!("cluster/governance/governor-{number}.key");
-        get_stdout(
-            cluster.run_orbital(&format!("governance sign add.json --key {key} --genesis cluster/genesis.json")),
-        );
-    }
-    get_stdout(cluster.run_client("governance submit add.json --wait"));
+    apply_action(&cluster, &format!("add-center 1002 {keys}"), 1001);
     get_stdout(cluster.run_orbital("cluster down"));
     get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
     cluster.write_file("gate.toml", "version = 1\ntelemetry = [{satellite = 1, input.udp = \"127.0.0.1:0\"}]");
@@ -405,4 +412,53 @@ fn take_over_queue_of_gate_that_ends_after_start() {
     assert_eq!(select_events(&gate.end_gate(Signal::TERM), "queue-recovered").len(), 1);
     assert_eq!(list_logged_values(&cluster, "/digest"), digests);
     assert_eq!(list_logged_values(&cluster, "/order/action/bytes"), [hex::encode(create_packet(1))]);
+}
+
+#[test]
+fn report_orphaned_telecommand_and_issue_unsubmitted_ones_after_crash_and_end_of_epoch() {
+    let cluster = TestCluster::create_with_passes(2);
+    // Without a gateway, no anchor leaves.
+    get_stdout(cluster.run_orbital("cluster up --only validator-1001"));
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_command(0);
+    gate.wait_for_event("command-logged");
+    get_stdout(cluster.run_orbital("cluster down"));
+    let burns = [1, 2, 3].map(|tag| create_telecommand_packet(BURN_APID, &[tag]).unwrap());
+    for burn in &burns {
+        gate.socket.send_to(burn, gate.command_address).unwrap();
+    }
+    gate.exchange_telemetry(0);
+    let orphaned_id = gate.end_gate(Signal::KILL)[0]["id"].take();
+    // Validators without their disks cannot anchor the first command.
+    for number in 1..=7 {
+        std::fs::remove_dir_all(cluster.directory.path().join(format!("cluster/validator-1001-{number}/data")))
+            .unwrap();
+    }
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    apply_action(&cluster, "close-epoch 1001 0", 1002);
+
+    let gate = TestGate::start_gate_with(&cluster, "", "2s");
+    let list_values = |kind, field: &str| {
+        Vec::from_iter(select_events(&read_events(&gate.output_path), kind).iter().map(|event| event[field].clone()))
+    };
+    let list_results = || ["command-failed", "command-logged"].map(|kind| list_values(kind, "packet_digest"));
+    assert!(wait_until(TIMEOUT, || list_results().concat().len() == burns.len()));
+    let digests = burns.map(|burn| Value::from(Hash::compute(&burn).to_string()));
+    assert_eq!(list_results(), [&[][..], &digests[..]]);
+    gate.wait_for_event("command-unproven");
+    assert_eq!(list_values("command-unproven", "id"), [orphaned_id]);
+}
+
+/// A bare packet names no sender; see `journal/bug-command-port-has-no-sender.md`.
+#[test]
+#[should_panic(expected = "the sender of the burn has approved it")]
+fn refuse_approval_by_sender_of_telecommand() {
+    let cluster = TestCluster::start_cluster("validator");
+    let gate = TestGate::start_gate(&cluster);
+    let approver_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    approver_socket.send_to(&create_telecommand_packet(BURN_APID, &[1]).unwrap(), gate.command_address).unwrap();
+    gate.wait_for_event("command-logged");
+    let id = gate.end_gate(Signal::TERM)[0]["id"].take();
+    let approval = cluster.run_client(&format!("command approve {} --as operator-2", id.as_str().unwrap()));
+    assert!(!approval.status.success(), "the sender of the burn has approved it");
 }

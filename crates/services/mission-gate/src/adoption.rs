@@ -2,6 +2,7 @@
 //! still stopping when this gate started.
 
 use crate::GateEvent;
+use crate::command_finality::follow_logged_commands;
 use crate::drops::DropReporter;
 use crate::failures::FailureCounter;
 use crate::issuer::CommandIssuer;
@@ -62,7 +63,7 @@ impl QueueAdopter<'_> {
                 update.state.status.is_running = false;
             });
             issuer.issue_commands(queue.read_state(|state| state.commands.len())).await?;
-            queue.wait_until(|state| !state.has_drops()).await;
+            queue.wait_until(|state| !state.has_drops() && state.logged_commands.is_empty()).await;
             queue.outbox.wait_until_released().await
         };
         let log_submitter_events = async {
@@ -75,6 +76,7 @@ impl QueueAdopter<'_> {
             biased;
             result = log_submitter_events => result,
             never = drops.follow_drops() => match never {},
+            never = follow_logged_commands(client, &queue, self.log_event) => match never {},
             error = queue.outbox.wait_for_failure() => Err(error),
             result = drain_queue => result,
         }

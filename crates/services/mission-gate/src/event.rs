@@ -21,6 +21,9 @@ pub enum GateEvent {
     },
     /// A telecommand has no receipt, and is never repeated. `reason` says whether it may still be in the log.
     CommandFailed { id: CommandId, satellite: NodeId, packet_digest: Hash, source: SocketAddr, reason: String },
+    /// A telecommand has a receipt, but the gate expects no proof of its root finality any more. It is never repeated. A
+    /// routine one may have run, or may still run.
+    CommandUnproven { id: CommandId, satellite: NodeId, packet_digest: Hash, location: EntryLocation, reason: String },
     /// Telecommands arrived while the queue was full. They were not uplinked.
     CommandsDropped { packet_count: u64 },
     /// Telemetry packets arrived while the queue was full. They were passed on, but have no digest in the log.

@@ -1,13 +1,14 @@
 //! Joins the ports to the ledger.
 
 use crate::adoption::QueueAdopter;
+use crate::command_finality::follow_logged_commands;
 use crate::connector::sleep_after_stop;
 use crate::drops::DropReporter;
 use crate::forwarder::Forwarder;
 use crate::input::{Input, READ_TIMEOUT_AFTER_STOP};
 use crate::issuer::CommandIssuer;
 use crate::port_losses::LossMonitor;
-use crate::queue::{Queue, QueueState, QueuedCommand};
+use crate::queue::{Queue, QueueState, QueuedCommand, UNSUBMITTED_EPOCH};
 use crate::queue_selection::open_unlocked_queue;
 use crate::salvage::salvage_unsynced_input;
 use crate::stream::{Arrival, Rejection, StreamKind};
@@ -19,7 +20,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use orbital_client::{ChangeNumber, Client, DurableEvent, DurableSubmitter, OrderOptions, OutboxLimits};
 use orbital_config::MissionClock;
-use orbital_protocol::{CommandAction, Entry, Hash, NodeId, Role};
+use orbital_protocol::{CommandAction, Entry, Hash, LogId, NodeId, Role};
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -170,6 +171,7 @@ impl MissionGate {
             result = log_submitter_events => result,
             never = adopt_until_stop => match never {},
             never = drops.follow_drops() => match never {},
+            never = follow_logged_commands(&self.client, &self.queue, &log_event) => match never {},
             never = stop_at_shutdown => match never {},
             result = self.process_packets(&submitter, report_event, &log_event) => result,
         };
@@ -323,7 +325,7 @@ impl MissionGate {
             let options = OrderOptions { not_before, not_after, execute_at: None, predecessor: None };
             let mut order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
             order.extensions.issued_at = Some(not_before);
-            let log = client.get_session().get_current_log(self.center).expect("bind_ports has found the center");
+            let log = LogId { center: self.center, epoch: UNSUBMITTED_EPOCH };
             self.queue.update_state(|update| update.push_command(QueuedCommand { order, source, log }));
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);

@@ -4,18 +4,19 @@
 //! runs it once. A hazardous one is never submitted to a second log.
 
 use crate::GateEvent;
+use crate::command_finality::LoggedCommand;
 use crate::failures::FailureCounter;
-use crate::queue::{Queue, QueuedCommand};
+use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
 use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, SubmissionRoute,
 };
-use orbital_protocol::CommandClass;
+use orbital_protocol::{CommandClass, Hash};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The location of a command, or the reason for its failure.
-type IssueResult = Result<EntryLocation, String>;
+/// The location and the leaf hash of a command, or the reason for its failure.
+type IssueResult = Result<(EntryLocation, Hash), String>;
 
 pub(crate) struct CommandIssuer<'a> {
     pub client: &'a Client,
@@ -25,10 +26,10 @@ pub(crate) struct CommandIssuer<'a> {
 }
 
 impl CommandIssuer<'_> {
-    /// Runs until the queue is closed and has no command. The previous run may have submitted the oldest
-    /// `recovered_count` commands.
+    /// Runs until the queue is closed and has no command. The oldest `recovered_count` commands are of the previous run.
     pub async fn issue_commands(&self, mut recovered_count: usize) -> Result<(), OutboxError> {
-        // A submission waits for the sync of its predecessor's removal.
+        // Commands are submitted one at a time, and a failure is synced first. So none follows one that is not in the log,
+        // unless the disk has lost a removal.
         let mut may_be_submitted = recovered_count > 0;
         loop {
             self.queue.wait_until(|state| state.is_closed || !state.commands.is_empty()).await;
@@ -38,10 +39,11 @@ impl CommandIssuer<'_> {
             let Some((number, mut command)) = oldest else { return Ok(()) };
             let mut route = self.submitter.lock_route().await;
             let mut earlier_result = None;
-            if recovered_count > 0 {
-                recovered_count -= 1;
+            may_be_submitted &= command.log.epoch != UNSUBMITTED_EPOCH || self.queue.is_damaged;
+            if may_be_submitted {
                 earlier_result = self.recover_command(&mut route, &command).await;
             }
+            let was_logged = matches!(earlier_result, Some(Ok(_)));
             let result = match earlier_result {
                 Some(result) => result,
                 None => {
@@ -51,7 +53,8 @@ impl CommandIssuer<'_> {
                     self.submit_command(&mut route, number, command.clone()).await?
                 }
             };
-            may_be_submitted = false;
+            recovered_count = recovered_count.saturating_sub(1);
+            may_be_submitted = recovered_count > 0 && (was_logged || self.queue.is_damaged);
             drop(route);
             self.finish_command(number, command, result).await?;
         }
@@ -108,7 +111,7 @@ impl CommandIssuer<'_> {
             self.queue.wait_until_commands_durable().await?;
             let submitter = route.get_submitter();
             let result = match route.run_with_failover(submitter.issue_command(command.order.clone())).await {
-                Some(Ok(receipt)) => Some(Ok(receipt.get_location(0))),
+                Some(Ok(receipt)) => Some(Ok((receipt.get_location(0), receipt.first_leaf_hash))),
                 Some(Err(error)) => Some(Err(error.to_string())),
                 None => self.refuse_repetition(&command),
             };
@@ -125,16 +128,30 @@ impl CommandIssuer<'_> {
         result: IssueResult,
     ) -> Result<(), OutboxError> {
         match result {
-            Ok(location) => {
+            Ok((location, leaf_hash)) => {
+                let id = command.order.compute_id();
+                let satellite = command.order.satellite;
+                let packet_digest = command.compute_packet_digest();
+                let class = self.classify_command(&command);
+                let source = command.source;
                 (self.report_event)(&GateEvent::CommandLogged {
-                    id: command.order.compute_id(),
-                    satellite: command.order.satellite,
-                    class: self.classify_command(&command),
-                    packet_digest: command.compute_packet_digest(),
-                    source: command.source,
+                    id,
+                    satellite,
+                    class,
+                    packet_digest,
+                    source,
                     location,
                 });
-                self.queue.update_state(|update| update.remove_command(number));
+                let mut displaced = None;
+                self.queue.update_state(|update| {
+                    update.remove_command(number);
+                    displaced =
+                        update.push_logged_command(LoggedCommand { id, satellite, packet_digest, location, leaf_hash });
+                });
+                if let Some(event) = displaced {
+                    self.queue.push_entry(event.create_entry());
+                    (self.report_event)(&event);
+                }
             }
             Err(reason) => {
                 let event = command.describe_failure(reason);
@@ -178,7 +195,13 @@ impl CommandIssuer<'_> {
             Ok(report) if matches!(report.stage, CommandStage::Contested | CommandStage::Orphaned) => {
                 Some(Err(format!("it is in the log, and {}", report.stage)))
             }
-            Ok(report) => Some(Ok(report.location)),
+            Ok(report) => {
+                let leaf = self.client.get_entry(report.location, None).await?.entry.leaf;
+                Some(match leaf.entry.get_order() == Some(&command.order) {
+                    true => Ok((report.location, leaf.compute_hash())),
+                    false => Err(format!("it is on a losing branch of {}", report.location.log)),
+                })
+            }
             Err(ClientError::CommandNotFound { .. }) => {
                 // A lookup does not find a command on a losing branch, and such a command is never replayed.
                 let has_ended = self.client.get_session().get_current_log(center)? != command.log

@@ -8,6 +8,7 @@
 
 mod adoption;
 mod channel;
+mod command_finality;
 mod config;
 mod connector;
 mod consumer;

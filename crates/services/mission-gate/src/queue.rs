@@ -2,6 +2,7 @@
 //! metadata, since the outbox must never repeat one.
 
 use crate::GateEvent;
+use crate::command_finality::LoggedCommand;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_client::{
     ChangeNumber, Client, DurableOptions, DurableSubmitter, Outbox, OutboxContents, OutboxError, OutboxLimits,
@@ -15,8 +16,12 @@ use tokio::sync::watch;
 
 const FORMAT_VERSION: u8 = 2;
 const MAX_COMMAND_COUNT: usize = 1024;
-/// Every other metadata key is the number of a command.
+const MAX_LOGGED_COMMAND_COUNT: usize = 16_384;
+/// The metadata keys between this one and `FIRST_LOGGED_KEY` are the numbers of queued commands.
 const STATUS_KEY: u64 = 0;
+const FIRST_LOGGED_KEY: u64 = 1 << 63;
+/// The epoch in [`QueuedCommand::log`] until just before the first submission.
+pub(crate) const UNSUBMITTED_EPOCH: u32 = u32::MAX;
 pub(crate) const QUEUE_NAME_PREFIX: &str = "queue-";
 
 /// The order is fixed from its first submission on, so a command has the same identifier before and after a restart.
@@ -59,6 +64,8 @@ pub(crate) struct QueueStatus {
 #[derive(Default)]
 pub(crate) struct QueueState {
     pub commands: BTreeMap<u64, QueuedCommand>,
+    /// The commands that await root finality, by metadata key.
+    pub logged_commands: BTreeMap<u64, LoggedCommand>,
     pub status: QueueStatus,
     /// Set when no further packet will arrive.
     pub is_closed: bool,
@@ -102,6 +109,25 @@ impl QueueUpdate<'_> {
         self.state.command_change = None;
     }
 
+    /// Returns the event for the oldest logged command, if the limit has displaced it.
+    pub fn push_logged_command(&mut self, command: LoggedCommand) -> Option<GateEvent> {
+        let commands = &mut self.state.logged_commands;
+        let key = commands.keys().next_back().map_or(FIRST_LOGGED_KEY, |key| key + 1);
+        self.outbox.set_metadata(key, Some(codec::encode_versioned(FORMAT_VERSION, &command)));
+        commands.insert(key, command);
+        let (&oldest_key, &oldest) =
+            commands.first_key_value().filter(|_| commands.len() > MAX_LOGGED_COMMAND_COUNT)?;
+        self.remove_logged_command(oldest_key);
+        Some(oldest.describe_missing_proof(format!(
+            "the gate follows only the {MAX_LOGGED_COMMAND_COUNT} newest telecommands"
+        )))
+    }
+
+    pub fn remove_logged_command(&mut self, key: u64) {
+        self.outbox.set_metadata(key, None);
+        self.state.logged_commands.remove(&key);
+    }
+
     pub fn remove_command(&mut self, number: u64) {
         self.outbox.set_metadata(number, None);
         self.state.commands.remove(&number);
@@ -136,6 +162,8 @@ impl Queue {
         for (key, bytes) in outbox.list_metadata() {
             if key == STATUS_KEY {
                 state.status = codec::decode_versioned(FORMAT_VERSION, &bytes)?;
+            } else if key >= FIRST_LOGGED_KEY {
+                state.logged_commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
             } else {
                 state.commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
             }
@@ -159,7 +187,9 @@ impl Queue {
     }
 
     pub fn is_unfinished(&self) -> bool {
-        self.describe_recovery().is_some() || self.outbox.get_status().acknowledged_count > 0
+        self.describe_recovery().is_some()
+            || self.outbox.get_status().acknowledged_count > 0
+            || self.read_state(|state| !state.logged_commands.is_empty())
     }
 
     /// Describes what the previous run left to log or to report, if anything. Call it before the first change.
