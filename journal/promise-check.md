@@ -369,6 +369,15 @@ On one machine with 8 cores and 16 satellites, the load average was 270 to 420 a
 tolerance. On another overloaded machine a plan of 54 kB took 10 to 16 passes, and software loads waited behind it. I suspected the pass budget, but in run 14
 the plan reached the first dozen satellites within 9 s, and the last after 44 s.
 
+## Runs 16 and 17: one machine
+
+The step `hacked-center` has the strategy `flood` again, and ends with new keys and `close-epoch`. The recorders command every member again. Both runs used
+`--single-machine` on 8 cores that compilers also saturated, with two-phase finality, and neither has a verdict.
+
+Run 16, at full speed and 100 entries/s, was stopped: at a load average of 450 to 620, its first operation took 284 s. In run 17, at half speed, it took 28 s. But the
+replacement of center 1006 took 300 s, the readmission could not be drafted because a gateway gave no report, and so the root never resumed and no recorder finished.
+Whether only the load caused that is unknown. The checker's rules for a withheld anchor and for a retired target have therefore judged no real run.
+
 ## Promises without a rule
 
 The promises with a rule are the table of `docs/promise-check.md`. These have only the tests that their own pages name.

@@ -23,6 +23,7 @@ from schedule import Step, create_schedule
 TARGET_DIRECTORY = Path(__file__).resolve().parents[2] / "target"
 MIN_SATELLITE_COUNT = 16
 SETUP_DURATION_S = 10
+SINGLE_MACHINE_DEFAULTS = {"satellite_count": MIN_SATELLITE_COUNT, "rate": 50, "sampling_divisor": 20, "time_scale": 2}
 
 
 def parse_path(text: str) -> Path:
@@ -49,12 +50,21 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--start-unix-s", type=int, default=int(time.time()) + SETUP_DURATION_S)
     run.add_argument("--first-port", type=int, default=9000, help="the first of --satellite-count + 110 ports")
     run.add_argument("--satellite-count", type=int, default=31)
-    run.add_argument("--speed", type=int, default=600, help="mission seconds per wall second")
+    run.add_argument("--finality", default="witness", help="as for `orbital cluster init`; not with --upgrade-from")
+    run.add_argument("--speed", type=int, default=600, help="mission seconds per second of the schedule")
+    run.add_argument("--time-scale", type=int, default=1, help="wall seconds per second of the schedule")
     run.add_argument("--rate", type=int, default=20_000, help="entries per second and center")
+    run.add_argument("--sampling-divisor", type=int, default=1, help="divides the rates of packets, reads and writes")
+    run.add_argument("--single-machine", action="store_true", help=f"use the defaults {SINGLE_MACHINE_DEFAULTS}")
     run.add_argument("--settle-s", type=int, default=300, help="the time from the end of the load to that of the nodes")
     run.add_argument("--only", action="append", default=[], metavar="STEP", help="omit the other faults; repeatable")
     run.add_argument("init_options", nargs="*", metavar="INIT_OPTIONS", help="for `orbital cluster init`, after --")
     arguments = parser.parse_args()
+    if arguments.subcommand == "run":
+        if arguments.single_machine:
+            run.set_defaults(**SINGLE_MACHINE_DEFAULTS)
+            arguments = parser.parse_args()
+        del arguments.single_machine
     if arguments.subcommand == "run" and arguments.satellite_count < MIN_SATELLITE_COUNT:
         parser.error(f"--satellite-count is {arguments.satellite_count}; the schedule needs {MIN_SATELLITE_COUNT}")
     return arguments
@@ -94,7 +104,7 @@ def run_schedule(machine: Machine) -> None:
     # A killed validator would have its newest entries in its write-ahead log only, which the checker does not read.
     machine.stop_processes(machine.list_processes("validator"), signal.SIGTERM)
     machine.stop_processes(machine.list_processes())
-    collect_results(machine, (machine.options.start_unix_s + schedule.load_end_s) * 1000)
+    collect_results(machine, (machine.options.start_unix_s + schedule.load_end_s * machine.options.time_scale) * 1000)
     machine.print_progress("finished")
 
 

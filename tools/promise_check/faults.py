@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from machine import Argument, Machine, get_number, list_validators, replace_file, write_key
+from machine import Argument, Machine, get_number, list_validators, replace_file
 from results import write_audit
 
 # The time within which a started process is assumed to be running.
@@ -48,7 +48,7 @@ def keep_stopped(machine: Machine, names: list[str], *subcommand: Argument) -> I
 
 def restart_nodes(machine: Machine, names: list[str], duration_s: float = 0) -> None:
     with keep_stopped(machine, names):
-        time.sleep(duration_s)
+        machine.sleep_for(duration_s)
 
 
 def restart_in_turn(machine: Machine, names: list[str], total_duration_s: float) -> None:
@@ -62,7 +62,7 @@ def restart_in_turn(machine: Machine, names: list[str], total_duration_s: float)
 def pause_nodes(machine: Machine, names: list[str], duration_s: float) -> None:
     with declare_satellite_fault(machine, "satellite_outages", names):
         machine.send_signal(names, signal.SIGSTOP)
-        time.sleep(duration_s)
+        machine.sleep_for(duration_s)
         machine.send_signal(names, signal.SIGCONT)
 
 
@@ -88,7 +88,7 @@ def offset_clocks(machine: Machine, names: list[str], offset_ms: int, duration_s
     with declare_satellite_fault(machine, "clock_faults", names):
         with keep_stopped(machine, names):
             machine.set_node_options(names, clock_offset_ms=offset_ms)
-        time.sleep(duration_s)
+        machine.sleep_for(duration_s)
         with keep_stopped(machine, names):
             machine.set_node_options(names, clock_offset_ms=0)
 
@@ -110,7 +110,7 @@ def roll_back_disks(machine: Machine, names: list[str], age_s: float) -> None:
         with keep_stopped(machine, names):
             for name in names:
                 shutil.copytree(machine.get_data_directory(name), machine.cluster / name / "old-data")
-        time.sleep(age_s)
+        machine.sleep_for(age_s)
         for name in names:
             wait_for_execution(machine, name, 10 / len(names))
             with keep_stopped(machine, [name]):
@@ -140,14 +140,14 @@ def flip_bits(machine: Machine, names: list[str], bit_count: int) -> None:
                     file.write(bytes([value]))
                 machine.print_progress(f"flipped a bit at offset {offset} of {path.relative_to(machine.cluster)}")
             machine.send_signal([name], signal.SIGCONT)
-    time.sleep(10)
+    machine.sleep_for(10)
     restart_nodes(machine, names)
 
 
 def run_subcommand(machine: Machine, names: list[str], duration_s: float, *subcommand: Argument) -> None:
     with keep_stopped(machine, names, *subcommand):
         pass
-    time.sleep(duration_s)
+    machine.sleep_for(duration_s)
     restart_nodes(machine, names)
 
 
@@ -163,14 +163,6 @@ def run_byzantine_validators(machine: Machine, center: int, numbers: list[int], 
         machine.declare_fault("byzantine_validators", [center, get_number(name)])
     replace_file(machine.options.directory / "trigger", "")
     run_subcommand(machine, names, duration_s, "byzantine-validator", "--trigger-file=trigger")
-
-
-def run_hacked_center(machine: Machine, center: int, strategies: list[str], strategy_duration_s: float) -> None:
-    for name in machine.select_local([f"gateway-{center}"]):
-        machine.declare_fault("hacked_centers", center)
-        write_key(machine.cluster / name / "fleet.key", machine.key_seed)
-        for strategy in strategies:
-            run_subcommand(machine, [name], strategy_duration_s, "byzantine", "gateway", f"--strategy={strategy}")
 
 
 def enable_archives(machine: Machine, names: list[str]) -> None:
@@ -189,7 +181,7 @@ def restore_from_backup(machine: Machine, name: str, age_s: float) -> None:
     complete_until_ms = machine.get_unix_ms() - MAX_BACKUP_LAG_MS
     machine.run_orbital("store", "backup", "--config", machine.get_config_path(name), "--to", backup)
     write_audit(machine, f"backup-{name}", backup, complete_until_ms=complete_until_ms)
-    time.sleep(age_s)
+    machine.sleep_for(age_s)
     with keep_stopped(machine, [name]):
         machine.wipe_disks([name])
         machine.run_orbital("store", "restore", "--config", machine.get_config_path(name), "--from", backup)

@@ -34,6 +34,7 @@ PRINCIPALS = {
     **{f"submitter-{number}": "submitter" for number in range(1, 2 * SUBMITTER_COUNT + 1)},
 }
 GOVERNING_CENTER = CENTERS[0]
+COMMAND_INTERVAL_MS = 2000
 SLOT_S = 600
 PASS_S = 480
 MIN_PASS_INTERVAL_S = 6000
@@ -79,12 +80,12 @@ def create_fleet(machine: Machine) -> None:
     machine.run_orbital(
         *["cluster", "init", "--plan=plan.ionrc", "--link-loss=0.02"],
         f"--satellite-count={options.satellite_count}",
-        f"--speed={options.speed}",
+        f"--speed={options.speed / options.time_scale:g}",
         f"--first-port={options.first_port}",
         f"--insecure-key-seed={machine.key_seed}",
         f"--mission-start-unix-ms={options.start_unix_s * 1000}",
         *[f"--principal={name}={roles}" for name, roles in PRINCIPALS.items()],
-        *([] if options.upgrade_from else ["--opportunities=opportunities.ionrc"]),
+        *([] if options.upgrade_from else ["--opportunities=opportunities.ionrc", f"--finality={options.finality}"]),
         *options.init_options,
         binary=options.upgrade_from,
     )
@@ -159,7 +160,8 @@ def start_recorder(machine: Machine, name: str, center: int, duration_s: int, *o
         machine.options.promise_check,
         *["record", "--cluster=cluster", f"--center={center}"],
         f"--output={machine.create_output_path('records', f'{name}.jsonl')}",
-        f"--duration-s={duration_s}",
+        f"--duration-s={duration_s * machine.options.time_scale}",
+        f"--command-interval-ms={COMMAND_INTERVAL_MS * machine.options.time_scale}",
         *options,
     )
 
@@ -168,10 +170,12 @@ def start_recorders(machine: Machine, center: int, duration_s: int, restored_sat
     options = machine.options
     http_address = get_service_address(machine, HTTP_PORT, center)
     # The last reads follow the timeout.
-    timeout_option = f"--settle-timeout-s={options.settle_s * 3 // 4}"
+    timeout_option = f"--settle-timeout-s={options.settle_s * options.time_scale * 3 // 4}"
+    divisor_option = f"--sampling-divisor={options.sampling_divisor}"
     start_recorder(
         *(machine, str(center), center, duration_s),
         timeout_option,
+        divisor_option,
         f"--rate={options.rate}",
         f"--restored-satellites={','.join(map(str, restored_satellites))}",
         f"--http-address={http_address}",
@@ -182,11 +186,11 @@ def start_recorders(machine: Machine, center: int, duration_s: int, restored_sat
         f"recorder-python-{center}",
         options.client_python,
         Path(__file__).with_name("python_recorder.py"),
-        *["--cluster=cluster", timeout_option],
+        *["--cluster=cluster", timeout_option, divisor_option],
         f"--center={center}",
         f"--url=http://{http_address}",
         f"--durable-profile={write_profile(machine, 'python-durable', center)}",
-        f"--duration-s={duration_s}",
+        f"--duration-s={duration_s * options.time_scale}",
         f"--output={machine.create_output_path('python-records', f'python-{center}.jsonl')}",
     )
 

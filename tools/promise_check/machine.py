@@ -34,8 +34,11 @@ class Options:
     start_unix_s: int
     first_port: int
     satellite_count: int
+    finality: str
     speed: int
+    time_scale: int
     rate: int
+    sampling_divisor: int
     settle_s: int
     only: list[str]
     init_options: list[str]
@@ -100,14 +103,17 @@ class Machine:
         self._local_nodes: list[str] = []
 
     def get_time_s(self) -> float:
-        """Returns the wall time since the start of the mission."""
-        return time.monotonic() - self._monotonic_start_s
+        """Returns the schedule time since the start of the mission. Each of its seconds lasts `time_scale` wall seconds."""
+        return (time.monotonic() - self._monotonic_start_s) / self.options.time_scale
 
     def get_unix_ms(self) -> int:
-        return int((self.options.start_unix_s + self.get_time_s()) * 1000)
+        return int((self.options.start_unix_s + self.get_time_s() * self.options.time_scale) * 1000)
 
     def sleep_until(self, time_s: float) -> None:
-        time.sleep(max(0, time_s - self.get_time_s()))
+        self.sleep_for(max(0, time_s - self.get_time_s()))
+
+    def sleep_for(self, duration_s: float) -> None:
+        time.sleep(duration_s * self.options.time_scale)
 
     def get_port(self, offset: int) -> int:
         """Returns a port above those of the nodes of genesis."""

@@ -2,15 +2,15 @@
 
 import json
 import shutil
-import time
 from pathlib import Path
 
 import fleet
-from faults import START_DURATION_MS, keep_stopped, restart_in_turn, wipe_nodes
+from faults import START_DURATION_MS, keep_stopped, restart_in_turn, run_subcommand, wipe_nodes
 from fleet import GOVERNING_CENTER, apply_operation
 from machine import (
     ADDED_CENTER,
     CENTERS,
+    Argument,
     Machine,
     Table,
     get_number,
@@ -18,6 +18,7 @@ from machine import (
     list_validators,
     read_toml,
     replace_file,
+    write_key,
     write_toml,
 )
 
@@ -89,7 +90,7 @@ def add_and_retire_nodes(machine: Machine) -> None:
 
 def readmit_satellites(machine: Machine, names: list[str], delay_s: float) -> None:
     wipe_nodes(machine, names)
-    time.sleep(delay_s)
+    machine.sleep_for(delay_s)
     if machine.has_clients(GOVERNING_CENTER):
         apply_operation(machine, "readmission", ["readmit-satellites"])
 
@@ -97,7 +98,7 @@ def readmit_satellites(machine: Machine, names: list[str], delay_s: float) -> No
 def restart_services(machine: Machine, center: int) -> None:
     if machine.has_clients(center):
         machine.stop_processes([f"serve-{center}", f"mission-gate-{center}"])
-        time.sleep(2)
+        machine.sleep_for(2)
         fleet.start_services(machine, center)
 
 
@@ -116,28 +117,33 @@ def stop_all_nodes(machine: Machine) -> None:
 def start_all_nodes(machine: Machine, outage_s: int, root_delay_s: int) -> None:
     """Ends an outage of all nodes. Half of the satellites follow `root_delay_s` later, so the root has no quorum."""
     now_ms = machine.get_unix_ms()
-    period = {"start_ms": now_ms - outage_s * 1000, "end_ms": now_ms + START_DURATION_MS}
+    second_ms = 1000 * machine.options.time_scale
+    period = {"start_ms": now_ms - outage_s * second_ms, "end_ms": now_ms + START_DURATION_MS}
     late_satellites = fleet.list_satellites(machine)[::2]
     for name in machine.select_local(fleet.list_satellites(machine)):
-        end_ms = period["end_ms"] + (root_delay_s * 1000 if name in late_satellites else 0)
+        end_ms = period["end_ms"] + (root_delay_s * second_ms if name in late_satellites else 0)
         machine.declare_fault("satellite_outages", {**period, "satellite": get_number(name), "end_ms": end_ms})
     for center in filter(machine.has_clients, CENTERS):
         machine.declare_fault("center_outages", {**period, "center": center})
     if machine.has_clients(GOVERNING_CENTER):
-        machine.declare_fault("root_outages", {"start_ms": now_ms, "end_ms": now_ms + root_delay_s * 1000})
+        machine.declare_fault("root_outages", {"start_ms": now_ms, "end_ms": now_ms + root_delay_s * second_ms})
     machine.start_nodes(name for name in fleet.list_initial_nodes(machine) if name not in late_satellites)
-    time.sleep(root_delay_s)
+    machine.sleep_for(root_delay_s)
     machine.start_nodes(late_satellites)
 
 
-def replace_validators(machine: Machine, center: int, rekeyed_nodes: list[str], outage_start_ms: int) -> None:
+def replace_validators(
+    machine: Machine, center: int, rekeyed_nodes: list[str], outage_start_ms: int, *other_actions: list[Argument]
+) -> None:
     """The center's outage lasts until the operation is in effect."""
     gateway_key, *validator_keys = (
         machine.export_public_keys([name], "next.key" if name in rekeyed_nodes else "secret.key")[0]
         for name in list_center_nodes(center)
     )
     actions = [["set-gateway", str(center), str(gateway_key)]] if f"gateway-{center}" in rekeyed_nodes else []
-    apply_operation(machine, f"replacement-{center}", *actions, ["replace-validators", center, *validator_keys])
+    apply_operation(
+        machine, f"replacement-{center}", *actions, ["replace-validators", center, *validator_keys], *other_actions
+    )
     outage = {"center": center, "start_ms": outage_start_ms, "end_ms": machine.get_unix_ms()}
     machine.declare_fault("center_outages", outage)
 
@@ -146,7 +152,7 @@ def rebuild_nodes(machine: Machine, names: list[str]) -> None:
     with keep_stopped(machine, names):
         machine.wipe_disks(names)
         machine.set_node_options(names, key="next.key")
-        time.sleep(2)
+        machine.sleep_for(2)
 
 
 def destroy_center(machine: Machine, center: int) -> None:
@@ -156,6 +162,22 @@ def destroy_center(machine: Machine, center: int) -> None:
         machine.declare_fault("destroyed_logs", {"log": {"center": center, "epoch": 0}, "time_ms": start_ms})
         replace_validators(machine, center, list_center_nodes(center), start_ms)
         apply_operation(machine, f"closing-{center}", ["close-epoch", center, 0])
+
+
+def run_hacked_center(machine: Machine, center: int, strategy_duration_s: float) -> None:
+    """The gateway signs with its validators' keys, and anchors a tree that nobody holds. All those keys are then replaced."""
+    start_ms = machine.get_unix_ms()
+    names = list_center_nodes(center)
+    for name in machine.select_local(names[:1]):
+        machine.declare_fault("hacked_centers", center)
+        machine.declare_fault("withheld_logs", {"log": {"center": center, "epoch": 0}, "start_ms": start_ms})
+        write_key(machine.cluster / name / "fleet.key", machine.key_seed)
+    for strategy in ["hide", "flood", "delay"]:
+        run_subcommand(machine, names[:1], strategy_duration_s, "byzantine", "gateway", f"--strategy={strategy}")
+    with keep_stopped(machine, names):
+        machine.set_node_options(names, key="next.key")
+    if machine.has_clients(GOVERNING_CENTER):
+        replace_validators(machine, center, names, start_ms, ["close-epoch", center, 0])
 
 
 def start_second_branch(machine: Machine, center: int, twins: list[str], moved: list[str]) -> list[Table]:

@@ -105,7 +105,7 @@ class Recorder:
                 self._write_event({"durably-stored": entry["digest"]})
                 if self._entries:
                     self._read_entry(random.choice(self._entries[-random.choice([1, 300, 10**9]) :]), is_last=False)
-                time.sleep(WRITE_INTERVAL_S)
+                time.sleep(WRITE_INTERVAL_S * arguments.sampling_divisor)
             self._write_event("stop")
             submitter.wait_until_released(arguments.settle_timeout_s)
         for logged in random.sample(self._entries, min(LAST_READ_COUNT, len(self._entries))):
@@ -121,7 +121,7 @@ def main() -> None:
     parser.add_argument("--url", required=True)
     for option in ["--cluster", "--durable-profile", "--output"]:
         parser.add_argument(option, type=Path, required=True)
-    for option in ["--center", "--duration-s", "--settle-timeout-s"]:
+    for option in ["--center", "--duration-s", "--settle-timeout-s", "--sampling-divisor"]:
         parser.add_argument(option, type=int, required=True)
     Recorder(parser.parse_args()).record_run()
 

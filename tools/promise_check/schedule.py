@@ -14,16 +14,13 @@ Parameters = ParamSpec("Parameters")
 HOUR_MS = 3_600_000
 # The load continues for this long after the start of the last fault.
 LAST_FAULT_DURATION_S = 60
-# It anchors a tree that nobody has, which stops the center. It has no recovery and no declaration yet, so it always fails
-# the check, and runs only with --only. Use it to read what clients report meanwhile; see journal/promise-check.md.
-OPTIONAL_STEP = "withheld-anchor"
 POWER_LOSS_S = 200
 POWER_LOSS_DURATION_S = 12
 
 
 @dataclass(frozen=True)
 class Step:
-    # Wall time since the start of the mission.
+    # See `Machine.get_time_s`.
     time_s: int
     name: str
     run: Callable[[Machine], None]
@@ -85,8 +82,7 @@ def list_faults(satellites: list[str]) -> list[Step]:
         create_step(105, "planner", faults.pause_nodes, ["planner-1"], 15),
         create_step(110, "restart", faults.restart_center, 1002, 5),
         create_step(115, "restart", procedures.restart_services, 1003),
-        create_step(120, "hacked-center", faults.run_hacked_center, 1004, ["hide", "delay"], 36),
-        create_step(120, OPTIONAL_STEP, faults.run_hacked_center, 1004, ["flood"], 24),
+        create_step(120, "hacked-center", procedures.run_hacked_center, 1004, 24),
         create_step(125, "destroyed-center", procedures.destroy_center, 1006),
         create_step(130, "planner", faults.pause_nodes, ["planner-2"], 15),
         create_step(135, "restart", procedures.restart_services, 1006),
@@ -125,9 +121,8 @@ def create_schedule(machine: Machine) -> Schedule:
             create_step(100, "upgrade", fleet.upgrade_satellites),
             create_step(115, "upgrade", fleet.enable_witness_votes),
         ]
-    names = options.only or [step.name for step in fault_steps if step.name != OPTIONAL_STEP]
-    fault_steps = [step for step in fault_steps if step.name in names]
     if options.only:
+        fault_steps = [step for step in fault_steps if step.name in options.only]
         fault_offset_s -= max(0, fault_steps[0].time_s - 30)
     steps += [replace(step, time_s=step.time_s + fault_offset_s) for step in fault_steps]
     load_end_s = steps[-1].time_s + LAST_FAULT_DURATION_S

@@ -26,6 +26,7 @@ pub struct Faults {
     /// Centers that sign receipts for commands that are in no log.
     pub hacked_centers: Vec<NodeId>,
     pub destroyed_logs: Vec<DestroyedLog>,
+    pub withheld_logs: Vec<WithheldLog>,
     /// The promises about commands assume an honest target.
     pub byzantine_satellites: Vec<NodeId>,
     /// They excuse only their own invalid answers.
@@ -46,6 +47,7 @@ impl Default for Faults {
             counter_resets: Vec::new(),
             hacked_centers: Vec::new(),
             destroyed_logs: Vec::new(),
+            withheld_logs: Vec::new(),
             byzantine_satellites: Vec::new(),
             byzantine_validators: Vec::new(),
         }
@@ -88,14 +90,30 @@ pub struct DestroyedLog {
     pub time_ms: u64,
 }
 
+/// From a Unix time on, a quorum of the keys of `log` signs anchors of a tree that no validator holds.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WithheldLog {
+    pub log: LogId,
+    pub start_ms: u64,
+}
+
 impl Faults {
+    pub fn is_withheld(&self, log: LogId) -> bool {
+        self.withheld_logs.iter().any(|withheld| withheld.log == log)
+    }
+
     pub fn get_destruction_ms(&self, log: LogId) -> Option<u64> {
         self.destroyed_logs.iter().find(|destroyed| destroyed.log == log).map(|destroyed| destroyed.time_ms)
     }
 
     /// Returns the logs in which an entry with a receipt may never become root-final.
     pub fn list_logs_with_orphans(&self) -> impl Iterator<Item = LogId> {
-        self.forks.iter().map(|fork| fork.log).chain(self.destroyed_logs.iter().map(|destroyed| destroyed.log))
+        self.forks
+            .iter()
+            .map(|fork| fork.log)
+            .chain(self.destroyed_logs.iter().map(|destroyed| destroyed.log))
+            .chain(self.withheld_logs.iter().map(|withheld| withheld.log))
     }
 
     pub fn may_have_orphans(&self, log: LogId) -> bool {

@@ -84,6 +84,8 @@ pub enum Event {
     /// Written after the session has accepted the head.
     Head(Head),
     Reported(Reported),
+    /// The target of the command is retired, and its report expects nothing further.
+    EndedByRetirement(CommandId),
     /// The proof of one satellite's whole history, or the error. It follows the wait for all outcomes.
     History(Result<Box<HistoryProof>, String>),
     /// The client library discarded answers of a validator that did not verify.

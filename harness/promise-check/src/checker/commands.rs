@@ -32,6 +32,7 @@ pub(super) struct CommandFacts<'a> {
     /// The centers that have logged a terminal outcome.
     outcome_centers: BTreeSet<NodeId>,
     is_uplink_logged: bool,
+    is_ended_by_retirement: bool,
     pub executions: Vec<(NodeId, &'a Execution)>,
 }
 
@@ -172,6 +173,10 @@ impl Checker<'_> {
                     center = *id;
                     continue;
                 }
+                Event::EndedByRetirement(command) => {
+                    commands.entry(*command).or_default().is_ended_by_retirement = true;
+                    continue;
+                }
                 Event::Send(request) => {
                     if let Ok(command) = codec::decode::<SignedCommand>(&request.command) {
                         commands.entry(command.order.compute_id()).or_default().send_us.get_or_insert(timed.time_us);
@@ -277,6 +282,10 @@ impl Checker<'_> {
         node_heads.filter(|head| (head.committee_epoch, head.height) > position).map(|head| head.time.0).min()
     }
 
+    fn is_satellite_retired(&self, id: NodeId) -> bool {
+        self.list_governance_actions().any(|(_, action)| *action == GovernanceAction::RetireSatellite { id })
+    }
+
     /// Returns false if `kind` is a refusal that neither the logs nor a declared fault explain.
     fn has_cause(&self, kind: OutcomeKind, id: CommandId, order: &CommandOrder, commands: &Commands) -> bool {
         let facts = &commands[&id];
@@ -296,9 +305,8 @@ impl Checker<'_> {
                     .is_some_and(|facts| facts.outcomes.iter().any(|kind| kind.is_terminal() && !kind.is_success()))
             }
             OutcomeKind::Unauthorized => {
-                let retirement = GovernanceAction::RetireSatellite { id: order.satellite };
                 facts.copies.iter().any(|copy| faults.may_have_orphans(copy.location.log))
-                    || self.list_governance_actions().any(|(_, action)| *action == retirement)
+                    || self.is_satellite_retired(order.satellite)
             }
             OutcomeKind::WrongIncarnation => faults.disk_losses.iter().any(|loss| loss.satellite == order.satellite),
             _ => true,
@@ -349,7 +357,8 @@ impl Checker<'_> {
         {
             self.require(
                 Rule::EverythingSettles,
-                facts.outcomes.iter().any(|kind| kind.is_terminal()),
+                facts.outcomes.iter().any(|kind| kind.is_terminal())
+                    || (facts.is_ended_by_retirement && self.is_satellite_retired(order.satellite)),
                 describe_command,
             );
         }

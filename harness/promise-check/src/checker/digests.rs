@@ -2,10 +2,8 @@
 
 use super::{Checker, Observations, Rule};
 use crate::record::{Event, Location, Record, WriteResult};
-use orbital_protocol::{Hash, NodeId};
+use orbital_protocol::{Hash, NodeId, PrincipalId};
 use std::collections::{HashMap, HashSet};
-
-const MAX_IN_FLIGHT_MS: u64 = 4_000;
 
 pub(super) fn index_digests(run: &Observations) -> HashMap<Hash, Vec<Location>> {
     let mut locations = HashMap::<_, Vec<_>>::new();
@@ -20,6 +18,13 @@ pub(super) fn index_digests(run: &Observations) -> HashMap<Hash, Vec<Location>> 
 impl Checker<'_> {
     fn find_digest(&self, digest: &Hash) -> &[Location] {
         self.digest_locations.get(digest).map_or(&[], Vec::as_slice)
+    }
+
+    fn find_client(&self, Location { log, index }: Location) -> Option<PrincipalId> {
+        let submissions = &self.run.logs.get(&log)?.submissions;
+        submissions[..submissions.partition_point(|stored| stored.first_index <= index)]
+            .last()
+            .map(|stored| stored.client)
     }
 
     fn require_root_final(&self, rule: Rule, name: &str, time_us: u64, digest: &Hash) {
@@ -38,8 +43,8 @@ impl Checker<'_> {
             _ => &[],
         });
         // A gate that has changed its center, or whose receipts were orphaned, logs digests again.
-        let may_repeat = self.run.faults.list_logs_with_orphans().any(|log| log.center == center)
-            || forwarded_locations.any(|location| location.log.center != center);
+        let has_orphans = self.run.faults.list_logs_with_orphans().any(|log| log.center == center);
+        let has_changed_center = forwarded_locations.any(|location| location.log.center != center);
         let mut sent_digests = HashSet::new();
         let mut previous = None;
         for timed in &record.events {
@@ -49,12 +54,9 @@ impl Checker<'_> {
                     self.require(Rule::ForwardedWasSent, sent_digests.remove(digest), || format!("{name}: {digest}"));
                     let locations = self.find_digest(digest);
                     self.add_count(format!("forwarded packets, logged {} times", locations.len()), 1);
-                    // A digest that is in flight when the gate leaves a stopped center is sent again.
-                    let time_ms = timed.time_us / 1000;
-                    let was_in_flight = self.run.faults.center_outages.iter().any(|outage| {
-                        outage.center == Some(center) && outage.start_ms.abs_diff(time_ms) <= MAX_IN_FLIGHT_MS
-                    });
-                    let is_next = (locations.len() == 1 || was_in_flight) && locations.first() > previous;
+                    let is_once_per_log = locations.is_sorted_by(|first, second| first.log < second.log);
+                    let may_repeat = has_orphans || (has_changed_center && is_once_per_log);
+                    let is_next = locations.len() == 1 && locations.first() > previous;
                     self.require(Rule::ForwardedIsLogged, is_next || (may_repeat && !locations.is_empty()), || {
                         format!("{name}: {digest} of {} us is at {locations:?}, after {previous:?}", timed.time_us)
                     });
@@ -81,12 +83,12 @@ impl Checker<'_> {
                 }
                 Event::HttpWrite { digest, result } => {
                     let mut locations = self.find_digest(digest);
-                    // `orbital relog` copies an orphaned entry to another log.
+                    // `orbital relog` copies an orphaned entry to another log, under the key of its own operator.
                     let is_orphaned = |location: &&Location| {
                         self.run.faults.may_have_orphans(location.log) && !self.is_anchored(**location)
                     };
                     if let Some(orphan) = locations.iter().find(is_orphaned)
-                        && matches!(locations, [first, second] if first.log != second.log)
+                        && matches!(locations, [first, second] if first.log != second.log && self.find_client(*first) != self.find_client(*second))
                     {
                         locations = std::slice::from_ref(orphan);
                     }

@@ -155,9 +155,21 @@ impl Checker<'_> {
         *self.report.lock().counts.entry(name.into()).or_default() += count;
     }
 
-    /// Returns whether the final head has anchored `location`.
+    /// Returns how many of the stored entries of `log` the final head has anchored.
+    fn get_anchored_size(&self, log: LogId) -> u64 {
+        match self.run.faults.is_withheld(log) {
+            true => self.proven_sizes.get(&log).copied().unwrap_or(0),
+            false => self.final_head.get_anchor_size(log),
+        }
+    }
+
     fn is_anchored(&self, location: Location) -> bool {
-        location.index < self.final_head.get_anchor_size(location.log)
+        location.index < self.get_anchored_size(location.log)
+    }
+
+    /// Returns whether the root has anchored a withheld tree at `location`, so that nobody can prove any status there.
+    fn is_under_withheld_anchor(&self, Location { log, index }: Location) -> bool {
+        (self.get_anchored_size(log)..self.final_head.get_anchor_size(log)).contains(&index)
     }
 
     fn compute_root(&self, log: LogId, size: u64) -> Option<Hash> {

@@ -40,7 +40,10 @@ impl Checker<'_> {
                     Answer::Unavailable => (has_forked, "reads, unavailable"),
                     _ => (true, "reads, no answer"),
                 };
-                self.require(Rule::AcknowledgedIsReadable, is_excused && !read.is_last, || format!("{name}: {read:?}"));
+                let is_withheld = matches!(read.answer, Answer::Unavailable) && self.is_under_withheld_anchor(location);
+                self.require(Rule::AcknowledgedIsReadable, is_withheld || (is_excused && !read.is_last), || {
+                    format!("{name}: {read:?}")
+                });
                 self.add_count(count_name, 1);
                 continue;
             };

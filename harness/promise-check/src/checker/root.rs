@@ -18,9 +18,14 @@ impl Checker<'_> {
         for (earlier, later) in heads.values().zip(heads.values().skip(1)) {
             self.check_successor(earlier, later);
         }
-        for (anchor, _) in heads.values().flat_map(|head| &head.anchors) {
-            let is_equal = self.compute_root(anchor.log, anchor.size) == Some(anchor.root);
-            self.require(Rule::AnchorMatchesLog, is_equal, || format!("{anchor:?}"));
+        for (time_us, head) in self.run.records.iter().flat_map(Record::list_heads) {
+            for (anchor, _) in &head.anchors {
+                let mut faults = self.run.faults.withheld_logs.iter();
+                let is_withheld = faults.any(|fault| fault.log == anchor.log && fault.start_ms <= time_us / 1000);
+                let is_equal =
+                    self.compute_root(anchor.log, anchor.size).map_or(is_withheld, |root| root == anchor.root);
+                self.require(Rule::AnchorMatchesLog, is_equal, || format!("{anchor:?}"));
+            }
         }
         self.check_forks();
         self.add_count("root height", self.final_head.position.1);

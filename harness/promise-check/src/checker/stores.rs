@@ -84,7 +84,7 @@ impl Checker<'_> {
             // Gateways may log entries between the times at which two validators are stopped.
             let is_comparable = !self.run.faults.has_forked(log) && self.compute_root(log, copy.complete.0).is_some();
             let (size, root) = if is_comparable { copy.complete } else { copy.anchored };
-            size >= anchor.size && self.compute_root(log, size) == Some(root)
+            size >= self.get_anchored_size(log) && self.compute_root(log, size) == Some(root)
         });
         self.require(rule, is_equal, || {
             format!("validator {validator} has {copy:?} of {log}; the final anchor has size {}", anchor.size)

@@ -5,7 +5,7 @@ use super::load::{Sender, create_telemetry};
 use crate::record::{Event, Reported};
 use futures::StreamExt;
 use orbital_client::{ClientError, CommandReport, CommandStage, OrderOptions};
-use orbital_protocol::{BootId, CommandAction, CommandId, CommandOrder, Entry, NodeId, SignedCommand};
+use orbital_protocol::{BootId, CommandAction, CommandId, CommandOrder, Entry, SignedCommand};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use std::collections::BTreeSet;
@@ -49,8 +49,6 @@ pub(super) struct Operator {
     recorder: Arc<Recorder>,
     operator: Sender,
     approver: Sender,
-    /// The satellites of genesis. A command to one that is retired before its uplink has no outcome until its window ends.
-    targets: Vec<NodeId>,
     /// The commands that have the signatures that they need.
     authorized_commands: Mutex<Vec<CommandId>>,
     next_cancellation: Mutex<Option<CommandOrder>>,
@@ -63,16 +61,6 @@ impl Operator {
             recorder: recorder.clone(),
             operator: Sender::open_submitter(recorder, &recorder.options.operator)?,
             approver: Sender::open_submitter(recorder, &recorder.options.approver)?,
-            targets: recorder
-                .session
-                .get_head()
-                .state
-                .registry
-                .committee
-                .members
-                .iter()
-                .map(|member| member.id)
-                .collect(),
             authorized_commands: Mutex::default(),
             next_cancellation: Mutex::default(),
             answered_holds: Mutex::default(),
@@ -103,7 +91,8 @@ impl Operator {
     async fn issue_command(&self, kind: CommandKind) {
         let client = self.operator.get_client();
         let now = self.recorder.clock.get_time();
-        let satellite = self.targets[rand::random_range(0..self.targets.len())];
+        let members = self.recorder.session.get_head().state.registry.committee.members.clone();
+        let satellite = members[rand::random_range(0..members.len())].id;
         let options =
             OrderOptions { not_before: now, not_after: now.add_ms(VALIDITY_MS), execute_at: None, predecessor: None };
         let mut order = client.create_order(satellite, create_packet(HAZARDOUS_APID), options);
@@ -207,6 +196,7 @@ impl Operator {
         let write_report = |stage, denies_execution| {
             self.recorder.write_event(Event::Reported(Reported { command, start_us, stage, denies_execution }));
         };
+        let head = self.recorder.session.get_head();
         match self.operator.get_client().get_command_report(self.recorder.options.center, command).await {
             Ok(report) => {
                 self.answer_hold(&report);
@@ -216,7 +206,11 @@ impl Operator {
                     None => report.may_have_run(self.recorder.clock.get_time()),
                 };
                 write_report(Some(report.stage), report.is_terminal && !may_have_run);
-                outcome.is_some() || report.stage == CommandStage::Orphaned
+                let is_retired = head.state.registry.committee.get_index(report.command.order.satellite).is_none();
+                if is_retired && report.is_terminal {
+                    self.recorder.write_event(Event::EndedByRetirement(command));
+                }
+                is_retired || outcome.is_some() || report.stage == CommandStage::Orphaned
             }
             Err(ClientError::CommandNotFound { .. }) => {
                 write_report(None, false);

@@ -17,7 +17,7 @@ const PACKET_HEADER: [u8; 6] = [0x01, 0x2c, 0xc0, 0, 0, 15];
 
 /// Sends unique packets to `input_address`, and records those that the gate forwards to `socket`. It never returns.
 pub(super) async fn exchange_packets(recorder: &Recorder, socket: &UdpSocket, input_address: SocketAddr) {
-    let mut interval = tokio::time::interval(PACKET_INTERVAL);
+    let mut interval = tokio::time::interval(PACKET_INTERVAL * recorder.options.sampling_divisor);
     let mut buffer = [0; 2048];
     interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {

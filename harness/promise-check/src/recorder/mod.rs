@@ -39,6 +39,9 @@ pub struct RecorderOptions {
     /// Telemetry entries per second.
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Divides the rates of sampled reads and of the mission gate's packets.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub sampling_divisor: u32,
     /// Each submission has from 1 to this many entries.
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub max_batch_size: u16,

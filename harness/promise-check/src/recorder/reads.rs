@@ -28,7 +28,7 @@ pub(super) enum Interface {
 
 pub(super) async fn read_samples(recorder: Arc<Recorder>, interface: Interface) {
     loop {
-        sleep(READ_INTERVAL).await;
+        sleep(READ_INTERVAL * recorder.options.sampling_divisor).await;
         let Some(sample) = recorder.load.lock().choose_sample() else { continue };
         read_sample(&recorder, &interface, &sample, false).await;
     }
