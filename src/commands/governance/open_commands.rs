@@ -5,7 +5,7 @@ use crate::commands::{
 };
 use anyhow::ensure;
 use orbital_client::{CommandFollower, UnreadLog};
-use orbital_history::StateChange;
+use orbital_history::{StateChange, VoidingCause};
 use orbital_protocol::{CommandId, RootState, escape_text};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -16,7 +16,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct ConsentArguments {
-    /// Proceed although the operation voids open commands. They are listed in any case.
+    /// Proceed although the operation voids open commands, or makes void ones valid again. They are listed in any case.
     #[arg(long, global = true)]
     pub void_commands: bool,
     /// Keep the open commands: `submit` logs the operation only once they have ended. Not for a key that has leaked.
@@ -58,14 +58,16 @@ impl OpenCommands {
         if self.items.is_empty() {
             return Ok(());
         }
-        let effect = if self.are_kept { "waits for the end of" } else { "voids" };
+        let revives_command = self.items.iter().any(|item| item.cause == VoidingCause::Revived.to_string());
+        let verb = if revives_command { "voids or revives" } else { "voids" };
+        let effect = if self.are_kept { "waits for the end of" } else { verb };
         eprintln!("The operation {effect} these open commands:");
         for VoidedCommand { id, description, cause } in &self.items {
             eprintln!("  {id}\n    {}\n    {}", escape_text(description), escape_text(cause));
         }
         ensure!(
             self.are_kept || may_void,
-            "the operation voids {} open commands, so nothing was changed; pass --void-commands to consent, or draft or \
+            "the operation {verb} {} open commands, so nothing was changed; pass --void-commands to consent, or draft or \
              submit with --keep-commands to let them end first",
             self.items.len()
         );

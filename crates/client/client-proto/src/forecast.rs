@@ -309,7 +309,8 @@ impl Client {
         match self.limit_time(PENDING_STATE_TIMEOUT, self.get_pending_state(None)).await {
             Some(after) if after.registry != before.registry => {
                 let change = StateChange { context: session.get_context(), before, after: &after };
-                change.list_voided_commands(reports.iter().copied(), now).iter().map(|(report, _)| report.id).collect()
+                let commands = change.list_voided_commands(reports.iter().copied(), now);
+                commands.iter().filter(|(_, cause)| !cause.releases_command()).map(|(report, _)| report.id).collect()
             }
             _ => Vec::new(),
         }

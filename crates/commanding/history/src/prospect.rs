@@ -25,7 +25,7 @@ pub enum StartObstacle {
     Fork,
     DeadlinePassed,
     WrongIncarnation,
-    /// It was authorized, and no copy of it is under the newest registry.
+    /// It was authorized, and no copy of it is under the newest registry, or its target is retired.
     Voided,
     /// An authorized cancellation is on its way.
     PendingCancellation,
@@ -78,7 +78,7 @@ impl CommandReport {
             Some(StartObstacle::DeadlinePassed)
         } else if self.is_for_earlier_incarnation(state) {
             Some(StartObstacle::WrongIncarnation)
-        } else if !self.has_valid_copy {
+        } else if !self.has_valid_copy || state.registry.committee.get_keys(self.command.order.satellite).is_none() {
             Some(StartObstacle::Voided)
         } else {
             self.find_effective_cancellation().map(|_| StartObstacle::PendingCancellation)

@@ -1,4 +1,4 @@
-//! Which open commands a governance operation takes out of their operators' hands.
+//! Which open commands a governance operation voids, or releases without their operators.
 
 use crate::{CommandReport, CommandStage};
 use orbital_protocol::*;
@@ -16,12 +16,21 @@ pub enum VoidingCause {
     BecomesHazardous,
     #[error("it becomes routine, and can then run WITHOUT its approval")]
     BecomesRoutine,
+    #[error("it is void now, becomes valid again, and then RUNS unless it is cancelled")]
+    Revived,
     #[error("it ceases to be a recovery command, and is for an earlier incarnation")]
     WrongIncarnation,
     #[error("{0} closes, and the command is not root-final")]
     EpochClosed(LogId),
     #[error("its predecessor {0} is voided")]
     PredecessorVoided(CommandId),
+}
+
+impl VoidingCause {
+    /// Returns whether the command can run after the operation, although it could not before.
+    pub fn releases_command(&self) -> bool {
+        matches!(self, Self::BecomesRoutine | Self::Revived)
+    }
 }
 
 /// The root state without and with a governance operation.
@@ -33,7 +42,7 @@ pub struct StateChange<'a> {
 }
 
 impl StateChange<'_> {
-    /// Lists those of `reports` that can still start at `now` and that the change voids. It repeats the gate's checks
+    /// Lists those of `reports` that can still start at `now` and that the change voids or releases. It repeats the gate's checks
     /// under both states instead of interpreting actions, so it covers every kind of action.
     pub fn list_voided_commands<'a>(
         &self,
@@ -51,7 +60,7 @@ impl StateChange<'_> {
         let mut index = 0;
         while let Some((report, cause)) = voided.get(index) {
             let id = report.id;
-            if *cause != VoidingCause::BecomesRoutine {
+            if !cause.releases_command() {
                 let blocked = successors.remove(&Some(id)).into_iter().flatten();
                 voided.extend(blocked.map(|successor| (successor, VoidingCause::PredecessorVoided(id))));
             }
@@ -63,11 +72,15 @@ impl StateChange<'_> {
     fn find_cause(&self, report: &CommandReport) -> Option<VoidingCause> {
         let [before, after] =
             [self.before, self.after].map(|state| report.command.authorize(self.context, &state.registry));
+        let needs_two_signers = |state: &RootState| report.command.order.needs_two_signers(&state.registry);
         match (before, after) {
+            (Err(CommandError::MissingApprover), Ok(_)) if !needs_two_signers(self.after) => {
+                Some(VoidingCause::BecomesRoutine)
+            }
+            (Err(_), Ok(_)) => Some(VoidingCause::Revived),
             (Err(error), _) if error != CommandError::MissingApprover => None,
             (Ok(CommandClass::Routine), Ok(CommandClass::Hazardous)) => Some(VoidingCause::BecomesHazardous),
             (Ok(_), Err(CommandError::MissingApprover)) => Some(VoidingCause::ApprovalLost),
-            (Err(_), Ok(_)) => Some(VoidingCause::BecomesRoutine),
             (_, Ok(_) | Err(CommandError::MissingApprover)) => self.find_cause_outside_signatures(report),
             (_, Err(CommandError::MissingOperator)) => Some(VoidingCause::OperatorLost),
             (_, Err(error)) => Some(VoidingCause::Invalid(error)),

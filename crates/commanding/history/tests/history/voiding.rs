@@ -75,3 +75,27 @@ fn list_commands_whose_class_changes_either_way() {
     let causes = list_causes(|_| GovernanceAction::SetHazardTable { table: HazardTable { routine } });
     assert_eq!(causes, [None, Some(BecomesRoutine), Some(ApprovalLost), Some(ApprovalLost)]);
 }
+
+#[test]
+fn list_void_burn_that_becomes_valid_again() {
+    let registry = Ledger::new().head.state.registry;
+    let restore_principal = |id| GovernanceAction::SetPrincipal { id, principal: registry.principals[&id].clone() };
+    let keys = registry.committee.get_keys(SATELLITE).unwrap().clone();
+    for (voiding, reversal) in [
+        (GovernanceAction::RetireSatellite { id: SATELLITE }, GovernanceAction::SetSatellite { id: SATELLITE, keys }),
+        (GovernanceAction::RevokePrincipal { id: APPROVER }, restore_principal(APPROVER)),
+    ] {
+        let mut ledger = Ledger::new();
+        let burn = ledger.log_burn(HOME);
+        ledger.finalize_logs();
+        ledger.apply_governance(voiding);
+        let report = ledger.create_report(&burn);
+        let before = ledger.head.state.clone();
+        assert_eq!(report.find_start_obstacle(&before, ledger.now), Some(orbital_history::StartObstacle::Voided));
+        ledger.apply_governance(reversal);
+        let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
+        let causes =
+            Vec::from_iter(change.list_voided_commands([&report], ledger.now).into_iter().map(|(_, cause)| cause));
+        assert_eq!(causes, [Revived]);
+    }
+}
