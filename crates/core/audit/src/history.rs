@@ -79,9 +79,17 @@ impl HistoryCollector {
                 sources.insert(location, (*log, record, leaf));
             }
         }
+        // The root may have applied an operation whose entry it has not anchored.
+        for log in &self.logs {
+            for (index, leaf) in log.leaves.iter().filter(|(_, leaf)| matches!(leaf.entry, Entry::Governance(_))) {
+                let location = EntryLocation { log: log.log, index: *index };
+                entries.push(LoggedEntry { location, status: EntryStatus::GroundFinal, leaf: leaf.clone() });
+            }
+        }
         let basis = HistoryBasis { genesis, verifier: &self.verifier, head: &self.heads[0] };
-        let HistoryDraft { summary, locations } = HistoryDraft::from_entries(basis, self.query, &entries)?;
-        let mut proof = HistoryProof::new(basis, summary);
+        let HistoryDraft { summary, locations, unanchored_operations } =
+            HistoryDraft::from_entries(basis, self.query, &entries)?;
+        let mut proof = HistoryProof { unanchored_operations, ..HistoryProof::new(basis, summary) };
         for location in locations {
             let (log, record, leaf) = sources[&location];
             let inclusion =

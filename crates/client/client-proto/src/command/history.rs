@@ -57,7 +57,9 @@ impl Client {
             evidence.unread_logs.extend(result.unread_logs);
         }
         let mut locations = evidence.list_executed_orders();
-        locations.extend(self.find_governance_entries(&self.list_centers()).await.iter().map(|entry| entry.location));
+        let mut governance_entries = self.find_governance_entries(&self.list_centers()).await;
+        let root_final_entries = governance_entries.extract_if(.., |entry| entry.status == EntryStatus::RootFinal);
+        locations.extend(root_final_entries.map(|entry| entry.location));
         locations.sort_unstable();
         let reads = locations.chunk_by(|left, right| left.log == right.log).map(|group| self.read_locations(group));
         for (entries, unread_log) in join_all(reads).await {
@@ -65,7 +67,8 @@ impl Client {
             evidence.unread_logs.extend(unread_log);
         }
         let client = self.clone();
-        let proof = self.run_computation(move || client.assemble_history(query, evidence.entries)).await;
+        let proof =
+            self.run_computation(move || client.assemble_history(query, evidence.entries, governance_entries)).await;
         Ok((proof?, evidence.unread_logs))
     }
 
@@ -83,19 +86,26 @@ impl Client {
         (entries, None)
     }
 
-    fn assemble_history(&self, query: HistoryQuery, evidence: Vec<ProvenEntry>) -> Result<HistoryProof, ClientError> {
+    /// `unanchored_entries` are the governance entries that are not root-final.
+    fn assemble_history(
+        &self,
+        query: HistoryQuery,
+        evidence: Vec<ProvenEntry>,
+        unanchored_entries: Vec<LoggedEntry>,
+    ) -> Result<HistoryProof, ClientError> {
         let trust = self.get_trust();
         let head = self.get_session().get_head();
         let basis = HistoryBasis { genesis: &trust.genesis, verifier: &trust.verifier, head: &head };
-        let mut entries = Vec::new();
+        let mut entries = unanchored_entries;
         let mut proofs = BTreeMap::new();
         for proven in evidence.into_iter().filter(|proven| proven.entry.status == EntryStatus::RootFinal) {
             let entry = LoggedEntry::from(proven.entry);
             proofs.insert(entry.location, proven.proof);
             entries.push(entry);
         }
-        let HistoryDraft { summary, locations } = HistoryDraft::from_entries(basis, query, &entries)?;
-        let mut history = HistoryProof::new(basis, summary);
+        let HistoryDraft { summary, locations, unanchored_operations } =
+            HistoryDraft::from_entries(basis, query, &entries)?;
+        let mut history = HistoryProof { unanchored_operations, ..HistoryProof::new(basis, summary) };
         for location in locations {
             let proof = proofs.remove(&location).expect("the draft selects among the entries");
             history.add_entry(&proof.root_record, proof.index, proof.leaf_bytes, proof.inclusion);

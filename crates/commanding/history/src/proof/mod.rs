@@ -5,12 +5,15 @@
 //! center's index: leaving out an entry leaves a gap that the derived summary names.
 
 mod chain;
+mod operations;
 mod selection;
 mod summary;
 
+pub use operations::UnanchoredOperation;
 pub use summary::*;
 
 use crate::LoggedEntry;
+use operations::select_unanchored_operations;
 use orbital_protocol::{codec::DecodeError, *};
 use selection::Selection;
 use serde::{Deserialize, Serialize};
@@ -32,6 +35,8 @@ pub enum HistoryError {
     UnexpectedEntry(EntryLocation),
     #[error("root_records[{0}] is absent, repeated, unused or newer than the head")]
     UnexpectedRecord(usize),
+    #[error("unanchored_operations has an operation that is not needed, or is out of order or too late")]
+    UnexpectedOperation,
     #[error("summary.{0} does not follow from the entries")]
     WrongSummary(&'static str),
     #[error(transparent)]
@@ -51,28 +56,48 @@ pub struct HistoryBasis<'a> {
     pub head: &'a RootSnapshot,
 }
 
+impl HistoryBasis<'_> {
+    fn is_anchored(&self, entry: &LoggedEntry) -> bool {
+        let state = self.head.state.chain.logs.get(&entry.location.log);
+        entry.status == EntryStatus::RootFinal
+            && (state.is_some_and(|state| entry.location.index < state.get_size())
+                || self.head.state.may_have_witnessed_anchor(entry.location.log))
+    }
+}
+
+fn list_operations(entries: &[&LoggedEntry]) -> Vec<LoggedOperation> {
+    entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf)).collect()
+}
+
 /// A summary with the locations of its evidence, for which the caller then fetches proofs.
 #[derive(Clone, Debug)]
 pub struct HistoryDraft {
     pub summary: HistorySummary,
     pub locations: Vec<EntryLocation>,
+    /// For [`HistoryProof::unanchored_operations`].
+    pub unanchored_operations: Vec<UnanchoredOperation>,
 }
 
 impl HistoryDraft {
     /// Selects the evidence for `query` from control entries of any logs. An entry that the head has not anchored is ignored,
-    /// unless a witnessed block can have done so.
+    /// unless a witnessed block can have done so, or it holds an operation that the root has applied.
     pub fn from_entries(
         basis: HistoryBasis<'_>,
         query: HistoryQuery,
         entries: &[LoggedEntry],
     ) -> Result<Self, HistoryError> {
-        let is_anchored = |entry: &&LoggedEntry| {
-            let state = basis.head.state.chain.logs.get(&entry.location.log);
-            entry.status == EntryStatus::RootFinal
-                && (state.is_some_and(|state| entry.location.index < state.get_size())
-                    || basis.head.state.may_have_witnessed_anchor(entry.location.log))
-        };
-        Selection::derive_draft(basis, query, entries.iter().filter(is_anchored).collect())
+        let (anchored, unanchored): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| basis.is_anchored(entry));
+        Self::from_anchored_entries(basis, query, anchored, list_operations(&unanchored))
+    }
+
+    fn from_anchored_entries(
+        basis: HistoryBasis<'_>,
+        query: HistoryQuery,
+        entries: Vec<&LoggedEntry>,
+        other_operations: Vec<LoggedOperation>,
+    ) -> Result<Self, HistoryError> {
+        let operations = select_unanchored_operations(basis, &list_operations(&entries), other_operations);
+        Selection::derive_draft(basis, query, entries, &operations)
     }
 }
 
@@ -86,6 +111,9 @@ pub struct HistoryProof {
     pub summary: HistorySummary,
     /// In strictly ascending order of location.
     pub entries: Vec<HistoryEntry>,
+    /// In order of application.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unanchored_operations: Vec<UnanchoredOperation>,
     /// In order of first use.
     pub root_records: Vec<RecordProof>,
     /// The encoded [`RootSnapshot`], whose registry confirms the governance entries.
@@ -115,6 +143,7 @@ impl HistoryProof {
             genesis_hash: basis.verifier.get_context().genesis_hash,
             summary,
             entries: Vec::new(),
+            unanchored_operations: Vec::new(),
             root_records: Vec::new(),
             head_bytes: codec::encode(basis.head),
         }
@@ -165,7 +194,13 @@ impl HistoryProof {
         self.verify_records(verifier, &head)?;
         let entries = self.verify_entries()?;
         let basis = HistoryBasis { genesis, verifier, head: &head };
-        let draft = HistoryDraft::from_entries(basis, self.summary.get_query(), &entries)?;
+        let operations = self.unanchored_operations.iter().map(UnanchoredOperation::decode_operation);
+        let anchored = entries.iter().filter(|entry| basis.is_anchored(entry)).collect();
+        let query = self.summary.get_query();
+        let draft = HistoryDraft::from_anchored_entries(basis, query, anchored, operations.collect::<Result<_, _>>()?)?;
+        if draft.unanchored_operations != self.unanchored_operations {
+            return Err(HistoryError::UnexpectedOperation);
+        }
         for (position, entry) in entries.iter().enumerate() {
             if draft.locations.get(position) != Some(&entry.location) {
                 return Err(HistoryError::UnexpectedEntry(entry.location));

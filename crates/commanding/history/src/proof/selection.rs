@@ -25,6 +25,7 @@ impl<'a> Selection<'a> {
         basis: HistoryBasis<'_>,
         mut query: HistoryQuery,
         mut entries: Vec<&LoggedEntry>,
+        unanchored_operations: &[LoggedOperation],
     ) -> Result<HistoryDraft, HistoryError> {
         let later_committees = basis.head.handovers.iter().map(|handover| &handover.committee);
         let mut committees = later_committees.chain([&basis.genesis.registry.committee]);
@@ -39,7 +40,7 @@ impl<'a> Selection<'a> {
         entries.dedup_by_key(|entry| entry.location);
         // The summary must follow from the selected entries alone, so the selection is repeated until it is stable.
         loop {
-            let draft = select_evidence(basis, query, &entries);
+            let draft = select_evidence(basis, query, &entries, unanchored_operations);
             if draft.locations.len() == entries.len() {
                 return Ok(draft);
             }
@@ -59,8 +60,10 @@ impl<'a> Selection<'a> {
 
     fn add_governance(&mut self, operations: &[(&LoggedEntry, LoggedOperation)]) {
         for operation in self.keys.registries.get_versions().iter().filter_map(|version| version.operation.as_ref()) {
-            let source = operations.iter().find(|(_, logged)| logged == operation);
-            self.add_evidence(source.expect("the registry history was rebuilt from these operations").0);
+            // An unanchored operation has no entry.
+            if let Some((entry, _)) = operations.iter().find(|(_, logged)| logged == operation) {
+                self.add_evidence(entry);
+            }
         }
         if !self.keys.registries.is_complete() {
             self.gaps.push(HistoryGap::MissingGovernance {});
@@ -140,7 +143,12 @@ impl<'a> Selection<'a> {
     }
 }
 
-fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&LoggedEntry]) -> HistoryDraft {
+fn select_evidence(
+    basis: HistoryBasis<'_>,
+    query: HistoryQuery,
+    entries: &[&LoggedEntry],
+    unanchored_operations: &[LoggedOperation],
+) -> HistoryDraft {
     let HistoryQuery { satellite, from, to } = query;
     let operations: Vec<_> =
         entries.iter().filter_map(|entry| Some((*entry, LoggedOperation::from_leaf(&entry.leaf)?))).collect();
@@ -148,7 +156,7 @@ fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&Log
         basis.verifier.get_context(),
         basis.genesis,
         &basis.head.state.registry,
-        operations.iter().map(|(_, operation)| operation.clone()),
+        operations.iter().map(|(_, operation)| operation).chain(unanchored_operations).cloned(),
     );
     let keys = FleetKeys { verifier: basis.verifier, registries: &registries };
     let mut points = collect_points(keys, satellite, entries);
@@ -178,9 +186,13 @@ fn select_evidence(basis: HistoryBasis<'_>, query: HistoryQuery, entries: &[&Log
     selection.add_governance(&operations);
 
     let Selection { evidence, gaps, .. } = selection;
-    let content_hash = codec::hash_value("orbital/1/command-history", &(satellite, from, to, &evidence));
+    let mut content_hash = codec::hash_value("orbital/1/command-history", &(satellite, from, to, &evidence));
+    for LoggedOperation { logged_at, governance } in unanchored_operations {
+        content_hash = codec::hash_value("orbital/1/command-history-operation", &(content_hash, logged_at, governance));
+    }
     let summary = HistorySummary { satellite, from, to, is_complete: gaps.is_empty(), gaps, commands, content_hash };
-    HistoryDraft { summary, locations: evidence.into_keys().collect() }
+    let unanchored_operations = unanchored_operations.iter().map(UnanchoredOperation::from_operation).collect();
+    HistoryDraft { summary, locations: evidence.into_keys().collect(), unanchored_operations }
 }
 
 /// Returns the time just after the chain's first link, unless that link is absent or an outcome is as old.

@@ -167,8 +167,9 @@ impl Ledger {
     pub fn prove_history(&self, query: HistoryQuery, entries: &[LoggedEntry]) -> HistoryProof {
         let verifier = self.create_verifier();
         let basis = HistoryBasis { genesis: &self.fleet.genesis, verifier: &verifier, head: &self.head };
-        let HistoryDraft { summary, locations } = HistoryDraft::from_entries(basis, query, entries).unwrap();
-        self.assemble_proof(summary, &locations)
+        let HistoryDraft { summary, locations, unanchored_operations } =
+            HistoryDraft::from_entries(basis, query, entries).unwrap();
+        HistoryProof { unanchored_operations, ..self.assemble_proof(summary, &locations) }
     }
 
     pub fn assemble_proof(&self, summary: HistorySummary, locations: &[EntryLocation]) -> HistoryProof {

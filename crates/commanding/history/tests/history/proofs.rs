@@ -215,3 +215,50 @@ fn start_default_period_at_first_link_only_if_that_is_present() {
     let summary = ledger.summarize_history(None, None);
     assert_eq!((summary.is_complete, summary.from), (false, MissionTime::ZERO));
 }
+
+/// Returns the proof of a burn whose approver `action` then affects. The entry of that operation is orphaned.
+fn prove_with_orphaned_operation(create_action: fn(&Ledger) -> GovernanceAction) -> (Ledger, HistoryProof) {
+    let (mut ledger, from) = start_ledger();
+    execute_burn(&mut ledger, HOME);
+    ledger.apply_governance(create_action(&ledger));
+    let operation_index = ledger.entries.len() - 1;
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: OPERATOR });
+    ledger.finalize_logs();
+    ledger.entries[operation_index].status = EntryStatus::Orphaned;
+    let proof =
+        ledger.prove_history(HistoryQuery { satellite: SATELLITE, from: Some(from), to: None }, &ledger.entries);
+    (ledger, proof)
+}
+
+#[test]
+fn carry_applied_operation_whose_entry_is_orphaned() {
+    let (ledger, proof) = prove_with_orphaned_operation(|_| GovernanceAction::RevokePrincipal { id: APPROVER });
+    let summary = ledger.verify_json(&proof.to_json()).unwrap();
+    assert_eq!(summary.gaps, []);
+    let record = summary.commands[0].record.as_ref().unwrap();
+    assert_eq!(list_names(&record.signers), ["operator-1", "operator-2"]);
+    assert!(record.signers[1].key_removed_at > Some(record.logged_at));
+
+    let edits: [fn(&mut Vec<UnanchoredOperation>); 4] = [
+        |operations| operations.clear(),
+        |operations| operations.push(operations[0].clone()),
+        |operations| operations[0].logged_at = MissionTime::MAX,
+        |operations| *operations[0].governance_bytes.last_mut().unwrap() ^= 1,
+    ];
+    for edit_operations in edits {
+        let mut edited = proof.clone();
+        edit_operations(&mut edited.unanchored_operations);
+        assert!(ledger.verify_json(&edited.to_json()).is_err());
+    }
+}
+
+#[test]
+fn take_no_time_from_orphaned_replacement_of_satellite_key() {
+    let (ledger, mut proof) = prove_with_orphaned_operation(|ledger| {
+        let keys = ledger.fleet.create_signer(KeyOwner::Satellite(NodeId(99))).get_node_keys();
+        GovernanceAction::SetSatellite { id: SATELLITE, keys }
+    });
+    assert_eq!(proof.unanchored_operations[0].logged_at, MissionTime::ZERO);
+    proof.unanchored_operations[0].logged_at = MissionTime(1);
+    assert_eq!(ledger.verify_json(&proof.to_json()), Err(HistoryError::UnexpectedOperation));
+}
