@@ -8,7 +8,10 @@
 cancellation or another copy, and never sends a copy that does not.
 
 **Cost.** The second copy must be root-final and on board, so such a cancellation can take as long as the approval did. A satellite on an earlier image judges only the first copy,
-so the client asks for a second person unless an outcome of the command shows software version 4 or later.
+so the client asks for a second person if the target's statements show a software version below 4.
 
-**Tests.** `cancellation_delivery::send_cancellation_of_second_approver_with_only_the_copy_that_it_signed`, and `cancellation::cancel_burn_for_signer_of_its_second_copy` in `orbital-byzantine`;
+**Second find.** An independent tester (a model) was still refused, because the client took the version only from the command's own outcomes, and a burn that awaits the root has none.
+A report now takes it from any statement of the target. A lookup reads those for up to 5 s, only for a command with two authorized copies and no outcome. Without any statement it assumes current software.
+
+**Tests.** `outcomes::take_software_version_from_chain_head_while_burn_has_no_outcome` in `orbital-history`; `cancellation_delivery::send_cancellation_of_second_approver_with_only_the_copy_that_it_signed`, and `cancellation::cancel_burn_for_signer_of_its_second_copy` in `orbital-byzantine`;
 `outcomes::let_signer_of_second_copy_cancel_alone_only_on_software_that_agrees` in `orbital-history`.

@@ -55,7 +55,7 @@ pub struct CommandProgress {
 impl CommandProgress {
     /// Removes the forecast unless `report` allows one at `now`. Apply it again to a result that has been cached.
     pub fn restrict_forecast(&mut self, report: &CommandReport, state: &RootState, now: MissionTime) {
-        let obstacle = report.find_start_obstacle(state, now);
+        let obstacle = report.find_start_obstacle_given(self.evidence, state, now);
         // The forecast of an order that is too late for its approval shows how long a new order's window must be.
         let shows_miss = report.stage == CommandStage::AwaitingApproval
             && now > report.command.order.get_start_deadline()
@@ -365,6 +365,7 @@ fn judge_reports(
     now: MissionTime,
 ) -> Vec<ForecastSubject> {
     let mut unstarted_ids = BTreeSet::new();
+    let mut successor_obstacles = BTreeMap::<_, Option<_>>::new();
     let mut subjects = Vec::new();
     for report in reports {
         let order = &report.command.order;
@@ -372,12 +373,14 @@ fn judge_reports(
             may_lack_uplink_entry: gateways.may_lack_uplink_entry(report),
             lacks_prerequisite: order.predecessor.is_some_and(|id| unstarted_ids.contains(&id))
                 || gateways.is_image_incomplete(order),
+            stopped_predecessor: order.predecessor.and_then(|id| *successor_obstacles.get(&id)?),
         };
         let may_have_run = report.may_have_run_given(evidence, now);
         if !may_have_run {
             unstarted_ids.insert(report.id);
         }
-        let obstacle = report.find_start_obstacle(state, now);
+        successor_obstacles.insert(report.id, report.find_successor_obstacle(evidence, state, now));
+        let obstacle = report.find_start_obstacle_given(evidence, state, now);
         subjects.push(ForecastSubject {
             evidence,
             may_have_run,

@@ -1,5 +1,6 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
+use crate::report::ANY_COPY_SOFTWARE_VERSION;
 use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares};
 use orbital_protocol::*;
 use std::borrow::Cow;
@@ -25,7 +26,7 @@ pub struct CommandCatalog {
     evicted_principals: BTreeMap<LogId, BTreeSet<PrincipalId>>,
     versions: SatelliteVersions,
     links: LinkIndex,
-    /// By target, the commands with an outcome that a later statement of that target may authenticate.
+    /// By target, the commands whose reports a later statement of that target may change.
     unproven_commands: BTreeMap<NodeId, BTreeSet<CommandId>>,
 }
 
@@ -176,6 +177,14 @@ impl CommandCatalog {
         {
             report.apply_target(&target);
         }
+        if report.needs_software_version
+            && let Some(software) = self.versions.find_version(keys.verifier, report.command.order.satellite)
+        {
+            match software.version >= ANY_COPY_SOFTWARE_VERSION {
+                true => report.needs_software_version = false,
+                false => report.other_copies.clear(),
+            }
+        }
         let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), &is_chained);
         let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_request).collect();
         requests.sort_by_key(|request| (request.issued_at, request.location));
@@ -196,7 +205,7 @@ impl CommandCatalog {
                 self.reports.remove(&id);
                 continue;
             };
-            if !report.replaced_key_outcomes.is_empty() {
+            if !report.replaced_key_outcomes.is_empty() || report.needs_software_version {
                 self.unproven_commands.entry(report.command.order.satellite).or_default().insert(id);
             }
             self.reports.insert(id, report);

@@ -23,7 +23,7 @@ pub use authorization::CommandSigner;
 pub use campaigns::{CampaignRefusals, CampaignSummary, StageCounts};
 pub use catalog::CommandCatalog;
 pub use proof::*;
-pub use prospect::{RunEvidence, StartObstacle};
+pub use prospect::{RunEvidence, StartObstacle, StoppedPredecessor};
 pub use report::{CommandReport, CommandRequest};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;

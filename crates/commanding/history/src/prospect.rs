@@ -10,6 +10,15 @@ pub struct RunEvidence {
     pub may_lack_uplink_entry: bool,
     /// Whether its predecessor has not run, or its image cannot be complete on board.
     pub lacks_prerequisite: bool,
+    pub stopped_predecessor: Option<StoppedPredecessor>,
+}
+
+/// A command that is not expected to succeed, and that another one follows, directly or through others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoppedPredecessor {
+    pub id: CommandId,
+    /// False if it can still succeed, for example because its cancellation arrives too late.
+    pub is_final: bool,
 }
 
 /// Why a command is not expected to start from now on, whether or not it has run.
@@ -29,6 +38,9 @@ pub enum StartObstacle {
     Voided,
     /// An authorized cancellation is on its way.
     PendingCancellation,
+    /// An authorized cancellation is contested or orphaned. The gate applies it, but only if a gateway has received it.
+    UncertainCancellation,
+    Predecessor(StoppedPredecessor),
 }
 
 impl CommandReport {
@@ -80,9 +92,45 @@ impl CommandReport {
             Some(StartObstacle::WrongIncarnation)
         } else if !self.has_valid_copy || state.registry.committee.get_keys(self.command.order.satellite).is_none() {
             Some(StartObstacle::Voided)
+        } else if self.find_effective_cancellation().is_some() {
+            Some(StartObstacle::PendingCancellation)
         } else {
-            self.find_effective_cancellation().map(|_| StartObstacle::PendingCancellation)
+            let is_uncertain = |request: &CommandRequest| {
+                request.is_authorized && matches!(request.stage, CommandStage::Contested | CommandStage::Orphaned)
+            };
+            self.cancellations.iter().any(is_uncertain).then_some(StartObstacle::UncertainCancellation)
         }
+    }
+
+    /// Does what [`Self::find_start_obstacle`] does, with `evidence` from the predecessor's report.
+    pub fn find_start_obstacle_given(
+        &self,
+        evidence: RunEvidence,
+        state: &RootState,
+        now: MissionTime,
+    ) -> Option<StartObstacle> {
+        self.find_start_obstacle(state, now).or(evidence.stopped_predecessor.map(StartObstacle::Predecessor))
+    }
+
+    /// Returns [`RunEvidence::stopped_predecessor`] for the successors of this command.
+    pub fn find_successor_obstacle(
+        &self,
+        evidence: RunEvidence,
+        state: &RootState,
+        now: MissionTime,
+    ) -> Option<StoppedPredecessor> {
+        let is_final = match self.get_terminal_outcome() {
+            Some(kind) if kind.is_success() => return None,
+            Some(_) => true,
+            None if self.may_have_run_given(evidence, now) => return None,
+            None => match self.find_start_obstacle_given(evidence, state, now)? {
+                StartObstacle::Predecessor(earlier) => return Some(earlier),
+                StartObstacle::Cancelled => true,
+                StartObstacle::Ended => self.unread_centers.is_empty(),
+                _ => false,
+            },
+        };
+        Some(StoppedPredecessor { id: self.id, is_final })
     }
 
     /// Returns whether a caller that waits for the command's end can stop. Call [`Self::apply_time`] first.

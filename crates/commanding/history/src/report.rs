@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 /// How long after the window a terminal outcome is overdue. Delivery to the target ends at the same time.
 const OUTCOME_TIMEOUT_MS: u64 = 2 * 86_400_000;
 /// The first satellite software that judges a cancellation against every authorized copy of its command.
-const ANY_COPY_SOFTWARE_VERSION: u8 = 4;
+pub(crate) const ANY_COPY_SOFTWARE_VERSION: u8 = 4;
 
 /// Everything that the centers have logged about a command.
 #[derive(Clone, Debug, Serialize)]
@@ -73,9 +73,13 @@ pub struct CommandReport {
     /// Why its campaign can no longer be approved. See [`Self::apply_campaign_refusals`].
     #[serde(skip)]
     pub(crate) campaign_refusal: Option<CommandRefusal>,
-    /// The other authorized copies, whose signers may cancel it too. Empty unless its target's software is known to agree.
+    /// The other authorized copies, whose signers may cancel it too. Empty if its target's software is known to disagree.
     #[serde(skip)]
     pub(crate) other_copies: Vec<(SignedCommand, Vec<CommandSigner>)>,
+    /// Whether it has other authorized copies and no outcome, and no statement shows that its target's software accepts
+    /// the cancellations of their signers.
+    #[serde(skip)]
+    pub needs_software_version: bool,
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     #[serde(skip)]
     former_authorization: Option<Authorization>,
@@ -268,7 +272,7 @@ impl CommandReport {
         let was_uplinked = release.is_authorized
             && deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
         let mut other_copies = Vec::<(SignedCommand, _)>::new();
-        if sequence.find_software_version() >= Some(ANY_COPY_SOFTWARE_VERSION) {
+        if outcomes.is_empty() || sequence.find_software_version() >= Some(ANY_COPY_SOFTWARE_VERSION) {
             for other in copies.iter().filter(|other| !is_orphaned(other) && other.command != copy.command) {
                 let is_new = other_copies.iter().all(|(known, _)| known != other.command);
                 if is_new
@@ -309,6 +313,7 @@ impl CommandReport {
             holding_boots,
             finished_target: None,
             campaign_refusal: None,
+            needs_software_version: last_kind.is_none() && !other_copies.is_empty(),
             other_copies,
             former_authorization,
         })
@@ -325,7 +330,7 @@ impl CommandReport {
     ) -> Option<Self> {
         let judge_copy = |entry: &LoggedEntry| {
             let copy = LoggedCopy::from_entry(entry)?;
-            Some(entry.status != EntryStatus::Orphaned && self.is_cancellable_by(keys, copy.command, copy.logged_at))
+            Some(self.is_cancellable_by(keys, copy.command, copy.logged_at))
         };
         if entries.iter().any(|entry| judge_copy(entry) == Some(true)) {
             entries.retain(|entry| judge_copy(entry) != Some(false) || entry.leaf.entry.get_outcome().is_some());
@@ -360,7 +365,7 @@ impl CommandReport {
 
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.
     pub(crate) fn add_request(&mut self, keys: FleetKeys<'_>, report: Self) {
-        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, status, .. } = report;
+        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, .. } = report;
         if signers.is_empty() {
             return;
         }
@@ -373,10 +378,8 @@ impl CommandReport {
             }
             return self.confirmations.push(request);
         }
-        let is_executed = stage == CommandStage::Reported(OutcomeKind::Executed);
-        // Once its command has ended, a cancellation ends as executed whoever has signed it.
-        request.is_authorized &= (is_executed || status != EntryStatus::Orphaned)
-            && self.is_cancellable_by(keys, &request.command, logged_at);
+        // Once its command has ended, a cancellation ends as executed whoever has signed it. A gate applies an orphaned one too.
+        request.is_authorized &= self.is_cancellable_by(keys, &request.command, logged_at);
         if request.is_authorized && self.stage == CommandStage::AwaitingApproval {
             self.stage = CommandStage::Withdrawn;
         }

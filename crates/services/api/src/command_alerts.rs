@@ -151,13 +151,16 @@ fn classify_command(
         return is_open.then_some(AlertKind::CancellationAtRisk);
     }
     let is_near = deadline.get_ms_since(now) < WARNING_PERIOD_MS;
-    let is_voided =
-        matches!(report.find_start_obstacle(state, now), Some(StartObstacle::Voided | StartObstacle::WrongIncarnation));
+    let is_blocked = match report.find_start_obstacle_given(progress.evidence, state, now) {
+        Some(StartObstacle::Voided | StartObstacle::WrongIncarnation) => true,
+        Some(StartObstacle::Predecessor(_)) => report.is_authorized,
+        _ => false,
+    };
     let may_have_run = report.may_have_run_given(progress.evidence, now);
     match report.stage {
         CommandStage::Reported(OutcomeKind::Held) => Some(AlertKind::Held),
         CommandStage::Reported(OutcomeKind::Missed | OutcomeKind::Expired) => Some(AlertKind::Missed),
-        _ if is_voided => Some(AlertKind::AtRisk),
+        _ if is_blocked => Some(AlertKind::AtRisk),
         CommandStage::Reported(_) if progress.forecast.is_none() => None,
         CommandStage::AwaitingApproval if !is_near || deadline < now => None,
         _ if deadline < now => Some(AlertKind::Overdue),

@@ -17,6 +17,11 @@ const MAX_ATTEMPT_ORDER_COUNT: usize = 64;
 const CONCURRENT_PROOF_COUNT: usize = 16;
 
 impl Client {
+    /// Returns the orders on each certified branch of `log` that any holder serves.
+    pub(super) async fn collect_orders_of_log(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
+        self.collect_branch_orders(&self.collect_certified_trees(log).await?).await
+    }
+
     /// Returns the orders on each branch of `certified` that any holder serves.
     pub(super) async fn collect_branch_orders(
         &self,

@@ -1,11 +1,40 @@
-//! Reads the part of a satellite's outcome chain that authenticates outcomes under a replaced key.
+//! Reads the statements of a satellite that a report depends on, and that do not name its command.
 
 use crate::Client;
 use futures::future::join_all;
 use orbital_history::{CommandCatalog, FleetKeys};
 use orbital_protocol::*;
 
+/// A satellite signs a statement in its passes, of which it has several in this period.
+const VERSION_SEARCH_PERIOD_MS: u64 = 86_400_000;
+/// The search for a software version delays a cancellation by no more than this.
+const VERSION_SEARCH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 impl Client {
+    /// For each of `ids` whose report needs the software version of its target, adds that target's statements to `catalog`.
+    pub(super) async fn add_version_statements(
+        &self,
+        catalog: &mut CommandCatalog,
+        keys: FleetKeys<'_>,
+        centers: &[NodeId],
+        ids: &[CommandId],
+    ) {
+        let read = async {
+            for &id in ids {
+                let Some(report) = catalog.get_report(id).filter(|report| report.needs_software_version) else {
+                    continue;
+                };
+                let satellite = report.command.order.satellite;
+                let start_time = MissionTime(report.logged_at.0.saturating_sub(VERSION_SEARCH_PERIOD_MS));
+                let needs_more = |catalog: &CommandCatalog| {
+                    catalog.get_report(id).is_some_and(|report| report.needs_software_version)
+                };
+                self.add_statements(catalog, keys, centers, satellite, start_time, needs_more).await;
+            }
+        };
+        self.limit_time(VERSION_SEARCH_TIMEOUT, Box::pin(read)).await;
+    }
+
     /// If command `id` has an outcome under a replaced key, adds its target's later statements to `catalog`: until the
     /// hash chain confirms that outcome, the logs of `centers` end, or one request timeout has passed.
     pub(super) async fn add_later_statements(
@@ -22,30 +51,40 @@ impl Client {
         // The satellite's clock may be ahead.
         let outcome_entries = catalog.list_entries(&id).filter(|entry| entry.leaf.entry.get_outcome().is_some());
         let start_time = outcome_entries.map(|entry| entry.leaf.time).fold(time, MissionTime::min);
+        let needs_more = |catalog: &CommandCatalog| find_unproven_outcome(catalog).is_some();
+        let read = self.add_statements(catalog, keys, centers, satellite, start_time, needs_more);
+        self.limit_time(self.get_timeouts().request, Box::pin(read)).await;
+    }
+
+    /// Adds the statements of `satellite` that were logged from `start_time` on, while `needs_more` holds.
+    async fn add_statements(
+        &self,
+        catalog: &mut CommandCatalog,
+        keys: FleetKeys<'_>,
+        centers: &[NodeId],
+        satellite: NodeId,
+        start_time: MissionTime,
+        needs_more: impl Fn(&CommandCatalog) -> bool,
+    ) {
         let head = self.get_session().get_head();
-        let read_statements = async {
-            let logs = head.state.chain.logs.keys().filter(|log| centers.contains(&log.center));
-            let find_start = |&log: &LogId| async move {
-                let anchor_size = self.get_session().get_root_final_size(log);
-                EntryLocation { log, index: self.find_start_index(log, anchor_size, start_time).await }
-            };
-            let mut starts = join_all(logs.map(find_start)).await;
-            while !starts.is_empty() && find_unproven_outcome(catalog).is_some() {
-                let read_page = |start: EntryLocation| {
-                    self.limit_optional_read(start.log.center, self.collect_control_entries(start))
-                };
-                for page in join_all(std::mem::take(&mut starts).into_iter().map(read_page)).await.into_iter().flatten()
-                {
-                    starts.extend(page.last().map(|(last, _)| EntryLocation { index: last.index + 1, ..*last }));
-                    for (_, proven) in page {
-                        if ChainPoint::from_leaf(&proven.entry.leaf).is_some_and(|(signer, _)| signer == satellite) {
-                            catalog.add_entry(proven.entry.into());
-                        }
+        let logs = head.state.chain.logs.keys().filter(|log| centers.contains(&log.center));
+        let find_start = |&log: &LogId| async move {
+            let anchor_size = self.get_session().get_root_final_size(log);
+            EntryLocation { log, index: self.find_start_index(log, anchor_size, start_time).await }
+        };
+        let mut starts = join_all(logs.map(find_start)).await;
+        while !starts.is_empty() && needs_more(catalog) {
+            let read_page =
+                |start: EntryLocation| self.limit_optional_read(start.log.center, self.collect_control_entries(start));
+            for page in join_all(std::mem::take(&mut starts).into_iter().map(read_page)).await.into_iter().flatten() {
+                starts.extend(page.last().map(|(last, _)| EntryLocation { index: last.index + 1, ..*last }));
+                for (_, proven) in page {
+                    if ChainPoint::from_leaf(&proven.entry.leaf).is_some_and(|(signer, _)| signer == satellite) {
+                        catalog.add_entry(proven.entry.into());
                     }
                 }
-                catalog.update_reports(keys);
             }
-        };
-        self.limit_time(self.get_timeouts().request, read_statements).await;
+            catalog.update_reports(keys);
+        }
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::{Client, CommandProgress, CommandRefusal, CommandReport, CommandStage, StartObstacle};
 use orbital_contact_plan::UtcScale;
-use orbital_history::CommandRequest;
+use orbital_history::{CommandRequest, StoppedPredecessor};
 use orbital_protocol::*;
 use serde::Serialize;
 
@@ -84,7 +84,7 @@ impl Explainer<'_> {
     fn explain_command(&self) -> Explanation {
         let report = self.report;
         let (stage, _) = report.get_stage_at(self.now);
-        let Some(obstacle) = report.find_start_obstacle(self.state, self.now) else {
+        let Some(obstacle) = report.find_start_obstacle_given(self.progress.evidence, self.state, self.now) else {
             return if report.is_authorized {
                 self.explain_delivery(stage)
             } else {
@@ -117,6 +117,29 @@ impl Explainer<'_> {
                 self.await_outcome("A governance operation has voided it, which the satellite may not know yet.")
             }
             StartObstacle::PendingCancellation => self.explain_cancellation(),
+            StartObstacle::UncertainCancellation => {
+                let text = "Its cancellation is contested or orphaned, and stops it only if a gateway has received that. \
+                            Cancel it again.";
+                match self.may_have_run {
+                    true => self.await_outcome(text),
+                    false => Explanation::from_event(AwaitedEvent::Cancellation, text),
+                }
+            }
+            StartObstacle::Predecessor(predecessor) => self.explain_predecessor(predecessor),
+        }
+    }
+
+    fn explain_predecessor(&self, StoppedPredecessor { id, is_final }: StoppedPredecessor) -> Explanation {
+        let fact = match is_final {
+            true => format!("It follows command {id}, which has ended without a success, so it cannot start."),
+            false => format!("It follows command {id}, which is not expected to run, and starts only if that does."),
+        };
+        if self.may_have_run || (!is_final && self.report.is_authorized) {
+            self.await_outcome(&fact)
+        } else if is_final {
+            Explanation::from_result(fact)
+        } else {
+            self.await_approval(&format!("{fact} It also needs an"))
         }
     }
 

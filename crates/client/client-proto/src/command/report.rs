@@ -214,16 +214,48 @@ impl<'a> Lookup<'a> {
 
     /// Adds the cancellations and confirmations of `ids`, and the commands that `ids` name, and then derives all reports.
     async fn derive_reports(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        let registries = self.client.fetch_registry_history(&self.client.list_centers()).await;
+        self.add_branch_requests(ids, &registries).await;
         let mut related_ids = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
         related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
         self.add_commands(&related_ids).await?;
-        let registries = self.client.fetch_registry_history(&self.client.list_centers()).await;
         let keys = FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries };
         self.catalog.update_reports(keys);
         for id in ids.iter().chain(&related_ids) {
             self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
         }
+        self.client.add_version_statements(&mut self.catalog, keys, &self.centers, ids).await;
         Ok(())
+    }
+
+    /// Adds the orders on the branches of each forked log that can have a cancellation of `ids`, which a gate applies
+    /// even if its branch has lost. A command with a terminal outcome needs none of them.
+    async fn add_branch_requests(&mut self, ids: &[CommandId], registries: &RegistryHistory) {
+        let is_terminal =
+            |entry: &LoggedEntry| entry.leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind.is_terminal());
+        let open_ids = ids.iter().filter(|id| !self.catalog.list_entries(id).any(is_terminal));
+        let Some(issued_at) = open_ids.flat_map(|id| self.catalog.list_entries(id)).map(|entry| entry.leaf.time).min()
+        else {
+            return;
+        };
+        let registry = registries.get_registry_at(issued_at);
+        for log in self.list_forked_logs() {
+            let is_read = self.has_read_branches && !self.partial_branch_centers.contains(&log.center);
+            let was_replaced = registry.get_current_log(log.center).is_some_and(|current| current.epoch > log.epoch);
+            if is_read || was_replaced || !self.centers.contains(&log.center) {
+                continue;
+            }
+            let client = self.client;
+            let timeout = client.get_timeouts().failover * OTHER_CENTER_TIMEOUT_FACTOR;
+            if client.limit_request(log.center, timeout, self.add_orders_of_log(log)).await.is_err() {
+                self.partial_centers.push(log.center);
+            }
+        }
+    }
+
+    fn list_forked_logs(&self) -> Vec<LogId> {
+        let session = self.client.get_session();
+        session.get_head().state.chain.logs.keys().copied().filter(|log| session.has_forked(*log)).collect()
     }
 
     fn get_report(&self, id: CommandId) -> Result<CommandReport, ClientError> {
@@ -275,14 +307,8 @@ impl<'a> Lookup<'a> {
     async fn add_branch_orders(&mut self) {
         self.has_read_branches = true;
         let client = self.client;
-        let head = client.get_session().get_head();
-        let mut logs = Vec::from_iter(head.state.chain.logs.keys().copied());
-        logs.retain(|log| client.get_session().has_forked(*log));
-        let read_orders = |log| async move {
-            let orders = async { client.collect_branch_orders(&client.collect_certified_trees(log).await?).await };
-            (log, orders.await)
-        };
-        for (log, result) in join_all(logs.into_iter().map(read_orders)).await {
+        let read_orders = |log| async move { (log, client.collect_orders_of_log(log).await) };
+        for (log, result) in join_all(self.list_forked_logs().into_iter().map(read_orders)).await {
             match result {
                 Ok(orders) => orders.into_iter().for_each(|order| self.catalog.add_branch_order(order)),
                 Err(error) => {
@@ -291,5 +317,11 @@ impl<'a> Lookup<'a> {
                 }
             }
         }
+    }
+
+    async fn add_orders_of_log(&mut self, log: LogId) -> Result<(), ClientError> {
+        let orders = Box::pin(self.client.collect_orders_of_log(log));
+        orders.await?.into_iter().for_each(|order| self.catalog.add_branch_order(order));
+        Ok(())
     }
 }

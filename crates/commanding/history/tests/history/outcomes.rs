@@ -191,3 +191,23 @@ fn let_signer_of_second_copy_cancel_alone_only_on_software_that_agrees() {
         assert_eq!(ledger.create_report(&burn).cancellations[0].is_authorized, version == 4);
     }
 }
+
+#[test]
+fn take_software_version_from_chain_head_while_burn_has_no_outcome() {
+    for (version, is_authorized) in [(Some(3), false), (Some(4), true), (None, true)] {
+        let mut ledger = Ledger::new();
+        add_deputy(&mut ledger);
+        let burn = ledger.log_burn(HOME);
+        ledger.log_order(HOME, &burn, &[OPERATOR, DEPUTY]);
+        ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[DEPUTY]);
+        if let Some(version) = version {
+            ledger.chain.boot = BootId::derive(&[0; 32]);
+            ledger.chain.boot.0[15] = version;
+            ledger.log_chain_head();
+        }
+        let report = ledger.create_report(&burn);
+        let signer = SignerContext { principal: DEPUTY, state: ledger.head.state.clone(), now: ledger.now };
+        assert_eq!(signer.check_cancellation(&report).unwrap().effect.needs_approver(), !is_authorized, "{version:?}");
+        assert_eq!(report.cancellations[0].is_authorized, is_authorized, "{version:?}");
+    }
+}

@@ -120,3 +120,19 @@ fn refuse_cancellation_of_confirmation() {
     let report = ledger.create_report(&confirmation);
     assert_eq!(signer.check_cancellation(&report).unwrap_err(), CommandRefusal::NotCancellable(report.id));
 }
+
+#[test]
+fn expect_no_start_of_burn_whose_cancellation_is_contested_or_orphaned() {
+    for status in [EntryStatus::Orphaned, EntryStatus::Contested] {
+        let mut ledger = Ledger::new();
+        let burn = ledger.log_burn(HOME);
+        ledger.finalize_logs();
+        ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+        ledger.entries.last_mut().unwrap().status = status;
+        assert!(ledger.create_report(&burn).cancellations[0].is_authorized, "{status:?}");
+        assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::UncertainCancellation));
+
+        ledger.log_order(HOME, &burn.create_cancellation([1; 16]), &[OPERATOR]);
+        assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::PendingCancellation));
+    }
+}

@@ -40,7 +40,7 @@ impl ConditionFilter {
                 Self::Approvable(catalog.list_reports().filter(is_approvable).map(|report| report.id).collect())
             }
             Condition::RunUnknown => {
-                let worst_case = RunEvidence { may_lack_uplink_entry: true, lacks_prerequisite: false };
+                let worst_case = RunEvidence { may_lack_uplink_entry: true, ..RunEvidence::default() };
                 let needs_evidence = |report: &&CommandReport| {
                     report.expects_forecast()
                         && now <= report.command.order.not_after
