@@ -57,7 +57,7 @@ pub fn compute_forecasts(commands: &[(ForecastInput<'_>, Prerequisites)]) -> Vec
         let misses = group[0].0.draw_failures(&contacts);
         for (index, run) in runs.iter_mut().enumerate() {
             let occurring = contacts.iter().zip(&misses).filter(|(_, is_missed)| !is_missed[index]);
-            let trial = group[0].0.run_trial(occurring.map(|(contact, _)| *contact).collect());
+            let trial = group[0].0.run_trial(index, occurring.map(|(contact, _)| *contact).collect());
             group.iter().for_each(|(input, prerequisites)| run.add_command(&trial, input, prerequisites));
         }
     }

@@ -15,7 +15,7 @@ pub use execution::{Prerequisites, compute_forecasts};
 pub use health::{FleetHealth, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState};
 
 use orbital_contact_plan::{Contact, ContactPlan, NodeTimes, Topology};
-use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress};
+use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress, compute_minimal_quorum_size};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -159,6 +159,24 @@ impl ForecastInput<'_> {
         Some(arrival.add_ms(PROPOSAL_DELAY_MS))
     }
 
+    /// Returns whether no block holds the command, and the proposer of the gateway's view cannot make one.
+    fn awaits_view_change(&self) -> bool {
+        let is_working = |center: &NodeId| {
+            !self.progress.silent_nodes.contains(center)
+                && self.health.get_node(*center).state != NodeState::Unreachable
+        };
+        let gateway_count = self.registry.list_active_centers().count();
+        self.progress.height.is_none()
+            && match self.progress.proposer {
+                Some(proposer) if proposer.is_satellite() => self.get_outage_probability(proposer) >= 1.0,
+                Some(proposer) => !is_working(&proposer),
+                None => {
+                    self.registry.list_active_centers().filter(is_working).count()
+                        < compute_minimal_quorum_size(gateway_count.max(1))
+                }
+            }
+    }
+
     /// The sequencer is as near as the center's own gateway. So is, at best, the successor of a proposer that is down.
     fn get_proposer(&self) -> NodeId {
         self.progress.proposer.filter(|node| self.get_outage_probability(*node) < 1.0).unwrap_or(self.center)
@@ -233,15 +251,22 @@ impl ForecastInput<'_> {
         contacts.iter().map(draw_contact).collect()
     }
 
-    fn run_trial(&self, contacts: Vec<Contact>) -> Trial {
+    fn run_trial(&self, trial_index: usize, contacts: Vec<Contact>) -> Trial {
         let topology = self.create_topology(contacts.iter().copied());
-        let root_final = if self.progress.is_final { Some(self.now) } else { self.compute_root_final(&topology) };
+        let root_final =
+            if self.progress.is_final { Some(self.now) } else { self.compute_root_final(trial_index, &topology) };
         let arrivals = root_final.map(|time| topology.compute_arrivals(self.center, time)).unwrap_or_default();
         Trial { contacts, root_final, arrivals }
     }
 
-    fn compute_root_final(&self, topology: &Topology) -> Option<MissionTime> {
-        let proposal_time = self.compute_proposal_time(topology)?;
+    fn compute_root_final(&self, trial_index: usize, topology: &Topology) -> Option<MissionTime> {
+        let mut proposal_time = self.compute_proposal_time(topology)?;
+        if self.awaits_view_change() {
+            // A quorum of satellites must complain first. No report says how many have, so the trials span none to all.
+            let start = proposal_time.max(self.now);
+            let sweep_ms = self.compute_phase_end(topology, self.center, start, 1)?.get_ms_since(start);
+            proposal_time = start.add_ms(sweep_ms * trial_index as u64 / (TRIAL_COUNT - 1) as u64);
+        }
         if self.progress.has_witness_votes {
             return self.compute_witness_end(topology, proposal_time);
         }
@@ -380,6 +405,16 @@ mod tests {
     fn add_detour_to_satellite_proposer() {
         let progress = VoteProgress { proposer: Some(NodeId(2)), ..VoteProgress::default() };
         assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(6)));
+    }
+
+    #[test]
+    fn add_sweep_of_complaints_while_proposer_is_down() {
+        let silent_nodes = vec![NodeId(4)];
+        let progress = VoteProgress { proposer: Some(NodeId(4)), silent_nodes, ..VoteProgress::default() };
+        let forecast = forecast_command(|input| input.not_after = convert_hours(8), &progress);
+        // Satellites 1 to 3 complain; 3, 1 and 2 prepare; 2, 3 and 1 commit.
+        assert_eq!(forecast.root_final.late, Some(convert_hours(9).add_ms(TRANSFER_ALLOWANCE_MS)));
+        assert!(forecast.on_time_probability < 0.9, "{forecast:?}");
     }
 
     #[test]
