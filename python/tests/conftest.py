@@ -140,6 +140,11 @@ def private_deployment(tmp_path):
 
 
 @pytest.fixture
+def two_center_deployment(tmp_path):
+    yield from run_deployment(tmp_path, center_count=2)
+
+
+@pytest.fixture
 def operator(deployment):
     with deployment.create_client("operator-1") as client:
         yield client

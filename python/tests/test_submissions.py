@@ -1,11 +1,13 @@
 """Each call logs its entries once: with a shared key, a server that lies, and a change of validators."""
 
+import json
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
+from conftest import wait_until
 
 from orbital_ledger import ApiError, Position, create_operator_action
 
@@ -99,3 +101,40 @@ def test_report_no_refusal_of_submission_whose_answer_was_lost(operator):
     with pytest.raises(ApiError, match="retry: the result .* is unknown: unauthorized"):
         operator.submit_entries(entries[1:])
     assert list_logged_actions(operator, start) == entries
+
+
+@pytest.mark.parametrize("is_planned", [True, False])
+def test_answer_repeated_submission_of_closed_epoch_with_its_entry(two_center_deployment, is_planned):
+    deployment = two_center_deployment
+    client = deployment.create_client("operator-1", center=1002)
+    requests = []
+    client._http.event_hooks["request"].append(requests.append)
+    entry = client.submit_entries([create_operator_action("repeated")])
+    body = json.loads(next(request for request in requests if request.method == "POST").content)
+    client.wait_until_ruled(client.submit_entries([create_operator_action("newer")]))
+    if is_planned:
+        deployment.replace_validators(1002)
+        wait_until(lambda: client.submit_entries([create_operator_action("later")]).position.epoch == 1)
+    else:
+        deployment.apply_operation("close-epoch", 1002, 0)
+        deployment.run_orbital("cluster", "down")
+        deployment.run_orbital("cluster", "up")
+    response = deployment.open_http("operator-1").post("/v1/centers/1002/entries", json=body)
+    assert response.json().get("position") == str(entry.position), response.text
+
+
+def test_name_cause_when_epoch_is_closed_during_submissions(two_center_deployment):
+    deployment = two_center_deployment
+
+    def submit_until_error(name):
+        client = deployment.create_client(name, center=1002, timeout_s=5)
+        while True:
+            try:
+                client.submit_entries([create_operator_action("note")])
+            except ApiError as error:
+                return error.code
+
+    with ThreadPoolExecutor(8) as pool:
+        codes = pool.map(submit_until_error, ["operator-1", "operator-2"] * 4)
+        deployment.apply_operation("close-epoch", 1002, 0)
+    assert set(codes) <= {"epoch-closed", "forked", "orphaned", "retry"}

@@ -18,11 +18,6 @@ def page(request, tmp_path_factory):
 
 
 @pytest.fixture
-def two_center_deployment(tmp_path):
-    yield from run_deployment(tmp_path, center_count=2)
-
-
-@pytest.fixture
 def three_center_deployment(tmp_path):
     yield from run_deployment(tmp_path, center_count=3)
 

@@ -162,7 +162,7 @@ impl<'a> Driver<'a> {
             self.leave_epoch(signed_log).await;
         }
         self.check_open(log)?;
-        let newest = client.find_submission(log, principal, None).await?;
+        let newest = client.read_open_log(log, client.find_submission(log, principal, None)).await?;
         let mut pipeline = self.shared.pipeline.lock();
         let unanswered_sequence = pipeline.list_signed(..).last().map(|(submission, _)| submission.sequence);
         if unanswered_sequence.is_none() {

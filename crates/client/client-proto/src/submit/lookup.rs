@@ -4,8 +4,8 @@ use super::Acknowledgement;
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, EntryLocation};
-use orbital_protocol::ledger::Request;
-use orbital_protocol::{Ed25519Signature, Submission};
+use orbital_protocol::ledger::{Refusal, Request};
+use orbital_protocol::{Ed25519Signature, LogId, Submission};
 use std::sync::Arc;
 
 /// What a log holds under a submission's client and sequence number.
@@ -22,6 +22,22 @@ impl Client {
     /// matches one of any stream.
     pub async fn look_up_submission(&self, submission: &Submission) -> Result<SubmissionLookup, ClientError> {
         self.search_entries(submission, false).await
+    }
+
+    /// Runs `read`, which finds and then proves a recent entry of `log`. That entry vanishes if the root closes `log` in between.
+    pub async fn read_open_log<T>(
+        &self,
+        log: LogId,
+        read: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        match read.await {
+            Err(ClientError::Refused(Refusal::NotFound)) => {
+                self.refresh_head_from(log.center).await?;
+                let session = self.get_session();
+                Err(if session.is_log_open(log) { Refusal::NotReady.into() } else { session.explain_closed_log(log) })
+            }
+            result => result,
+        }
     }
 
     /// Returns the signature of the submission at `location`. No proof covers it, but the honest validators are a

@@ -115,8 +115,9 @@ pub(super) async fn get_next_sequence(
     if session.get_head().state.get_active_validators(log).is_none() || session.get_evidence(log).is_some() {
         return Err(session.explain_closed_log(log).into());
     }
-    let proof = state.client.find_last_entry(log, 0).await?.map(|proven| proven.proof);
-    let newest = state.client.find_submission(log, caller.0, None).await?;
+    let client = &state.client;
+    let proof = client.read_open_log(log, client.find_last_entry(log, 0)).await?.map(|proven| proven.proof);
+    let newest = client.read_open_log(log, client.find_submission(log, caller.0, None)).await?;
     Ok(Json(NextSequence { epoch: log.epoch, sequence: newest.map_or(0, |(_, leaf)| leaf.sequence + 1), proof }))
 }
 
