@@ -18,5 +18,6 @@ the index for good by returning only that entry.
 **Cost.** 36 bytes per block, which earlier programs ignore. Blocks without a root may be of any branch, so the first start after the
 upgrade indexes each log again, and searches answer `retry` meanwhile.
 
-**Tests.** `search_winning_branch_after_restart_with_index_of_another` in `tests/ground`, `keep_only_blocks_that_name_their_tree` in
+**Tests.** `test_answer_like_new_server_after_crashes_and_fork` in `python/tests`,
+`search_winning_branch_after_restart_with_index_of_another` in `tests/ground`, `keep_only_blocks_that_name_their_tree` in
 `orbital-api` and `restore_root_of_last_block_after_restart_and_truncation` in `orbital-search`.
