@@ -817,4 +817,7 @@ components:
             type: object
             required: [center, epoch, is_ruled, culprits, root_final_size, branches]
             properties:
-              branches: { type: array, items: { type: object, required: [size, root, signers] } }
+              branches:
+                type: array
+                description: Those with entries outside the anchor, from `first_index` on. While no center serves one, the trees of the evidence, with a null `first_index`.
+                items: { type: object, required: [size, root, signers, first_index] }

@@ -104,3 +104,23 @@ def test_show_lost_disk_clock_offset_and_mirror_lag(two_center_deployment, page)
             satellite.kill()
             satellite.wait()
     page.wait_until(lambda: len(page.list_texts("#centers [data-label='Mirror lag'] .neutral")) == 2, "mirror lag")
+
+
+def test_count_entries_of_closing_epoch_in_root_lag(two_center_deployment, page):
+    deployment = two_center_deployment
+
+    def restart_cluster(nodes):
+        deployment.run_orbital("cluster", "down")
+        deployment.run_orbital("cluster", "up", "--only", nodes)
+
+    restart_cluster("validator")
+    deployment.create_client("operator-1", center=1002).submit_entries([create_telemetry(1, PACKET)])
+    page.sign_in(deployment)
+    row = "#centers tbody tr:nth-child(2)"
+    lag = f"{row} [data-label='Root lag']"
+    page.expect_text(lag, " h")
+    restart_cluster("validator-1001,gateway,satellite,emulator")
+    deployment.replace_validators(1002)
+    restart_cluster("validator,gateway")
+    page.wait_until(lambda: page.get_text(row).split()[:3] == ["1002", "1", "accepting"], "the new epoch")
+    assert re.search(r"\d [hd]\b", page.wait_until(lambda: page.get_text(lag).replace("unknown", ""), "a root lag"))

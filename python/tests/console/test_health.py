@@ -2,8 +2,11 @@
 
 import json
 import re
+from collections.abc import Iterator
+from pathlib import Path
 
-from conftest import BURN, Deployment, format_plan, wait_until
+import pytest
+from conftest import BURN, SATELLITES, Deployment, format_plan, run_deployment, wait_until
 
 from .browser import Page, format_row_selector
 
@@ -105,3 +108,25 @@ def test_expedite_around_station_outage(two_center_deployment: Deployment) -> No
     report = json.loads(result.stdout)
     assert report["without_bookings"]["deadline_probability"] == 0
     assert {booking["peer"] for booking in report["bookings"]} == {1002}
+
+
+@pytest.fixture
+def gap_deployment(tmp_path: Path) -> Iterator[Deployment]:
+    """After a first contact with all satellites, only satellite 4 has passes, until all have one on the tenth day."""
+    passes = [(start, start + 1800, satellite) for start in (0, 864_000) for satellite in SATELLITES]
+    passes += [(start, start + 300, 4) for start in range(2400, 200_000, 600)]
+    plan = "".join(
+        f"a contact +{start} +{end} {sender} {receiver} 2000\n"
+        for start, end, satellite in passes
+        for sender, receiver in ((1001, satellite), (satellite, 1001))
+    )
+    yield from run_deployment(tmp_path, plan=plan)
+
+
+def test_keep_station_and_other_passes_when_one_satellite_dies(gap_deployment: Deployment, page: Page) -> None:
+    page.sign_in(gap_deployment)
+    page.expect_text("#stations .good", "responsive")
+    gap_deployment.kill_nodes("satellite-4")
+    page.wait_until(lambda: re.search(r"(?m)^4\s+silent, presumed down", page.get_text("#satellites tbody tr")))
+    assert page.get_text("#stations [data-label=State]").strip() == "responsive"
+    assert sum("at 1001" in text for text in page.list_texts("#satellites [data-label='Next pass']")) == 3

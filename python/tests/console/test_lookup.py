@@ -112,3 +112,11 @@ def test_find_and_follow_entries_of_removed_center(three_center_deployment, page
     page.expect_text("#lookup-1003", "No entry has this packet digest")
     subscription = deployment.create_client("auditor", center=1003).subscribe_entries(kind="telemetry")
     assert next(subscription).position == entry.position
+
+
+def test_name_satellite_of_command_record_with_printable_bytes(deployment, operator, page):
+    entry = operator.submit_entries([{"kind": "command-record", "satellite": 3, "bytes": b"SAFE MODE".hex()}])
+    page.sign_in(deployment)
+    page.submit_text("query", str(entry.position))
+    page.expect_text("#lookup-1001 pre", "SAFE MODE")
+    assert "Satellite 3" in " ".join(page.get_text("#lookup-1001 dl").split())

@@ -44,3 +44,10 @@ def test_mark_data_as_stale_while_server_is_paused(offline_deployment, page):
     offline_deployment.server.send_signal(signal.SIGCONT)
     page.expect_text("#centers .good", "accepting")
     page.wait_until(lambda: not page.list_texts(".stale"))
+
+
+def test_mark_final_head_as_stale_without_validators(private_deployment, page):
+    page.sign_in(private_deployment)
+    page.expect_text("#votes:not(.stale)", "Final head")
+    private_deployment.kill_nodes("validator")
+    page.expect_text("#votes.stale", "Final head")

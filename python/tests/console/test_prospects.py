@@ -126,3 +126,25 @@ def test_await_center_that_stops_before_its_anchor(slow_deployment, page):
     page.expect_text("#summary", "without a known quorum: 1001. ")
     deployment.kill_nodes("validator-1002")
     page.expect_text("#summary", "No command, approval, cancellation or outcome can be logged")
+
+
+def test_expect_no_start_of_commands_that_follow_cancelled_one(offline_deployment, page):
+    deployment = offline_deployment
+    operator, approver = map(deployment.create_client, ("operator-1", "operator-2"))
+    burn_id = operator.issue_command(1, BURN, execute_at_ms=get_time_ms(deployment) + 40 * HOUR_MS)
+    successor_id = operator.issue_command(1, HOUSEKEEPING, predecessor=burn_id)
+    last_id = operator.issue_command(1, BURN, predecessor=successor_id)
+    late_id = operator.issue_command(1, BURN, execute_at_ms=get_time_ms(deployment) + 600_000, tolerance_ms=0)
+    blocked_id = operator.issue_command(1, HOUSEKEEPING, predecessor=late_id)
+    for command_id in (burn_id, last_id):
+        approver.approve_command(command_id)
+    operator.cancel_command(burn_id)
+    page.sign_in(deployment)
+    for command_id in (successor_id, last_id):
+        page.open_command(command_id)
+        page.expect_text("#stage", f"It follows command {burn_id}, which is not expected to run")
+        assert "which is not expected to run" in deployment.run_orbital("command", "status", command_id).stdout
+    page.expect_text(f"#summary [role=alert]:has(a[title='{last_id}'])", "At risk")
+    page.open_command(blocked_id)
+    page.expect_text("#stage .request", "cannot start")
+    page.expect_text("#stage", f"It follows command {late_id}, which has ended without a success")

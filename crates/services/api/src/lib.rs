@@ -11,6 +11,7 @@ mod connections;
 mod consensus_monitor;
 mod error;
 mod forecasts;
+mod forks;
 mod freshness;
 mod indexer;
 mod metrics;

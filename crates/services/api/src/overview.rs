@@ -1,5 +1,6 @@
 //! The state of the fleet, collected once a second for the console, the metrics and the health check.
 
+use crate::forks::{ForkMonitor, ForkOverview};
 use crate::{command_alerts::CommandAlerts, indexer::Indexer, state::ServerState};
 use futures::future::join_all;
 use orbital_client::{Client, ClientError, EntryLocation, FleetHealth, MirrorReport, Refusal, ValidatorStatus};
@@ -56,7 +57,7 @@ pub(crate) struct FleetReport {
     pub next_passes: BTreeMap<NodeId, Downlink>,
 }
 
-/// A satellite's first planned downlink that has not ended and has no silent node.
+/// A satellite's first planned downlink that has not ended and has no node that is down.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub(crate) struct Downlink {
     pub center: NodeId,
@@ -152,25 +153,8 @@ pub(crate) struct CenterOverview {
     pub gateway: Option<GatewayStatus>,
 }
 
-#[derive(Debug, Serialize)]
-pub(crate) struct ForkOverview {
-    pub center: NodeId,
-    pub epoch: u32,
-    /// Whether the root has closed the epoch.
-    pub is_ruled: bool,
-    pub culprits: Vec<ValidatorId>,
-    pub root_final_size: u64,
-    pub branches: Vec<BranchOverview>,
-}
-
-#[derive(Debug, Serialize)]
-pub(crate) struct BranchOverview {
-    pub size: u64,
-    pub root: Hash,
-    pub signers: Vec<ValidatorId>,
-}
-
 pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
+    let fork_monitor = ForkMonitor::default();
     loop {
         state.heads.detect_resume_time();
         let start_time = Instant::now();
@@ -181,11 +165,11 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
         let (centers, (health, next_passes, notices)) = tokio::join!(centers, collect_health(&state));
         let head = state.client.get_session().get_head();
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
-        let forks = join_all(logs.map(|log| collect_fork(&state.client, &head, *log))).await;
+        let forks = logs.filter_map(|log| fork_monitor.describe_fork(&state.client, *log)).collect();
         state.fleet_report.send_replace(Some(Arc::new(FleetReport {
             start_time,
             centers: add_mirror_reports(&head, centers.into_iter().flatten().collect()),
-            forks: forks.into_iter().flatten().collect(),
+            forks,
             health,
             outages: notices.as_ref().map(|notices| notices.outages.clone()),
             planner: notices.map(|notices| notices.service),
@@ -242,14 +226,7 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
     let root_final_size = log_state.get_size();
     let size = sizes.get(sizes.len() / 2).map(|size| root_final_size.max(*size));
     let size = if log_state.status.is_active() { size } else { Some(root_final_size) };
-    let root_lag_ms = if size == Some(root_final_size) {
-        Some(0)
-    } else {
-        // Reading the entry with its proof also brings the evidence, if the center has forked.
-        let oldest =
-            timeout(STATUS_TIMEOUT, client.get_entry(EntryLocation { log, index: root_final_size }, None)).await;
-        oldest.ok().and_then(Result::ok).map(|oldest| state.clock.get_time().get_ms_since(oldest.entry.leaf.time))
-    };
+    let root_lag_ms = measure_root_lag(state, log, size == Some(root_final_size)).await;
     let has_forked =
         matches!(log_state.status, EpochStatus::Forked { .. }) || client.get_session().get_evidence(log).is_some();
     let is_stalled = state.consensus.record_statuses(log, &validators, validator_set.members.len(), Instant::now());
@@ -283,6 +260,24 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
     })
 }
 
+/// `is_anchored` says that `current_log` has only root-final entries. An earlier epoch that is still closing can have others.
+async fn measure_root_lag(state: &ServerState, current_log: LogId, is_anchored: bool) -> Option<u64> {
+    for log in (0..=current_log.epoch).map(|epoch| LogId { epoch, ..current_log }) {
+        let log_state = state.client.get_session().get_root_log(log)?;
+        if !log_state.status.is_active() || (log == current_log && is_anchored) {
+            continue;
+        }
+        // Reading the entry with its proof also brings the evidence, if the center has forked.
+        let oldest = state.client.get_entry(EntryLocation { log, index: log_state.get_size() }, None);
+        match timeout(STATUS_TIMEOUT, oldest).await.ok()? {
+            Ok(oldest) => return Some(state.clock.get_time().get_ms_since(oldest.entry.leaf.time)),
+            Err(ClientError::EntryNotFound(_)) if log != current_log => {}
+            Err(_) => return None,
+        }
+    }
+    Some(0)
+}
+
 async fn count_unavailable(client: &Client, indexer: &Indexer) -> Option<u64> {
     let final_size = client.get_session().get_root_final_size(indexer.log);
     let missing_count = final_size.saturating_sub(indexer.index.get_final_size());
@@ -296,34 +291,4 @@ async fn count_unavailable(client: &Client, indexer: &Indexer) -> Option<u64> {
         Ok(Ok(_)) => Some(0),
         _ => None,
     }
-}
-
-async fn collect_fork(client: &Client, head: &RootSnapshot, log: LogId) -> Option<ForkOverview> {
-    let log_state = client.get_session().get_root_log(log)?;
-    let validators = head.state.registry.get_validators(log)?;
-    let context = client.get_session().get_context();
-    let evidence = client.get_session().get_evidence(log);
-    let (is_ruled, culprits) = match &log_state.status {
-        EpochStatus::Forked { culprits } => (log_state.is_tail_orphaned(), culprits.clone()),
-        _ => (false, evidence.as_ref()?.verify(context, validators).ok()?),
-    };
-    let root_final_size = log_state.get_size();
-    let certificates = match evidence {
-        Some(evidence) => vec![evidence.smaller.clone(), evidence.larger.clone()],
-        // A server that started after the ruling shows the final anchor and the branch that was cut off above it.
-        None => {
-            let orphan =
-                timeout(STATUS_TIMEOUT, client.get_entry(EntryLocation { log, index: root_final_size }, None)).await;
-            let orphan = orphan.ok().and_then(Result::ok);
-            let lost =
-                orphan.and_then(|orphan| Some(orphan.proof.verdict.get_ground_certificate()?.certificate.clone()));
-            log_state.certificate.clone().map(CheckpointCertificate::Anchor).into_iter().chain(lost).collect()
-        }
-    };
-    let describe_branch = |certificate: &CheckpointCertificate| {
-        let Checkpoint { size, root, .. } = *certificate.get_checkpoint();
-        Some(BranchOverview { size, root, signers: certificate.verify(context, validators).ok()? })
-    };
-    let branches = certificates.iter().filter_map(describe_branch).collect();
-    Some(ForkOverview { center: log.center, epoch: log.epoch, is_ruled, culprits, root_final_size, branches })
 }

@@ -107,22 +107,22 @@ fn compute_tail_probability(pass_count: usize, miss_count: usize, miss_share: f6
     sum
 }
 
-/// Counts for each of `nodes` the misses since it was last heard. A miss belongs to the end at which it is part of the
+/// Lists for each of `nodes` the peer of each miss since it was last heard. A miss belongs to the end at which it is part of the
 /// longer run of consecutive misses, and to both ends if the runs are equal.
-pub(super) fn count_attributed_misses(
+pub(super) fn list_attributed_misses(
     passes: &PassResults,
     side: Side,
     nodes: &BTreeMap<NodeId, NodeHealth>,
-) -> BTreeMap<NodeId, i32> {
+) -> BTreeMap<NodeId, Vec<NodeId>> {
     let opposite_lengths = compute_run_lengths(passes, side.get_opposite());
-    let mut counts = BTreeMap::new();
+    let mut peers = BTreeMap::<_, Vec<_>>::new();
     for (pass, length) in compute_run_lengths(passes, side) {
         let node = side.get_node(&pass);
         if length >= opposite_lengths[&pass] && nodes[&node].is_unheard_since(pass.start) {
-            *counts.entry(node).or_default() += 1;
+            peers.entry(node).or_default().push(side.get_opposite().get_node(&pass));
         }
     }
-    counts
+    peers
 }
 
 /// Returns for each missed pass the length of the run of misses that holds it, among the passes of its node at `side`.

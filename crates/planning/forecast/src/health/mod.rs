@@ -4,11 +4,11 @@ mod misses;
 #[cfg(test)]
 mod tests;
 
-use misses::{Side, count_attributed_misses, estimate_miss_probability, list_unreliable_satellites};
+use misses::{Side, estimate_miss_probability, list_attributed_misses, list_unreliable_satellites};
 use orbital_contact_plan::{Contact, ContactPlan, GroundPass};
 use orbital_protocol::{LinkReport, MissionTime, NodeId, PassObservation, PassResult, Registry};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// The assumed probability that an outage of a node begins between two of its passes.
@@ -22,7 +22,7 @@ pub type LinkReports = BTreeMap<NodeId, Option<LinkReport>>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum NodeState {
-    /// Its last planned pass occurred.
+    /// Its last planned pass occurred, or it is a station that has missed only one satellite since.
     Responsive,
     /// It has not been heard since a missed pass. That may be chance: see [`NodeHealth::outage_probability`].
     Silent,
@@ -156,12 +156,12 @@ impl FleetHealth {
         self.satellites.iter().chain(&self.stations).map(|(node, health)| (*node, health))
     }
 
-    /// Returns each satellite's first downlink that has not ended and has no silent node.
+    /// Returns each satellite's first downlink that has not ended and has no node that is down.
     pub fn find_next_downlinks(&self, now: MissionTime, plan: &ContactPlan) -> BTreeMap<NodeId, Contact> {
         let mut downlinks = BTreeMap::new();
         for contact in plan.get_contacts().iter().filter(|contact| contact.end > now) {
             let ends = [self.satellites.get(&contact.sender), self.stations.get(&contact.receiver)];
-            if ends.iter().all(|end| end.is_some_and(|health| !health.state.is_silent())) {
+            if ends.iter().all(|end| end.is_some_and(|health| !health.state.is_down())) {
                 downlinks.entry(contact.sender).or_insert(*contact);
             }
         }
@@ -206,16 +206,20 @@ impl FleetHealth {
                 node.state = NodeState::Unknown;
             }
         }
-        let miss_counts = count_attributed_misses(&self.passes, side, nodes);
+        let missed_peers = list_attributed_misses(&self.passes, side, nodes);
         for (id, node) in nodes {
-            let Some(&miss_count) = miss_counts.get(id) else { continue };
+            let Some(peers) = missed_peers.get(id) else { continue };
+            // The outage of one satellite explains all of its misses.
+            let miss_count = if side == Side::Station { BTreeSet::from_iter(peers).len() } else { peers.len() } as i32;
             let chance = (1.0 - OUTAGE_PRIOR) * self.miss_probability.powi(miss_count);
             let posterior = OUTAGE_PRIOR / (OUTAGE_PRIOR + chance);
             if miss_count > 1 && posterior > 0.5 {
                 node.state = NodeState::Down;
                 node.outage_probability = 1.0;
             } else {
-                node.state = NodeState::Silent;
+                if side == Side::Satellite || miss_count > 1 {
+                    node.state = NodeState::Silent;
+                }
                 // Either end of a pass can be at fault.
                 node.outage_probability = posterior / 2.0;
             }

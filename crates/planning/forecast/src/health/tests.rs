@@ -134,6 +134,16 @@ fn blame_satellites_for_consecutive_misses_once_station_hears_another() {
         }
         list_nodes(&assess_reports(12, &[(CENTERS[0], Some(report))].into()), NodeState::Down)
     };
+    assert_eq!(assess_passes(&[3, 1, 1, 1], &[0]), [1], "one dead satellite makes no station down");
     assert_eq!(assess_passes(&[3, 1, 2, 2, 1, 3], &[0, 5]), [1, 2]);
     assert!(assess_passes(&[3, 1, 2, 3, 2, 1, 3, 3], &[0, 7]).is_empty(), "satellite 3 shows the station's outage");
+}
+
+#[test]
+fn offer_next_planned_passes_after_one_missed_pass() {
+    let now = convert_hours(11);
+    let health = assess_outage(11, &[7]);
+    assert_eq!(list_nodes(&health, NodeState::Silent), [7]);
+    let expected = assess_outage(11, &[]).find_next_downlinks(now, &create_plan());
+    assert_eq!(health.find_next_downlinks(now, &create_plan()), expected);
 }

@@ -27,11 +27,12 @@ export function Dashboard(): VNode {
   if (!query.data) return <Placeholder error={error} />;
   const { age_ms, head, head_age_ms, forks, planner, outages } = query.data;
   const source = { query, sourceAgeMs: age_ms };
+  const headSource = { query, sourceAgeMs: Math.max(age_ms, head_age_ms ?? Infinity) };
   return (
     <OverviewContext.Provider value={query}>
       <main>
         <FailureAlerts failures={failures} onDismiss={() => setFailures([])} />
-        <Panel id="summary" title="Fleet" query={query} sourceAgeMs={Math.max(age_ms, head_age_ms ?? Infinity)}>
+        <Panel id="summary" title="Fleet" {...headSource}>
           <Summary />
         </Panel>
         {forks.length > 0 && (
@@ -55,7 +56,7 @@ export function Dashboard(): VNode {
             <PlannerTables />
           </Panel>
         )}
-        <Panel id="votes" title="Root blocks in flight" {...source}>
+        <Panel id="votes" title="Root blocks in flight" {...headSource}>
           <VoteChart />
           <Fields values={{ [`Final head #${head.height}`]: <code>{head.hash}</code> }} />
         </Panel>

@@ -112,7 +112,7 @@ export interface Fork {
   is_ruled: boolean;
   culprits: number[];
   root_final_size: number;
-  branches: { size: number; root: string; signers: number[] }[];
+  branches: { size: number; root: string; signers: number[]; first_index: number | null }[];
 }
 
 export interface Pass {
@@ -243,7 +243,7 @@ export interface LoggedEntry {
   status: string;
   command_id?: string;
   leaf_hash: string;
-  leaf: { time_ms: number; client: number; entry: { kind: string; bytes?: string } };
+  leaf: { time_ms: number; client: number; entry: { kind: string; satellite?: number; bytes?: string } };
 }
 
 export interface ProvenEntry extends LoggedEntry {

@@ -48,6 +48,10 @@ export function Stage({ command }: { command: Command | CommandRequest }): VNode
       {stage === "awaiting-approval" && explanation?.awaited === null && (
         <strong class="request bad">cannot be approved</strong>
       )}
+      {is_authorized && explanation?.awaited === null && <strong class="request bad">cannot start</strong>}
+      {explanation?.awaited === "cancellation" && !(request && request.is_authorized) && (
+        <strong class="request bad">cancel it again</strong>
+      )}
       {explanation?.is_run_unknown && <strong class="request pending">may have run</strong>}
       {isImageMissing && <strong class="request bad">no gateway has its image</strong>}
       {request && <strong class="request bad">cancellation {request.is_authorized ? "under way" : "requested"}</strong>}

@@ -157,19 +157,32 @@ export function SatelliteTable(): VNode {
   );
 }
 
+function formatRuling({ is_ruled, root_final_size, branches }: Fork): string {
+  const firstIndex = Math.min(...branches.map((branch) => branch.first_index ?? Infinity));
+  const size = formatCount(root_final_size);
+  if (firstIndex < root_final_size) {
+    const tail = is_ruled ? "closed the epoch" : `not ruled on the entries from index ${size}, which are contested`;
+    return `A losing branch is orphaned from index ${formatCount(firstIndex)}. The root has anchored ${size} entries of another, and has ${tail}.`;
+  }
+  const caveat = firstIndex === Infinity ? " It is unknown whether a losing branch starts earlier." : "";
+  return is_ruled
+    ? `The root has closed the epoch: entries from index ${size} are orphaned.${caveat}`
+    : `The root has not ruled: entries from index ${size} are contested.${caveat}`;
+}
+
 export const ForkReport = ({ fork }: { fork: Fork }): VNode => (
   <>
     <p>
-      Center {fork.center}, epoch {fork.epoch}: validators {fork.culprits.join(", ")} signed two branches. The root has{" "}
-      {fork.is_ruled ? "closed the epoch" : "not ruled"}: entries from index {formatCount(fork.root_final_size)} are{" "}
-      {fork.is_ruled ? "orphaned" : "contested"}.
+      Center {fork.center}, epoch {fork.epoch}: validators {fork.culprits.join(", ")} signed two branches.{" "}
+      {formatRuling(fork)}
     </p>
     <Table
       rows={fork.branches}
       getKey={(row) => row.root}
       columns={{
+        "From index": (row) => formatCount(row.first_index),
         Size: (row) => formatCount(row.size),
-        Signers: (row) => row.signers.join(", "),
+        Signers: (row) => row.signers.join(", ") || "unknown",
         Root: (row) => <code>{row.root}</code>,
       }}
     />

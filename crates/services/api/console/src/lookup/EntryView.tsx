@@ -21,6 +21,7 @@ export const EntryView = ({
       values={{
         Position: position,
         Kind: leaf.entry.kind,
+        Satellite: leaf.entry.satellite?.toString(),
         Command: command_id && <CommandStage id={command_id} />,
         "Entry status": <Status severity={status.endsWith("-final") ? "neutral" : "bad"} text={status} />,
         Logged: <Time timeMs={leaf.time_ms} />,

@@ -1,0 +1,153 @@
+//! The branches and the culprits of each forked log, for the overview.
+
+use orbital_client::{CertifiedTrees, Client, ClientError, EntryLocation, LogBranch, Refusal};
+use orbital_protocol::*;
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::{sync::watch, task::JoinSet};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize)]
+pub(crate) struct ForkOverview {
+    pub center: NodeId,
+    pub epoch: u32,
+    /// Whether the root has closed the epoch.
+    pub is_ruled: bool,
+    /// Those that the root has recorded, and those that have signed two conflicting trees.
+    pub culprits: BTreeSet<ValidatorId>,
+    pub root_final_size: u64,
+    /// Those with entries outside the root's anchor; or, while no center serves one, the trees of the evidence.
+    pub branches: Vec<BranchOverview>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct BranchOverview {
+    pub size: u64,
+    pub root: Hash,
+    /// Empty if unknown.
+    pub signers: Vec<ValidatorId>,
+    /// Its first entry that neither the anchor nor an earlier branch holds. `None` if unknown.
+    pub first_index: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+struct BranchReport {
+    branches: Vec<BranchOverview>,
+    culprits: BTreeSet<ValidatorId>,
+}
+
+/// Follows each forked log in a task of its own, because a search for branches can take longer than an overview may.
+#[derive(Default)]
+pub(crate) struct ForkMonitor {
+    branches: Mutex<BTreeMap<LogId, watch::Receiver<BranchReport>>>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl ForkMonitor {
+    /// Returns `None` unless `log` has forked.
+    pub fn describe_fork(&self, client: &Client, log: LogId) -> Option<ForkOverview> {
+        let session = client.get_session();
+        let log_state = session.get_root_log(log).filter(|_| session.has_forked(log))?;
+        let root_final_size = log_state.get_size();
+        let BranchReport { mut branches, mut culprits } = self.get_report(client, log);
+        let mut is_ruled = false;
+        if let EpochStatus::Forked { culprits: recorded } = &log_state.status {
+            culprits.extend(recorded);
+            is_ruled = log_state.is_tail_orphaned();
+        }
+        if let Some(evidence) = session.get_evidence(log) {
+            let head = session.get_head();
+            culprits.extend(evidence.verify(session.get_context(), head.state.registry.get_validators(log)?).ok()?);
+            if branches.is_empty() {
+                branches.extend([&evidence.smaller, &evidence.larger].map(|certificate| {
+                    let Checkpoint { size, root, .. } = *certificate.get_checkpoint();
+                    BranchOverview { size, root, signers: list_signers(client, certificate), first_index: None }
+                }));
+            }
+        }
+        Some(ForkOverview { center: log.center, epoch: log.epoch, is_ruled, culprits, root_final_size, branches })
+    }
+
+    fn get_report(&self, client: &Client, log: LogId) -> BranchReport {
+        let start_task = || {
+            let (sender, receiver) = watch::channel(BranchReport::default());
+            self.tasks.lock().spawn(follow_branches(client.clone(), log, sender));
+            receiver
+        };
+        self.branches.lock().entry(log).or_insert_with(start_task).borrow().clone()
+    }
+}
+
+async fn follow_branches(client: Client, log: LogId, sender: watch::Sender<BranchReport>) {
+    let mut described_trees = None;
+    loop {
+        if let Ok(certified) = client.collect_certified_trees(log).await
+            && described_trees.as_ref() != Some(&certified)
+        {
+            match describe_branches(&client, &certified).await {
+                Ok(branches) => {
+                    let culprits = list_double_signers(&client, certified.anchor, &branches);
+                    described_trees = branches.iter().all(|branch| !branch.signers.is_empty()).then_some(certified);
+                    sender.send_modify(|report| {
+                        report.branches = branches;
+                        report.culprits.extend(culprits);
+                    });
+                }
+                Err(error) => tracing::debug!(%log, %error, "cannot find the branches"),
+            }
+        }
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+async fn describe_branches(client: &Client, certified: &CertifiedTrees) -> Result<Vec<BranchOverview>, ClientError> {
+    let mut branches = Vec::new();
+    for branch in client.find_branches(certified).await {
+        let LogBranch { tree, first_index } = match branch {
+            // A faulty validator can show the receipt of a branch whose entries nobody has.
+            Err(ClientError::Refused(Refusal::Unavailable)) => continue,
+            branch => branch?,
+        };
+        let signers = fetch_signers(client, tree).await.unwrap_or_default();
+        branches.push(BranchOverview { size: tree.size, root: tree.root, signers, first_index: Some(first_index) });
+    }
+    Ok(branches)
+}
+
+/// Takes the certificate of `tree` from the proof of its last entry.
+async fn fetch_signers(client: &Client, tree: Checkpoint) -> Option<Vec<ValidatorId>> {
+    let last = client.read_branch_entries(tree, tree.size - 1, 1).await.ok()?;
+    let proven = client
+        .get_entry(EntryLocation { log: tree.log, index: tree.size - 1 }, Some(last.leaves[0].compute_hash()))
+        .await
+        .ok()?;
+    let certificate = &proven.proof.verdict.get_ground_certificate()?.certificate;
+    (*certificate.get_checkpoint() == tree).then(|| list_signers(client, certificate))
+}
+
+fn list_signers(client: &Client, certificate: &CheckpointCertificate) -> Vec<ValidatorId> {
+    let session = client.get_session();
+    let head = session.get_head();
+    let validators = head.state.registry.get_validators(certificate.get_checkpoint().log);
+    validators.and_then(|validators| certificate.verify(session.get_context(), validators).ok()).unwrap_or_default()
+}
+
+/// Any two of `branches` conflict, and one that starts inside `anchor` conflicts with that too.
+fn list_double_signers(client: &Client, anchor: Checkpoint, branches: &[BranchOverview]) -> Vec<ValidatorId> {
+    let certificate = client.get_session().get_root_log(anchor.log).and_then(|state| state.certificate);
+    let certificate =
+        certificate.map(CheckpointCertificate::Anchor).filter(|newest| *newest.get_checkpoint() == anchor);
+    let anchor_signers = certificate.map(|certificate| list_signers(client, &certificate)).unwrap_or_default();
+    let mut culprits = Vec::new();
+    for (index, branch) in branches.iter().enumerate() {
+        let contradicts_anchor = branch.first_index.is_some_and(|first_index| first_index < anchor.size);
+        culprits.extend(branch.signers.iter().filter(|signer| {
+            (contradicts_anchor && anchor_signers.contains(signer))
+                || branches[..index].iter().any(|earlier| earlier.signers.contains(signer))
+        }));
+    }
+    culprits
+}
