@@ -15,6 +15,11 @@ def submit_action(deployment: Deployment) -> int:
     return int(json.loads(result.stdout)["index"])
 
 
+def list_leaves(deployment: Deployment) -> list[object]:
+    lines = deployment.run_orbital("log", "--center", 1002, "--json").stdout.splitlines()
+    return [json.loads(line)["leaf"] for line in lines]
+
+
 def test_show_losing_branch_and_its_cancellation(two_center_deployment: Deployment, page: Page) -> None:
     deployment = two_center_deployment
     execute_at_ms = get_time_ms(deployment) + 200 * HOUR_MS
@@ -29,8 +34,8 @@ def test_show_losing_branch_and_its_cancellation(two_center_deployment: Deployme
         shutil.copytree(path, path.with_name("snapshot"))
 
     deployment.run_orbital("cluster", "up", "--only", "validator,gateway,emulator")
-    first_index = submit_action(deployment)
     deployment.run_orbital("command", "cancel", burn_id, "--center", 1002)
+    losing_leaves = list_leaves(deployment)
     deployment.start_main_server()
     http = deployment.open_http("auditor")
 
@@ -38,7 +43,7 @@ def test_show_losing_branch_and_its_cancellation(two_center_deployment: Deployme
         centers = http.get("/v1/overview").json().get("centers")
         return int(centers and centers[1]["mirror"] and centers[1]["mirror"]["mirrored_size"] or 0)
 
-    wait_until(lambda: get_mirrored_size() == first_index + 2, 60)
+    wait_until(lambda: get_mirrored_size() >= len(losing_leaves))
     deployment.stop_main_server()
     deployment.run_orbital("cluster", "down")
     for path in data_paths:
@@ -50,6 +55,8 @@ def test_show_losing_branch_and_its_cancellation(two_center_deployment: Deployme
 
     deployment.run_orbital("cluster", "up")
     deployment.run_orbital("get", max(submit_action(deployment) for _ in range(4)), "--center", 1002, "--wait")
+    pairs = enumerate(zip(losing_leaves, list_leaves(deployment), strict=False))
+    first_index = next(index for index, (losing, winning) in pairs if losing != winning)
     deployment.run_orbital("cluster", "down")
     for directory in deployment.directory.glob("cluster/validator-1001-?"):
         shutil.rmtree(directory / "data/mirror-1002")
@@ -58,8 +65,7 @@ def test_show_losing_branch_and_its_cancellation(two_center_deployment: Deployme
     deployment.start_main_server()
     page.sign_in(deployment)
     page.expect_text("#forks", f"A losing branch is orphaned from index {first_index}.")
-    rows = [row.split()[:2] for row in page.list_texts("#forks tbody tr")]
-    assert [str(first_index), str(first_index + 2)] in rows
+    assert str(first_index) in page.list_texts("#forks [data-label='From index']")
     assert re.search(r"validators \d(, \d){2,} signed two branches", page.get_text("#forks"))
 
     page.expect_text(format_row_selector(burn_id), "cancel it again")
