@@ -139,8 +139,8 @@ Seed 2490 stays outside the fault model: all four satellites and the only gatewa
 At e1473a2c, 9,999 pass, none fails, and 2490 leaves the fault model. 5,000 ran the defaults. Claims occurred in 838, a ruling in 265 and
 a readmission in 1,026. The faults above were found in these same seeds, so this is no estimate for others.
 
-Of about 1,900 seeds from 10,000 on, three failed, and 11149 left the fault model as 2490 does. Two are in the tables above. **11709 still
-fails**: the target and both neighbors share a clock error of 274 days, and the only gateway was wrong until after the target had followed
+Of about 1,900 seeds from 10,000 on, three failed, and 11149 left the fault model as 2490 does. Two are in the tables above. 11709 was
+[fixed later](bug-clock-step-against-gateway.md): the target and both neighbors share a clock error of 274 days, and the only gateway was wrong until after the target had followed
 it. A cancellation then expires, and ends its unseen command early. The observer seems to count that gateway's wrong reports as
 confirmations of the true time; its excuse was not widened.
 

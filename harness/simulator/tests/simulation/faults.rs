@@ -204,9 +204,8 @@ fn keep_promises_when_first_final_block_changes_committee() {
     assert_seeds_pass(701_482..701_483);
 }
 
-/// The target, both of its neighbors and the only gateway share a clock error of 274 days.
+/// The clocks of the target and both neighbors jump by 274 days, while that of the only gateway is 69 minutes behind.
 #[test]
-#[should_panic(expected = "ended as Expired before the end of its window")]
 fn keep_commands_when_every_time_source_is_wrong() {
     assert_seeds_pass(11_709..11_710);
 }

@@ -144,12 +144,17 @@ impl GateClock {
         TimeBounds { earliest: own.min(peer), latest: own.max(peer) }
     }
 
-    /// Satellites can share a faulty time source, so they decide only if equally many gateways confirm each time.
+    /// Satellites can share a faulty time source, so they decide only if as many gateways confirm the step as
+    /// are closer to the time without it.
     fn is_correction(&self, stepped_ms: i128) -> bool {
         let gateway_reports = self.reports.iter().filter(|(peer, report)| peer.is_center() && report.is_fresh);
-        let [kept_count, stepped_count] = [self.boot_time_ms, stepped_ms].map(|time_ms| {
-            gateway_reports.clone().filter(|(_, report)| self.is_within_margin(report.boot_time_ms, time_ms)).count()
-        });
+        let gateway_times_ms = gateway_reports.map(|(_, report)| report.boot_time_ms);
+        let disputes_step = |&time_ms: &i128| {
+            self.is_within_margin(time_ms, self.boot_time_ms)
+                || time_ms.abs_diff(self.boot_time_ms) < time_ms.abs_diff(stepped_ms)
+        };
+        let kept_count = gateway_times_ms.clone().filter(disputes_step).count();
+        let stepped_count = gateway_times_ms.filter(|time_ms| self.is_within_margin(*time_ms, stepped_ms)).count();
         if stepped_count != kept_count {
             return stepped_count > kept_count;
         }
