@@ -2,6 +2,7 @@
 
 use crate::ForkOptions;
 use anyhow::Context;
+use orbital_command::GateLimits;
 use orbital_protocol::{FleetSpec, Parameters};
 use orbital_root::Tuning;
 use serde::Serialize;
@@ -59,6 +60,7 @@ pub struct SimulationOptions {
     pub has_command_reviews: bool,
     pub configure_fleet: FleetConfigurator,
     pub tuning: Tuning,
+    pub gate_limits: GateLimits,
 }
 
 impl Default for SimulationOptions {
@@ -77,6 +79,7 @@ impl Default for SimulationOptions {
             has_mirrors: false,
             configure_fleet: Arc::new(|_| {}),
             tuning: Tuning::default(),
+            gate_limits: GateLimits::default(),
         }
     }
 }

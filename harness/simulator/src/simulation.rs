@@ -276,6 +276,20 @@ impl Simulation {
         anyhow::bail!("{validator:?} never stored the anchored branch of {log}")
     }
 
+    /// Fails unless each followed entry of a forked log has read as root-final or orphaned. Only witness votes can
+    /// leave a tail undecided.
+    pub fn check_fork_rulings(&self) -> anyhow::Result<()> {
+        let observer = self.get_observer();
+        for key in self.context.scenario.fleet.get_centers().flat_map(|center| observer.list_unsettled_entries(center))
+        {
+            anyhow::ensure!(
+                !self.ground.is_split(key.log) || self.is_tail_undecidable(key.log),
+                "{key} is neither root-final nor orphaned after a fork"
+            );
+        }
+        Ok(())
+    }
+
     /// Tests whether the root has anchored a private branch of `log`. No entry of its validators then has a provable status.
     pub fn is_anchor_withheld(&self, log: LogId) -> bool {
         let observer = self.get_observer();
@@ -289,6 +303,9 @@ impl Simulation {
         let head = self.get_client_head(log.center);
         let base = head.state.chain.logs[&log].get_checkpoint(log);
         let Some(committee) = head.find_denying_committee(&self.get_keys().genesis, log) else { return false };
+        if !committee.has_witness_votes() {
+            return false;
+        }
         let members = committee.members.iter().filter(|member| self.context.scenario.is_node_honest(member.id));
         let mut locks = Vec::new();
         for member in members {

@@ -25,6 +25,8 @@ pub struct NodeSetup {
     /// The value of a satellite's monotonic counter, if that is readable.
     pub counter: Option<u64>,
     pub tuning: orbital_root::Tuning,
+    /// Only a simulation lowers them.
+    pub gate_limits: orbital_command::GateLimits,
 }
 
 impl NodeSetup {
@@ -47,6 +49,7 @@ impl NodeSetup {
             clock_speed: 1.0,
             counter: None,
             tuning: orbital_root::Tuning::default(),
+            gate_limits: orbital_command::GateLimits::default(),
         }
     }
 

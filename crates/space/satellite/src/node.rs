@@ -3,7 +3,7 @@
 use crate::reporter::Reporter;
 use orbital_command::courier::{self, OutcomeChainState, Source};
 use orbital_command::{
-    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateLimits, GateState, GateStateV1, GateWrite,
+    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateStateV1, GateWrite,
 };
 use orbital_protocol::*;
 use orbital_relay::{
@@ -98,10 +98,9 @@ struct InputRevision {
 impl SatelliteNode {
     pub fn new(now: MissionTime, setup: NodeSetup, mut records: Records) -> Self {
         let (votes, gate_state, chain_state) = take_vote_record(now, &mut records).unwrap_or_default();
-        let NodeSetup { node: satellite, entropy, clock_speed, counter, .. } = setup;
+        let NodeSetup { node: satellite, entropy, clock_speed, counter, gate_limits, .. } = setup;
         let mut relay = Relay::new(now, setup, votes.clone(), &mut records);
-        let config =
-            GateConfig { satellite, boot: BootId::derive(&entropy), clock_speed, limits: GateLimits::default() };
+        let config = GateConfig { satellite, boot: BootId::derive(&entropy), clock_speed, limits: gate_limits };
         let (mut gate, first_write) = Gate::new(now, config, gate_state, counter);
         for outcome in relay.get_courier().list_own_outcomes() {
             gate.adopt_outcome(relay.get_root_state(), outcome);

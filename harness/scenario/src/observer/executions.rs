@@ -2,7 +2,8 @@
 
 use super::Observer;
 use super::commands::{OrderReceipt, OrderRecord};
-use crate::{Fault, FaultKind};
+use super::passes::is_center_reachable;
+use crate::{CommandKind, Fault, FaultKind};
 use orbital_protocol::*;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -152,6 +153,13 @@ impl Observer {
         {
             return Err(format!("the pass at {start} could have delivered its cancellation of {logged_time}"));
         }
+        let mut passes = self.list_usable_passes(satellite).iter().filter(|pass| pass.end <= time);
+        if let Some(pass) = passes.find(|pass| self.has_kept_cancellation(pass.center, receipt, pass.start)) {
+            return Err(format!("the gateway of the pass at {} held its cancellation of {logged_time}", pass.start));
+        }
+        if self.precedes_every_uplink(execution, receipt) {
+            return Err(format!("every gateway held its cancellation of {logged_time} before it was root-final"));
+        }
         let boot_time = self.find_boot_time(satellite, time);
         let follows_outage = boot_time.0.checked_sub(MAX_RESTART_MS + 1).is_some_and(|start_ms| {
             let conditions = self.list_conditions(MissionTime(start_ms), MissionTime(boot_time.0 - 1));
@@ -162,6 +170,36 @@ impl Observer {
             return Err(format!("it was cancelled at {logged_time}, and no contact followed the satellite's outage"));
         }
         Ok(())
+    }
+
+    /// Tests whether `gateway` received the cancellation with `receipt`, and has had no fault from then until `time`.
+    fn has_kept_cancellation(&self, gateway: NodeId, receipt: &OrderReceipt, time: MissionTime) -> bool {
+        let arrival_time = receipt.time.add_ms(TOLERANCE_MS + self.get_startup_ms());
+        arrival_time <= time
+            && self.find_boot_time(gateway, time) < receipt.time
+            && !self.scenario.has_forked_by(receipt.log.center, arrival_time)
+            && !self.is_withheld_from_gateways(receipt.log.center, receipt.time, arrival_time)
+            && !self.is_compromised(gateway, time)
+            && (self.list_conditions(receipt.time, arrival_time).iter()).all(|state| {
+                is_center_reachable(state, gateway, receipt.log.center)
+                    && state.get_clock_offset_ms(receipt.log.center) == 0
+            })
+            && (self.list_conditions(receipt.time, time).iter())
+                .all(|state| state.is_node_online(gateway) && state.get_clock_offset_ms(gateway) == 0)
+    }
+
+    /// Tests whether every gateway held the cancellation with `receipt` from before it could send the hazardous command.
+    fn precedes_every_uplink(&self, execution: Execution, receipt: &OrderReceipt) -> bool {
+        let index = self.commands.iter().position(|record| record.id == Some(execution.command));
+        let index = index.filter(|index| self.scenario.commands[*index].kind != CommandKind::Routine);
+        let Some(release_time) = index.and_then(|index| self.find_root_final_time(index)) else { return false };
+        let centers = self.scenario.fleet.get_centers();
+        centers.filter(|gateway| self.scenario.ground.wan || *gateway == receipt.log.center).all(|gateway| {
+            [release_time, execution.time].iter().all(|time| self.has_kept_cancellation(gateway, receipt, *time))
+        })
+        // Gateways send the command once its target has signed for the cancellation.
+        && !self.has_lost_disk(execution.satellite, receipt.time..=execution.time)
+        && !self.is_compromised(execution.satellite, execution.time)
     }
 
     /// Lists the `clock-skew` faults of `node` with their offsets in milliseconds.

@@ -49,7 +49,12 @@ impl Observer {
     }
 
     /// Tests whether a partition has kept what `center` logged at `logged_time` from every gateway until `time`.
-    fn is_withheld_from_gateways(&self, center: NodeId, logged_time: MissionTime, time: MissionTime) -> bool {
+    pub(super) fn is_withheld_from_gateways(
+        &self,
+        center: NodeId,
+        logged_time: MissionTime,
+        time: MissionTime,
+    ) -> bool {
         self.gateway_partitions.iter().any(|(partitioned, period)| {
             *partitioned == center && *period.start() <= logged_time.add_ms(GATEWAY_DELAY_MS) && period.contains(&time)
         })

@@ -42,6 +42,18 @@ impl Observer {
         }
     }
 
+    /// Checks a lookup from `start_time` to `end_time`, by which no center has logged `command`.
+    pub fn observe_absent_command(&mut self, start_time: MissionTime, end_time: MissionTime, command: CommandId) {
+        let mut receipts = self.orders.get(&command).into_iter().flat_map(|record| &record.receipts);
+        if let Some(receipt) =
+            receipts.find(|receipt| receipt.time < start_time && !self.has_log_forked(receipt.log, end_time))
+        {
+            let description =
+                format!("command {command:?} reads as never logged, but has a receipt of {}", receipt.log);
+            self.record_violation(start_time, Promise::Command, description);
+        }
+    }
+
     /// Verifies a history proof from its file with a new `verifier`, and checks its summary.
     pub fn observe_history(
         &mut self,

@@ -218,7 +218,7 @@ impl Ground {
         process.timer.set_deadline(context, deadline, GroundEvent::Client(id, ClientEvent::Timeout));
         let results = std::mem::take(&mut *process.signals.results.lock());
         for result in std::mem::take(&mut *process.signals.review_results.lock()) {
-            result.notify_observer(context);
+            result.notify_observer(self, context);
         }
         self.clients.insert(id, process);
         results.into_iter().try_for_each(|(center, item, result)| self.handle_result(context, id, center, item, result))

@@ -173,7 +173,7 @@ impl Ground {
     }
 
     /// Tests whether `log` has so many faulty validators that two branches can have a quorum.
-    pub(super) fn is_split(&self, log: LogId) -> bool {
+    pub fn is_split(&self, log: LogId) -> bool {
         self.list_validators(log).count() >= 2 * compute_quorum_size(VALIDATOR_COUNT.into())
     }
 

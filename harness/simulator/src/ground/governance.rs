@@ -29,10 +29,11 @@ impl Ground {
         self.submit_item(context, center, Branch::First, Item::new(entry, Origin::Background))
     }
 
-    /// Returns an operation that is pending or refused by the head of some center.
+    /// Returns an operation that is pending or refused by the head of some active center.
     pub fn find_unapplied_operation(&self) -> Option<OperationId> {
+        let is_retired = |center| self.client_heads.values().any(|head| head.state.registry.is_center_retired(center));
         self.operations.iter().copied().find(|operation| {
-            self.client_heads.values().any(|head| {
+            self.client_heads.iter().filter(|(center, _)| !is_retired(**center)).any(|(_, head)| {
                 let record = head.state.registry.find_operation_record(operation.hash);
                 record.is_none_or(|record| record.result == OperationResult::Refused)
             })

@@ -9,6 +9,7 @@ mod governance;
 mod network;
 mod operators;
 mod probes;
+mod read_audit;
 mod reader;
 mod reviews;
 mod submissions;
@@ -206,7 +207,7 @@ impl Ground {
     pub fn apply_conditions(&mut self, context: &mut Context) -> anyhow::Result<()> {
         for id in self.validators.keys().copied().collect::<Vec<_>>() {
             let validator = self.validators.get_mut(&id).expect("the key is from the map");
-            if !context.conditions.is_validator_online(id.log.center, id.number) {
+            if validator.is_destroyed || !context.conditions.is_validator_online(id.log.center, id.number) {
                 validator.cut_power(context);
             } else if !validator.is_running() {
                 validator.start_process(context, &self.options);
@@ -241,6 +242,17 @@ impl Ground {
                 DiskState::Intact => drop(self.backups.insert(id, create_backup(&validator.disk))),
                 DiskState::Empty => validator.disk.clear(),
                 DiskState::Stale => validator.disk = self.backups.get(&id).map(create_backup).unwrap_or_default(),
+            }
+        }
+        self.apply_conditions(context)
+    }
+
+    /// Removes the validators of `center` and their disks, in all epochs before `end_epoch`.
+    pub fn destroy_validators(&mut self, context: &mut Context, center: NodeId, end_epoch: u32) -> anyhow::Result<()> {
+        for (id, validator) in &mut self.validators {
+            if id.log.center == center && id.log.epoch < end_epoch {
+                validator.is_destroyed = true;
+                validator.disk.clear();
             }
         }
         self.apply_conditions(context)

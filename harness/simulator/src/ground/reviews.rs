@@ -3,9 +3,10 @@
 
 use super::calls::OperatorCall;
 use super::client::ClientId;
+use super::read_audit::AuditedRead;
 use super::{Branch, Ground, GroundEvent, Item, Origin};
 use crate::context::Context;
-use orbital_client_proto::{Client, CommandReport, CommandStage};
+use orbital_client_proto::{Client, ClientError, CommandReport, CommandStage};
 use orbital_history::{HistoryProof, HistoryQuery};
 use orbital_protocol::*;
 use orbital_scenario::Promise;
@@ -19,7 +20,8 @@ const AUDIT_INTERVAL_MS: u64 = 29 * 3_600_000;
 
 pub(crate) enum Review {
     Report(CommandId),
-    History(NodeId),
+    History(HistoryQuery),
+    Read(AuditedRead),
     ForbiddenApproval(CommandId, ForbiddenCause),
 }
 
@@ -32,18 +34,38 @@ pub(crate) enum ForbiddenCause {
 }
 
 pub(super) enum ReviewResult {
-    Report { start_time: MissionTime, read_logs: Vec<LogId>, report: Box<CommandReport> },
+    Report {
+        start_time: MissionTime,
+        read_logs: Vec<LogId>,
+        report: Box<CommandReport>,
+    },
+    /// Every center has answered that it lacks the command.
+    AbsentCommand {
+        start_time: MissionTime,
+        id: CommandId,
+    },
     History(Box<HistoryProof>),
+    Read(AuditedRead, Result<bool, ClientError>),
     ForbiddenApproval(CommandId, ForbiddenCause),
 }
 
 impl Review {
-    /// Returns `None` if there is nothing to check, as after a failed read.
+    /// Returns `None` if there is nothing to check, as after a lookup that fails without denying anything.
     async fn run_review(self, client: Client, center: NodeId, start_time: MissionTime) -> Option<ReviewResult> {
-        client.refresh_head(center).await.ok()?;
+        let head_result = client.refresh_head(center).await;
         match self {
+            Self::Read(read) => {
+                let result = read.run_read(&client).await;
+                Some(ReviewResult::Read(read, result))
+            }
+            _ if head_result.is_err() => None,
             Self::Report(id) => {
-                let mut report = client.get_command_report(center, id).await.ok()?;
+                let mut report = match client.get_command_report(center, id).await {
+                    Err(error @ ClientError::CommandNotFound { .. }) if !error.is_retryable() => {
+                        return Some(ReviewResult::AbsentCommand { start_time, id });
+                    }
+                    result => result.ok()?,
+                };
                 report.apply_time(start_time);
                 let head = client.get_session().get_head();
                 let logs = head.state.chain.logs.iter().filter(|(log, state)| {
@@ -52,8 +74,8 @@ impl Review {
                 let read_logs = logs.map(|(log, _)| *log).collect();
                 Some(ReviewResult::Report { start_time, read_logs, report: Box::new(report) })
             }
-            Self::History(satellite) => {
-                let (proof, _) = client.prove_history(HistoryQuery { satellite, from: None, to: None }).await.ok()?;
+            Self::History(query) => {
+                let (proof, _) = client.prove_history(query).await.ok()?;
                 Some(ReviewResult::History(Box::new(proof)))
             }
             Self::ForbiddenApproval(id, cause) => {
@@ -70,13 +92,15 @@ impl Review {
 }
 
 impl ReviewResult {
-    pub fn notify_observer(self, context: &mut Context) {
+    pub fn notify_observer(self, ground: &Ground, context: &mut Context) {
         let now = context.now;
         match self {
             Self::Report { start_time, read_logs, report } => {
                 tracing::debug!(%now, stage = %report.stage, "an auditor has read a report");
                 context.observer.observe_command_report(start_time, &read_logs, &report)
             }
+            Self::AbsentCommand { start_time, id } => context.observer.observe_absent_command(start_time, now, id),
+            Self::Read(read, result) => ground.check_read(context, read, result),
             Self::History(proof) => {
                 tracing::debug!(%now, is_complete = proof.summary.is_complete, "an auditor has proven a history");
                 context.observer.observe_history(now, &context.keys.genesis, &context.keys.create_verifier(), &proof)
@@ -114,7 +138,8 @@ impl Ground {
         }
         if index == 0 {
             for time in audit_times {
-                context.schedule_at(time, GroundEvent::ReviewDue { center, review: Review::History(order.satellite) });
+                let query = HistoryQuery { satellite: order.satellite, from: None, to: None };
+                context.schedule_at(time, GroundEvent::ReviewDue { center, review: Review::History(query) });
             }
         }
         let command = context.keys.sign_command(forbidden, &[FleetSpec::FIRST_OPERATOR]);

@@ -122,6 +122,8 @@ pub(crate) struct Validator {
     pub is_faulty: bool,
     /// Only clients reach the process. Its other connections stay open and lose every message.
     pub is_isolated: bool,
+    /// The machine and its disk no longer exist.
+    pub is_destroyed: bool,
     pub timer: Timer,
     /// Messages, jobs and syncs of an earlier start are dropped.
     pub start_count: u32,
@@ -134,7 +136,18 @@ impl Validator {
         let key = context.keys.create_signer(KeyOwner::Validator(id.log, id.number)).get_ed25519_key();
         let branch = Branch::First;
         let timer = Timer::default();
-        Self { id, key, branch, is_faulty: false, is_isolated: false, timer, start_count: 0, disk, process: None }
+        Self {
+            id,
+            key,
+            branch,
+            is_faulty: false,
+            is_isolated: false,
+            is_destroyed: false,
+            timer,
+            start_count: 0,
+            disk,
+            process: None,
+        }
     }
 
     pub fn is_running(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use super::RandomRun;
 use super::disruption::{Disruption, Operation};
+use super::families::SeedFamily;
 use crate::Simulation;
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
@@ -20,6 +21,10 @@ impl RandomRun {
         }
         self.check_plan_agreement(simulation)?;
         simulation.check_closed_logs()?;
+        simulation.check_fork_rulings()?;
+        if self.family == SeedFamily::CenterChanges {
+            self.check_center_changes(simulation)?;
+        }
         for (&log, state) in &simulation.get_client_head(NodeId::FIRST_CENTER).state.chain.logs {
             ensure!(!state.is_disputed() || simulation.is_tail_undecidable(log), "the dispute of {log} never ended");
         }
@@ -31,6 +36,20 @@ impl RandomRun {
             self.check_command(simulation, result).with_context(|| {
                 format!("command {index} is {status:?} with the logged outcomes {:?}", operators.list_outcomes(*index))
             })?;
+        }
+        Ok(())
+    }
+
+    fn check_center_changes(&self, simulation: &Simulation) -> anyhow::Result<()> {
+        let registry = &simulation.get_client_head(NodeId::FIRST_CENTER).state.registry;
+        for (_, disruption) in &self.disruptions {
+            if let Disruption::CenterRetirement { center, .. } = disruption {
+                ensure!(registry.is_center_retired(*center), "center {center} was never retired");
+                ensure!(!registry.proposers.contains(center), "the retired center {center} is a proposer");
+            }
+        }
+        if let Some(log) = simulation.ground.find_log_without_two_copies() {
+            bail!("fewer than two active centers hold the root-final entries of {log}");
         }
         Ok(())
     }

@@ -11,6 +11,8 @@ const NEW_PRINCIPAL: PrincipalId = PrincipalId(100);
 pub(super) const UNRELATED_OPERATOR_NAME: &str = "unrelated-operator";
 /// No command of a scenario has this APID.
 const UNUSED_APID: u16 = 1_000;
+/// The cancellations of a flood fill their quota until after the burns that follow it.
+const FLOOD_VALIDITY_MS: u64 = 16 * super::HOUR_MS;
 
 #[derive(Clone, Debug)]
 pub(super) enum Disruption {
@@ -30,6 +32,23 @@ pub(super) enum Disruption {
         center: NodeId,
         index: usize,
     },
+    /// The first operator cancels `count` orders that were never logged.
+    CancellationFlood {
+        center: NodeId,
+        satellite: NodeId,
+        count: usize,
+    },
+    /// The auditor at this center reads every log.
+    ReadAudit(NodeId),
+    /// The validators never run again, and the gateway loses its disk.
+    CenterDestruction(NodeId),
+    /// Destroys the validators of the center's closed epochs.
+    ReplacedValidatorRemoval(NodeId),
+    /// Drafts the retirement unless it has taken effect. Any concurrent operation can void the draft.
+    CenterRetirement {
+        center: NodeId,
+        is_destroyed: bool,
+    },
     /// Every gateway signs conflicting blocks.
     EquivocatingGateways {
         variant_count: u8,
@@ -46,6 +65,8 @@ pub(super) enum Operation {
     RotateKey(NodeId),
     RetireSatellite(NodeId),
     ReplaceValidators(NodeId),
+    /// Replaces the validators, and closes their epoch at the root's anchor.
+    RebuildCenter(NodeId),
     /// The new center runs only if the scenario has it.
     AddCenter,
     AddPrincipal,
@@ -83,6 +104,22 @@ impl Disruption {
                 let entry = sign_cancellation_copy(scenario, simulation, index);
                 simulation.submit_entry(center, Branch::First, entry)
             }
+            &Self::CancellationFlood { center, satellite, count } => (0..count).try_for_each(|index| {
+                let entry = sign_flood_cancellation(scenario, simulation, satellite, index);
+                simulation.submit_entry(center, Branch::First, entry)
+            }),
+            &Self::ReadAudit(center) => simulation.ground.start_read_audit(&mut simulation.context, center),
+            &Self::CenterDestruction(center) => {
+                simulation.restart_node(center, DiskState::Empty);
+                simulation.ground.destroy_validators(&mut simulation.context, center, u32::MAX)
+            }
+            &Self::ReplacedValidatorRemoval(center) => {
+                let mut logs = simulation.get_client_head(center).state.chain.logs.iter();
+                let active_log = logs.find(|(log, state)| log.center == center && state.status.is_active());
+                let end_epoch = active_log.map_or(0, |(log, _)| log.epoch);
+                simulation.ground.destroy_validators(&mut simulation.context, center, end_epoch)
+            }
+            &Self::CenterRetirement { center, is_destroyed } => submit_retirement(simulation, center, is_destroyed),
             &Self::PlanChange(center, action) => action.submit_changes(scenario, simulation, center),
             &Self::EquivocatingGateways { variant_count } => {
                 simulation.equivocate_as_sequencer(variant_count);
@@ -94,6 +131,37 @@ impl Disruption {
             }
         }
     }
+}
+
+fn submit_retirement(simulation: &mut Simulation, center: NodeId, is_destroyed: bool) -> anyhow::Result<()> {
+    let keys = simulation.get_keys();
+    let registry = &simulation.get_client_head(NodeId::FIRST_CENTER).state.registry;
+    if registry.is_center_retired(center) {
+        return Ok(());
+    }
+    let mut actions = registry.create_closing_actions(center)?;
+    actions.extend(
+        registry.get_current_log(center).filter(|_| is_destroyed).map(|log| GovernanceAction::CloseEpoch { log }),
+    );
+    actions.extend(registry.create_retirement_actions(&*keys.context.scheme, center)?);
+    let entry = Entry::Governance(Box::new(keys.sign_governance(registry.governance_sequence, actions)));
+    simulation.submit_entry(NodeId::FIRST_CENTER, Branch::First, entry)
+}
+
+fn sign_flood_cancellation(scenario: &Scenario, simulation: &Simulation, satellite: NodeId, index: usize) -> Entry {
+    let now = simulation.get_time();
+    let nonce = (u128::MAX - index as u128).to_le_bytes();
+    let order = CommandOrder {
+        nonce,
+        satellite,
+        not_before: now,
+        not_after: now.add_ms(FLOOD_VALIDITY_MS),
+        execute_at: None,
+        extensions: OrderExtensions::default(),
+        ..scenario.create_order(0, 0).0
+    };
+    let cancellation = order.create_cancellation(nonce);
+    Entry::Command(Box::new(simulation.get_keys().sign_command(cancellation, &[FleetSpec::FIRST_OPERATOR])))
 }
 
 fn sign_cancellation_copy(scenario: &Scenario, simulation: &Simulation, index: usize) -> Entry {
@@ -136,8 +204,12 @@ impl Operation {
                 }]
             }
             Self::RetireSatellite(id) => vec![RetireSatellite { id }],
-            Self::ReplaceValidators(center) => {
-                vec![ReplaceValidators { center, validators: create_validators(center, 1) }]
+            Self::ReplaceValidators(center) | Self::RebuildCenter(center) => {
+                let log = registry.get_current_log(center).expect("genesis has the center");
+                let mut actions =
+                    vec![ReplaceValidators { center, validators: create_validators(center, log.epoch + 1) }];
+                actions.extend(matches!(self, Self::RebuildCenter(_)).then_some(CloseEpoch { log }));
+                actions
             }
             Self::AddCenter => {
                 let center =

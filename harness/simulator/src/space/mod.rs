@@ -322,7 +322,7 @@ impl Space {
         let signers = context.list_signers(node);
         let scheme = Arc::clone(&context.keys.context.scheme);
         let setup = NodeSetup::new(node, genesis, scheme, Arc::clone(&signers[0]), plan, context.random.random());
-        NodeSetup { signers, tuning: self.options.tuning.clone(), ..setup }
+        NodeSetup { signers, tuning: self.options.tuning.clone(), gate_limits: self.options.gate_limits, ..setup }
     }
 
     /// Decides which process of `node` takes its next pass with `peer`.

@@ -32,6 +32,40 @@ fn rule_on_fork_despite_equivocating_proposers() {
     }
 }
 
+#[test]
+fn rule_on_fork_despite_ten_byzantine_satellites() {
+    let fleet = FleetSize { satellite_count: 31, center_count: 3 };
+    let shape = generator::PlanShape::Random;
+    let options = generator::GeneratorOptions {
+        shape,
+        fleet,
+        duration_s: 96.0 * 3600.0,
+        command_count: 0,
+        has_wan: true,
+        seed: 1,
+    };
+    let faults = vec![
+        create_fault(
+            FaultKind::CenterFork { nodes: vec![FORKED_CENTER], validators: list_validators(1..=3) },
+            1.0,
+            None,
+        ),
+        create_fault(FaultKind::SatelliteByzantine { nodes: (22..=31).map(NodeId).collect() }, 0.0, None),
+    ];
+    let scenario = Scenario { faults, ..generator::generate_scenario(&options).unwrap() };
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    simulation.run_to_hour(1.001);
+    simulation.log_note(FORKED_CENTER, Branch::First, "first");
+    simulation.log_note(FORKED_CENTER, Branch::Second, "second");
+    simulation.equivocate_as_sequencer(3);
+    assert!(simulation.check_fork_rulings().is_err());
+    while simulation.check_fork_rulings().is_err() && simulation.get_time() < scenario.duration {
+        simulation.run_until(simulation.get_time().add_ms(3_600_000)).unwrap();
+    }
+    assert_eq!(simulation.create_report().violations, []);
+    simulation.check_fork_rulings().unwrap();
+}
+
 /// No rule can decide this tail (`journal/bug-undecided-tail.md`).
 #[test]
 #[should_panic(expected = "[Some(Contested), Some(Contested)]")]

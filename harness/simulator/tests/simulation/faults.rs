@@ -209,3 +209,25 @@ fn keep_promises_when_first_final_block_changes_committee() {
 fn keep_commands_when_every_time_source_is_wrong() {
     assert_seeds_pass(11_709..11_710);
 }
+
+#[test]
+fn answer_reads_during_random_faults() {
+    assert_seeds_pass_in_mode(1_000_009..1_000_011, FinalityMode::TwoPhase);
+}
+
+#[test]
+fn apply_cancellations_despite_random_quotas_and_cut_passes() {
+    assert_seeds_pass_in_mode(2_000_010..2_000_012, FinalityMode::TwoPhase);
+}
+
+#[test]
+fn keep_two_copies_on_random_center_changes() {
+    assert_seeds_pass_in_mode(3_000_003..3_000_004, FinalityMode::TwoPhase);
+}
+
+/// See `journal/bug-root-halts-on-slow-uplinks.md`.
+#[test]
+#[should_panic(expected = "telemetry samples never became root-final")]
+fn resume_finality_after_outage_on_slow_uplinks() {
+    assert_seeds_pass_in_mode(800_189..800_190, FinalityMode::TwoPhase);
+}

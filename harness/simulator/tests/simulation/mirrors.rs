@@ -38,16 +38,21 @@ fn copy_and_repair_logs_and_count_the_bytes_between_centers() {
 
 #[test]
 fn finalize_a_burn_in_the_same_pass_with_a_healthy_or_a_dead_mirror() {
-    let measure_finality_s = |has_mirrors, dead_count| {
-        let kind = FaultKind::ValidatorDown { nodes: vec![CENTERS[1]], validators: list_validators(1..=dead_count) };
+    let measure_finality_s = |has_mirrors, centers: &[NodeId], dead_count| {
+        let kind = FaultKind::ValidatorDown { nodes: centers.to_vec(), validators: list_validators(1..=dead_count) };
         let scenario = create_scenario(&[(1.0, CENTERS[0], 1)], vec![create_fault(kind, 0.99, None)]);
         let mut simulation = Simulation::new(&scenario, &SimulationOptions { has_mirrors, ..create_options() });
         simulation.run_to_hour(4.0);
         simulation.create_report().commands[0].root_final_s.unwrap()
     };
-    let expected = measure_finality_s(false, 2);
-    for dead_count in [2, 7] {
-        assert!(measure_finality_s(true, dead_count) < expected + 60.0, "dead_count {dead_count}");
+    for centers in [&CENTERS[1..2], &CENTERS[1..]] {
+        let expected = measure_finality_s(false, centers, 2);
+        for dead_count in [2, 7] {
+            assert!(
+                measure_finality_s(true, centers, dead_count) < expected + 60.0,
+                "{centers:?}, dead_count {dead_count}"
+            );
+        }
     }
 }
 

@@ -1,0 +1,106 @@
+//! Draws rounds of two concurrent changes of centers and their disks, with cancellations in flight.
+
+use super::disruption::{Disruption, Operation};
+use super::{HOUR_MS, RandomRun, choose};
+use crate::DiskState;
+use orbital_protocol::*;
+use orbital_scenario::{Fault, FaultKind, VALIDATOR_COUNT};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+pub(super) const CENTER_COUNT: u16 = 4;
+/// Commands and samples end here, so that they are anchored before a center is destroyed.
+const SUBMISSION_END: MissionTime = MissionTime(4 * HOUR_MS);
+const ROUND_TIMES: [MissionTime; 2] = [MissionTime(16 * HOUR_MS), MissionTime(44 * HOUR_MS)];
+/// Retired and replaced validators are removed, and a destroyed center is rebuilt, this long after the operation.
+const TRANSITION_MS: u64 = 20 * HOUR_MS;
+const REDRAFT_INTERVAL_MS: u64 = 4 * HOUR_MS;
+const DISK_INTERVAL_MS: u64 = HOUR_MS / 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CenterChange {
+    ReplaceDisks,
+    ReplaceValidators,
+    DestroyAndRebuild,
+    DestroyAndRetire,
+    Retire,
+}
+
+impl RandomRun {
+    /// Replaces all faults but Byzantine satellites. The first center stays, so that governance has one to go through.
+    pub(super) fn draw_center_changes(&mut self, random: &mut ChaCha8Rng) {
+        use CenterChange::*;
+        self.scenario.faults.retain(|fault| matches!(fault.kind, FaultKind::SatelliteByzantine { .. }));
+        self.disruptions.clear();
+        self.options.has_mirrors = true;
+        for command in &mut self.scenario.commands {
+            let submit_time = MissionTime(command.submit_time.0 % SUBMISSION_END.0);
+            command.cancel_time =
+                command.cancel_time.map(|time| submit_time.add_ms(time.get_ms_since(command.submit_time)));
+            command.submit_time = submit_time;
+        }
+        let mut centers = Vec::from_iter(self.scenario.fleet.get_centers());
+        for round_time in ROUND_TIMES {
+            centers.shuffle(random);
+            for center in [centers[0], centers[1]] {
+                let changes: &[_] = match center {
+                    NodeId::FIRST_CENTER => &[ReplaceDisks, ReplaceValidators],
+                    _ if centers.len() == 2 => &[ReplaceDisks, ReplaceValidators, DestroyAndRebuild],
+                    _ => &[ReplaceDisks, ReplaceValidators, DestroyAndRebuild, DestroyAndRetire, Retire, Retire],
+                };
+                let change = choose(random, changes);
+                if round_time == ROUND_TIMES[0] {
+                    self.add_delayed_cancellations(random, center, MissionTime(round_time.0 - 120_000));
+                }
+                let max_delay_ms = choose(random, &[10, HOUR_MS]);
+                self.add_center_change(center, change, round_time.add_ms(random.random_range(0..max_delay_ms)));
+                centers.retain(|other| *other != center || !matches!(change, DestroyAndRetire | Retire));
+            }
+        }
+        if random.random_ratio(1, 3) {
+            let addition = Disruption::Governance(NodeId::FIRST_CENTER, Operation::AddCenter);
+            self.disruptions.push((choose(random, &ROUND_TIMES), addition));
+            self.scenario.fleet.center_count += 1;
+            self.options.exclude_last_center();
+        }
+        let last_audit_time = ROUND_TIMES[1].add_ms(TRANSITION_MS + 4 * HOUR_MS);
+        self.disruptions.push((last_audit_time, Disruption::ReadAudit(NodeId::FIRST_CENTER)));
+    }
+
+    fn add_center_change(&mut self, center: NodeId, change: CenterChange, time: MissionTime) {
+        let end = time.add_ms(TRANSITION_MS);
+        let create_operation = |operation| (time, Disruption::Governance(NodeId::FIRST_CENTER, operation));
+        match change {
+            CenterChange::ReplaceDisks => self.disruptions.extend((1..=VALIDATOR_COUNT).map(|number| {
+                let restart = Disruption::ValidatorRestart(center, vec![ValidatorId(number)], DiskState::Empty);
+                (time.add_ms(u64::from(number - 1) * DISK_INTERVAL_MS), restart)
+            })),
+            CenterChange::ReplaceValidators => self.disruptions.extend([
+                create_operation(Operation::ReplaceValidators(center)),
+                (end, Disruption::ReplacedValidatorRemoval(center)),
+            ]),
+            CenterChange::DestroyAndRebuild => {
+                self.add_destruction(center, time, Some(end));
+                self.disruptions.push(create_operation(Operation::RebuildCenter(center)));
+            }
+            CenterChange::DestroyAndRetire | CenterChange::Retire => {
+                let is_destroyed = change == CenterChange::DestroyAndRetire;
+                self.add_destruction(center, if is_destroyed { time } else { end }, None);
+                self.cut_passes(center, time..MissionTime::MAX, |_| 0);
+                let draft_times = (time.0..end.0).step_by(REDRAFT_INTERVAL_MS as usize).map(MissionTime);
+                self.disruptions
+                    .extend(draft_times.map(|time| (time, Disruption::CenterRetirement { center, is_destroyed })));
+            }
+        }
+    }
+
+    fn add_destruction(&mut self, center: NodeId, time: MissionTime, rebuild_time: Option<MissionTime>) {
+        self.scenario.faults.push(Fault {
+            kind: FaultKind::CenterDown { nodes: vec![center] },
+            start_s: time.to_fractional_seconds(),
+            end_s: rebuild_time.map(MissionTime::to_fractional_seconds),
+        });
+        self.disruptions.push((time, Disruption::CenterDestruction(center)));
+    }
+}

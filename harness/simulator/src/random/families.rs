@@ -1,0 +1,48 @@
+//! What a seed draws besides the general faults. The seed's number selects it, so lower seeds keep their cases.
+
+use super::disruption::Disruption;
+use super::{HOUR_MS, RandomRun, choose};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+const FAMILY_SEED_COUNT: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SeedFamily {
+    General,
+    Reads,
+    Cancellations,
+    CenterChanges,
+}
+
+impl SeedFamily {
+    pub fn from_seed(seed: u64) -> Self {
+        [Self::General, Self::Reads, Self::Cancellations, Self::CenterChanges][(seed / FAMILY_SEED_COUNT % 4) as usize]
+    }
+}
+
+impl RandomRun {
+    pub(super) fn draw_family(&mut self, random: &mut ChaCha8Rng) {
+        match self.family {
+            SeedFamily::General => {}
+            SeedFamily::Reads => self.add_read_audits(random),
+            SeedFamily::Cancellations => self.draw_cancellation_faults(random),
+            SeedFamily::CenterChanges => {
+                self.draw_center_changes(random);
+                self.add_read_audits(random);
+            }
+        }
+    }
+
+    /// Adds an audit after each disruption, and after the start and the end of each fault.
+    fn add_read_audits(&mut self, random: &mut ChaCha8Rng) {
+        let centers = Vec::from_iter(self.scenario.fleet.get_centers());
+        let mut times = self.scenario.get_fault_times();
+        times.extend(self.disruptions.iter().map(|(time, _)| *time));
+        for time in times {
+            let max_delay_ms = choose(random, &[2, 5_000, 4 * HOUR_MS]);
+            let audit_time = time.add_ms(random.random_range(0..max_delay_ms));
+            self.disruptions.push((audit_time, Disruption::ReadAudit(choose(random, &centers))));
+        }
+    }
+}
