@@ -100,45 +100,63 @@ were not measured with it.
 | | [safety-review](safety-review.md) | Two changed fault tests, the root's voting rules with rejoins, and why a ground block takes two syncs |
 | | [witness-model-check](witness-model-check.md) | Witness votes on the production replicas, and five defects in new views, reports and readmission |
 | | [ground-review](ground-review.md) | How one client or two validators could stall dissemination |
+| | [seed-families](seed-families.md) | Seeds for reads during faults, cancellations under small quotas, and changes of centers |
 | | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |
 
 ## Bugs
 
 One entry per bug: who found it, its cause, the fix, the test and the cost.
 
+- [The planner service cancelled every pass of a new satellite](bug-added-satellite-loses-passes.md)
 - [The approver was shown something other than a packet meant](bug-approver-sees-other-meaning.md)
+- [An archive that had lost objects kept a hole in silence](bug-archive-hole.md)
 - [Starting, submitting, anchoring, repairing and stopping waited for the archive](bug-archive-on-critical-path.md)
 - [Three faults of backup and restore with ordinary locations](bug-backup-locations.md)
+- [The successor of a cancelled command read as waiting](bug-blocked-successor-reads-waiting.md)
 - [An operator's request was taken as met, or never made](bug-booking-requests.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
 - [Late steps of a campaign kept its first steps out of the gateways](bug-campaign-exceeds-gateway-quota.md)
 - [A quota separated a command from its cancellation](bug-cancellation-beyond-quota.md)
 - [One operator's cancellations made another's burn miss](bug-cancellation-flood-delays-burn.md)
 - [A cancellation was void once its epoch had ended](bug-cancellation-of-ended-epoch.md)
+- [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)
 - [Acknowledged entries of an epoch that closed during a crash were denied](bug-closed-epoch-write-ahead-log.md)
 - [A closed output turned a failure into exit code 0](bug-closed-output-hides-failure.md)
+- [A validator with an empty disk voted before it held a closing epoch](bug-closing-epoch-on-empty-disk.md)
 - [Adding a removed satellite again emptied its counter](bug-cluster-add-empties-counter.md)
 - [Over 8 MiB of open commands put validators into a redial loop](bug-command-backlog-redial-loop.md)
 - [The list of commands skipped entries and called itself complete](bug-command-list-gaps.md)
 - [A command of an unread center read as "not logged"](bug-command-of-unread-center.md)
+- [A command overtook a cancellation that its validator had deferred](bug-command-overtakes-deferred-cancellation.md)
+- [One approver can give both signatures through a mission gate](bug-command-port-has-no-sender.md)
+- [Two commands expired although a pass could have delivered them](bug-commands-expire-under-load.md)
 - [The console misstated what would become of commands](bug-console-misstates-commands.md)
+- [The console misstated passes, forks and lags](bug-console-misstates-fleet.md)
 - [Pages of the manual contradicted each other](bug-contradicting-pages.md)
 - [A new disk never got the control entries of a retired center](bug-control-copy-of-retired-center.md)
 - [Only a command's own center delivered it](bug-dead-center-commands.md)
 - [A node that lacked the newest head dropped cancellations](bug-deferred-cancellation-is-dropped.md)
 - [A deleted search directory was never rebuilt](bug-deleted-search-directory.md)
+- [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
+- [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
 - [A validator with an empty disk voted before it held the closed epochs](bug-empty-disk-votes-early.md)
 - [Expediting booked passes in a declared outage](bug-expedite-in-outage.md)
+- [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)
+- [What the bug fixes cost](bug-fix-costs.md)
+- [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
+- [The mission gate kept too little state per telecommand](bug-gate-forgets-telecommand-state.md)
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
 - [Valid operations could end governance for good](bug-governance-lockout.md)
 - [The server's root head went back at a restart](bug-head-goes-back-after-restart.md)
 - [`/health` was 200 while the center committed nothing](bug-health-without-commits.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
+- [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
 - [A complete history proof omitted an interrupted command](bug-interrupted-command-in-history.md)
 - [A second stop during the replay lost entries and stopped the center](bug-interrupted-replay.md)
+- [An honest validator continued its log with the other branch's blocks](bug-jump-to-other-branch.md)
 - [New governance keys dropped a pending revocation](bug-key-replacement-drops-revocation.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
 - [`log` printed only the largest contested branch](bug-log-omits-contested-branch.md)
@@ -150,6 +168,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Validators on new machines could not fetch from the old ones](bug-moved-center-loses-epochs.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
 - [Seed 701482 reported a broken P5](bug-observer-phase-count.md)
+- [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
+- [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
+- [An orphaned governance entry left every history proof incomplete](bug-orphaned-operation-breaks-proofs.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
@@ -159,6 +180,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A planner instance that could book nothing kept the lease](bug-planner-lease.md)
 - [Incomplete elements were accepted, and ordinary files refused](bug-planning-inputs.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
+- [A readmission can halt the root, and its remedy can revert a final block](bug-readmission-halts-root.md)
 - [A rebuilt center denied entries that its mirror held](bug-rebuilt-center-denies-tail.md)
 - [A stored recovery command ran at any restart](bug-recovery-command-after-restart.md)
 - [A corrected hazard table kept the recovery rule of a pending one](bug-recovery-rule-kept.md)
@@ -168,9 +190,13 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [`relog` skipped orphaned entries and exited with 0](bug-relog-skips-entries.md)
 - [Validator keys in another order stopped the center](bug-reordered-validator-keys.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
+- [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
+- [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
+- [A restore without an epoch, and an audit without the mirrors, exited with 0](bug-restore-and-audit-omissions.md)
 - [Lookups left out retired centers, and subscriptions to them failed](bug-retired-center-left-out.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
+- [The root finalizes nothing for days after an outage (open)](bug-root-halts-on-slow-uplinks.md)
 - [A run was dated before the full disk that delayed it](bug-run-dated-before-full-disk.md)
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
@@ -178,6 +204,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The approver of a second copy could not cancel](bug-second-approver-cannot-cancel.md)
 - [A packet without a secondary header passed a PUS rule as routine](bug-secondary-header-flag.md)
 - [The send window stuck if the unloaded latency was near the target](bug-send-window.md)
+- [The sequencer stalled after lost disks, and in term 65,536](bug-sequencer-stalls.md)
 - [`orbital serve` aborted when its profile changed during a search](bug-serve-aborts-at-reload.md)
 - [A mission gate kept its operator from cancelling a burn](bug-shared-key-starves-cancellation.md)
 - [A log had one mirror, so root-final entries could have one copy](bug-single-mirror.md)
@@ -187,11 +214,16 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
 - [The plan and the stations disagreed](bug-station-answers.md)
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
+- [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
+- [A wrong but plausible clock, and a counter that is restored with its disk](bug-undetectable-start-faults.md)
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
+- [An outbox kept its entries under an invented anchor](bug-unprovable-anchor-keeps-outbox.md)
+- [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [Three limits of a validator that needed an operator or let one party take everything](bug-validator-limits.md)
 - [A burn at the end of its window was accepted, and always missed](bug-window-cuts-tolerance.md)
 - [A gateway on an empty disk rejected a pending revocation for good](bug-wiped-gateway-drops-revocation.md)
+- [A wiped satellite did not report the recovery command that it ran](bug-wiped-satellite-reports-nothing.md)
 - [Withdrawn outages used up the limit on notices](bug-withdrawn-outages-fill-quota.md)
 - [During a fork, a write was answered with another client's entry](bug-write-answered-with-other-branch.md)

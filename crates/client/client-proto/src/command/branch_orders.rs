@@ -6,8 +6,8 @@ use crate::channel::{Channel, expect_response};
 use crate::{CertifiedTrees, Client, ClientError, LogBranch};
 use futures::{StreamExt, TryStreamExt, stream};
 use orbital_history::LoggedEntry;
-use orbital_protocol::Entry;
 use orbital_protocol::ledger::{EntryLocation, Refusal, Request};
+use orbital_protocol::{Entry, LogId};
 use std::sync::Arc;
 
 /// Bounds the memory that the culprits of a fork can take.
