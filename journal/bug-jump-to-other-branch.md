@@ -6,9 +6,15 @@
 
 **Fix.** A catch-up completes only if the log has the root that three peers have signed for the target size.
 
-**Still open.** If the peers hold every block, there is no catch-up: blocks within the log are skipped without a comparison, and the next one is appended.
-Comparing their leaves would close that. `append_no_block_of_other_branch_after_fetching_its_earlier_blocks` is expected to fail.
+**Second form.** If the peers hold every block, there is no catch-up. Blocks within the log were skipped without a comparison, and the next one was appended.
+Now the leaves of every committed block that the log already holds, in whole or in part, are compared with it, and a difference stops consensus.
 
-**Cost.** Such a validator needs three peers and one more round trip, as one with an empty disk does.
+That alone would have lasted until a restart: a commit is durable before its block is applied, and a start takes each commit within the log as applied.
+So a start, and the replay of a closed epoch, also compare the committed blocks of the write-ahead log.
 
-**Test.** `append_no_block_of_other_branch_without_write_ahead_log` in `crates/ground/ledger`.
+Entries that are released to the archive, or damaged, are not compared, since consensus waits for neither. Branches that differ only there still pass.
+
+**Cost.** A catch-up needs three peers and one more round trip, as with an empty disk. A start hashes the blocks that both logs hold; that was not measured.
+
+**Tests.** `append_no_block_of_other_branch_without_write_ahead_log`, `append_no_block_of_other_branch_after_fetching_its_earlier_blocks` and
+`append_no_block_of_other_branch_after_replaying_its_earlier_blocks` in `crates/ground/ledger`.

@@ -192,7 +192,7 @@ async fn set_losing_branch_aside_only_after_ruling_and_once_winner_is_available(
         async || center.supervisor.read_log_tail(get_process_id(7)).contains("anchored entries are unavailable");
     wait_until("validator 7 raises an alert", has_alert).await;
 
-    // Validator 1 may have appended blocks of the losing branch to its planted log. With the ruling it runs no consensus.
+    // With the ruling, validator 1 runs no consensus.
     replace_log(&mut center, 1, &winner);
     orbital_validator::write_stored_head(
         &center.cluster.get_data_directory(get_process_id(1)),

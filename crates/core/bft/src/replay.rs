@@ -1,42 +1,27 @@
-//! Reads the committed chain from the write-ahead log of an instance that will not run again.
+//! Reads the committed blocks from a write-ahead log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Block, BlockId, Payload, Record};
+use crate::{Block, Payload, Record};
 
-/// Returns the consecutive blocks of `records` that a commit certificate covers and that end after `applied_position`,
-/// oldest first. The first one starts at or before that position.
-pub fn list_committed_blocks<P: Payload>(
-    records: &[Record<P>],
-    applied_position: u64,
-) -> Vec<(BlockId, Arc<Block<P>>)> {
+/// Returns the blocks of `records` that a commit certificate covers, by height. A catch-up leaves a gap between two.
+pub fn list_committed_blocks<P: Payload>(records: &[Record<P>]) -> Vec<Arc<Block<P>>> {
     let mut blocks = BTreeMap::new();
     let mut tips = Vec::new();
     for record in records {
         match record {
-            Record::Block(block) if block.position > applied_position => {
-                blocks.insert(block.compute_id(), block);
-            }
+            Record::Block(block) => drop(blocks.insert(block.compute_id(), block)),
             Record::Commit(certificate) => tips.push(certificate.vote.block),
             _ => {}
         }
     }
-    tips.sort_by_key(|tip| tip.height);
-    let mut committed: Vec<(BlockId, Arc<Block<P>>)> = Vec::new();
-    for tip in tips {
-        let last_id = committed.last().map(|(id, _)| *id);
-        let mut chain = Vec::new();
-        let mut id = tip;
-        while last_id.is_none_or(|last_id| id.height > last_id.height)
-            && let Some(&block) = blocks.get(&id)
-        {
-            chain.push((id, block.clone()));
+    let mut committed = BTreeMap::new();
+    for mut id in tips {
+        while let Some(block) = blocks.remove(&id) {
+            committed.entry(id.height).or_insert_with(|| block.clone());
             id = block.parent;
         }
-        if last_id.map_or(id.position <= applied_position, |last_id| id == last_id) {
-            committed.extend(chain.into_iter().rev());
-        }
     }
-    committed
+    committed.into_values().collect()
 }

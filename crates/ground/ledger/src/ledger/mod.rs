@@ -15,7 +15,7 @@ use crate::{
     processing::ProcessingTimer,
     progress::ProgressMonitor,
     receipts::ShareCollector,
-    replay::list_stored_receipts,
+    replay::{check_committed_blocks, list_stored_receipts},
     reservations::Reservations,
     tip::Tip,
     verification::{FairQueue, Purpose},
@@ -166,6 +166,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let durable_size = log.get_view().get_size();
         let wal_records = Vec::from_iter(wal_records);
         let replayed_receipt = list_stored_receipts(&wal_records).max_by_key(|receipt| receipt.checkpoint.size);
+        let failure = check_committed_blocks(&log, &wal_records).err();
         let mut ledger = Self {
             log_id,
             own_id,
@@ -180,7 +181,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             replica: Replica::new(now, consensus_config, authenticator, nonce, wal_records, durable_size)?,
             effects: VecDeque::new(),
             has_new_input: true,
-            failure: None,
+            failure,
             admission: Admission::new(&limits),
             reservations: Reservations::default(),
             unverified: FairQueue::default(),

@@ -93,14 +93,31 @@ fn append_no_block_of_other_branch_without_write_ahead_log() {
     assert_eq!(second.get_status(HONEST).size, 2);
 }
 
-/// A known bug: a block within the log is skipped without a comparison.
 #[test]
-#[should_panic(expected = "appended a block of the other branch")]
 fn append_no_block_of_other_branch_after_fetching_its_earlier_blocks() {
     let (first, mut second) = create_branches(CLIENTS[1]);
     serve_all_blocks(&mut second);
+    second.failures = Some(Vec::new());
     second.disks.insert(HONEST, Disk::from_log(first.ledgers[&HONEST].get_log().clone()));
     second.start_validator(HONEST);
     extend_branch(&mut second, CLIENTS[2], 0);
-    assert_eq!(second.get_status(HONEST).size, 2, "appended a block of the other branch");
+    assert!(matches!(second.failures.as_deref().unwrap(), [(HONEST, LedgerError::DivergentBlock { .. })]));
+    assert_eq!(second.disks[&HONEST].log.get_size(), 2);
+}
+
+/// A commit is durable before its block is compared, so a restart finds it within the log.
+#[test]
+fn append_no_block_of_other_branch_after_replaying_its_earlier_blocks() {
+    let (first, mut second) = create_branches(CLIENTS[1]);
+    serve_all_blocks(&mut second);
+    second.start_validator(HONEST);
+    second.run_for(Duration::from_secs(5));
+    assert_eq!(second.get_status(HONEST).size, 2);
+    second.stop_validator(HONEST);
+    second.failures = Some(Vec::new());
+    second.disks.get_mut(&HONEST).unwrap().log = first.ledgers[&HONEST].get_log().clone();
+    second.start_validator(HONEST);
+    extend_branch(&mut second, CLIENTS[2], 0);
+    assert!(matches!(second.failures.as_deref().unwrap(), [(HONEST, LedgerError::DivergentBlock { .. })]));
+    assert_eq!(second.disks[&HONEST].log.get_size(), 2);
 }

@@ -28,7 +28,7 @@ enum Event {
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    log: MemoryLog,
+    pub log: MemoryLog,
     wal: Vec<WalRecord>,
     synced_record_count: usize,
 }
@@ -59,6 +59,8 @@ pub struct Network {
     pub links: [Link; 7],
     pub replies: Vec<Reply<ValidatorId>>,
     pub chunk_count: usize,
+    /// With `Some`, a ledger that fails is stopped and listed here with its error, instead of a panic.
+    pub failures: Option<Vec<(ValidatorId, LedgerError)>>,
     pub disks: BTreeMap<ValidatorId, Disk>,
     pub ledgers: BTreeMap<ValidatorId, Ledger<MemoryLog, ValidatorId>>,
     /// By time and order of creation.
@@ -84,6 +86,7 @@ impl Network {
             links: Default::default(),
             replies: Vec::new(),
             chunk_count: 0,
+            failures: None,
             disks: BTreeMap::new(),
             ledgers: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -192,7 +195,16 @@ impl Network {
         let Some(mut ledger) = self.ledgers.remove(&id) else { return };
         ledger.set_time(self.now, self.get_mission_time());
         input(&mut ledger);
-        while let Some(effect) = ledger.poll_effect().unwrap() {
+        loop {
+            let effect = match (ledger.poll_effect(), &mut self.failures) {
+                (Err(error), Some(failures)) => {
+                    failures.push((id, error));
+                    self.disks.get_mut(&id).unwrap().log = ledger.into_log();
+                    return self.stop_validator(id);
+                }
+                (result, _) => result.unwrap(),
+            };
+            let Some(effect) = effect else { break };
             let disk = self.disks.get_mut(&id).unwrap();
             match effect {
                 Effect::Send { recipient, message } => self.send_message(id, recipient, message),
