@@ -9,8 +9,13 @@
 
 **Rejected.** Counting every earlier acceptance: the command could overtake the cancellation after a rollback of the disk. A new acceptance in each boot as the fix: earlier images sign none.
 
-**Open.** After such a restart, the result needs a two-way pass between the target and a node that already holds the command. No further carrier gets it
-(`cancellation_delivery::release_command_to_carrier_after_restart_of_target`, an expected failure).
+**The first fix was incomplete.** It needed a two-way pass between the target and a node that already held the command, so no further carrier got the command.
+Without the target's inventory, an acceptance therefore lasts while every later boot has signed a `start` with a current disk. A gate that starts from an old disk
+accepts again, so one of the two always holds. Releasing the command to a carrier that lists the cancellation was rejected: a faulty carrier can list anything.
 
-**Tests.** `random_delivery::end_every_command_and_cancellation_after_restarts_and_message_loss_stop` and
-`cancellation_delivery::release_command_to_restarted_target_only_if_it_lists_the_cancellation`.
+**Limit.** A gate signs for only the first of the copies that it cannot judge. If that one has no authority, the approver's copy still needs the target's inventory.
+
+**Cost.** None measured. No format changes.
+
+**Tests.** In `random_delivery`, `end_every_command_and_cancellation_after_restarts_and_message_loss_stop` and `end_every_command_and_cancellation_through_carrier_after_restarts`.
+In `cancellation_delivery`, the tests named `release_command_`.

@@ -96,7 +96,7 @@ impl Courier {
     /// Returns whether `held`, a copy of `command`, could overtake a cancellation. The gate may need the command to judge
     /// the cancellation, so a copy that gives the cancellation its authority follows once the target has signed that it has
     /// the cancellation, or another copy. That a cancellation was sent proves nothing: it may be lost or refused.
-    /// `target_inventory` is what the target has listed in this pass.
+    /// `target_inventory` is what the target has listed in this pass, and `None` for a carrier or a one-way pass.
     pub(super) fn is_withheld(
         &self,
         command: CommandId,
@@ -115,10 +115,10 @@ impl Courier {
             let signed = get_command(&cancellation.bundle);
             // Of the copies that it cannot judge yet, a gate signs for only the first. Its courier keeps the others.
             let is_copy_listed = cancellation.copy_tag != cancellation.tag && is_listed(cancellation.copy_tag);
-            // A gate does not repeat an acceptance after a restart, so only its inventory shows that it still has the
-            // cancellation. Release 10e8ad4 lists every copy by the tag of the order.
+            // The acceptance may be of an earlier boot. Release 10e8ad4 lists every copy by the tag of the order.
             let is_still_on_board = (is_copy_listed && self.has_outcome(satellite, id))
-                || (is_listed(cancellation.tag) && self.has_outcome_for_copy(id, signed));
+                || (is_listed(cancellation.tag) && self.has_outcome_for_copy(id, signed))
+                || (target_inventory.is_none() && self.is_copy_on_current_disk(id, signed));
             (may_have_other_copy || is_still_on_board || self.find_copy_kind(id, signed).is_some())
                 && signed.may_cancel(target, self.config.verifier.get_context(), &self.root.registry)
         })

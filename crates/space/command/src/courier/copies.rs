@@ -66,4 +66,15 @@ impl Courier {
         let reports = store.into_iter().flat_map(|store| store.list_command_reports(command));
         reports.filter_map(|held| held.report.as_ref()?.get_link()?.get_copy()).any(|copy| copy.command == *signed)
     }
+
+    /// Returns whether the target has signed for the copy `signed` of `command`, and has kept its disk since. A gate repeats
+    /// an acceptance only after a start from an old disk.
+    pub(super) fn is_copy_on_current_disk(&self, command: CommandId, signed: &SignedCommand) -> bool {
+        let satellite = signed.order.satellite;
+        let Some(store) = self.get_store(satellite) else { return false };
+        let mut points = store.list_command_reports(command).filter_map(|held| held.point);
+        self.is_accepted(satellite, command)
+            && self.has_outcome_for_copy(command, signed)
+            && points.any(|point| store.has_kept_disk_since(point.boot))
+    }
 }

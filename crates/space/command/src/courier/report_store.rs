@@ -160,6 +160,16 @@ impl ReportStore {
         kinds.max_by_key(|kind| kind.is_terminal())
     }
 
+    /// Returns whether every known boot after `boot` has signed that it started from a current disk.
+    pub fn has_kept_disk_since(&self, boot: BootId) -> bool {
+        let has_current_disk = |claim: &Claim| {
+            self.reports.values().rev().filter_map(|held| held.point).any(|point| {
+                point.boot == claim.point.boot && matches!(point.kind, PointKind::Link { is_disk_current: true, .. })
+            })
+        };
+        self.claims.iter().rev().take_while(|claim| claim.point.boot != boot).all(has_current_disk)
+    }
+
     pub fn list_command_reports(&self, command: CommandId) -> impl Iterator<Item = &HeldReport> {
         let keys = self.keys_by_command.range((command, ReportKey::default())..);
         keys.take_while(move |key| key.0 == command).filter_map(|(_, key)| self.reports.get(key))

@@ -346,11 +346,12 @@ impl Courier {
 
     fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
         let harmful = if peer.is_satellite() { self.list_harmful_cancellations(now, peer) } else { BTreeSet::new() };
+        let inventory = session.peer_inventory_time.map(|_| &session.inventory);
         let mut candidates: Vec<_> = (self.bundles.list_entries())
             .filter(|(command, held)| !harmful.contains(&(**command, held.copy_tag)))
             .filter(|(command, held)| !session.known.contains(&self.bundles.get_exchange_tag(**command, held)))
             .filter(|(command, held)| {
-                !self.is_withheld(**command, held, (held.get_order().satellite == peer).then_some(&session.inventory))
+                !self.is_withheld(**command, held, inventory.filter(|_| held.get_order().satellite == peer))
             })
             .filter(|(_, held)| {
                 self.is_repetition_due(peer, session, held.received_at) || self.is_command_at_peer(peer, session, held)
@@ -444,7 +445,10 @@ impl Courier {
             return !(lacks_room && is_overdue(now, held));
         }
         // An accepted software load still travels, because it entitles carriers to the image.
-        let is_accepted = self.find_copy_kind(command, get_command(&held.bundle)).is_some();
+        let signed = get_command(&held.bundle);
+        // A carrier that lacks the acceptance of a cancellation would withhold its command.
+        let is_accepted = self.find_copy_kind(command, signed).is_some()
+            || (held.priority == Priority::Cancellation && self.is_copy_on_current_disk(command, signed));
         if target == node || is_accepted {
             return held.get_image().is_some() && is_overdue(now, held);
         }

@@ -45,8 +45,12 @@ fn poll_indexes(courier: &mut Courier, peer: NodeId) -> Vec<u64> {
 
 /// Gives `courier` the links with which a target that runs `boot` accepts `bundles`.
 pub fn report_acceptances(ledger: &Ledger, courier: &mut Courier, boot: BootId, bundles: &[&Arc<CommandBundle>]) {
+    report_boot(ledger, courier, ChainConfig { boot, is_disk_current: true, disk_time: START }, bundles);
+}
+
+fn report_boot(ledger: &Ledger, courier: &mut Courier, config: ChainConfig, bundles: &[&Arc<CommandBundle>]) {
     let mut target = create_courier(ledger, TARGET, ContactPlan::default());
-    target.start_chain(START, ChainConfig { boot, is_disk_current: true, disk_time: START }, Arc::default());
+    target.start_chain(START, config, Arc::default());
     for bundle in bundles {
         let command = bundle.get_command().unwrap().order.compute_id();
         let kind = OutcomeKind::Accepted;
@@ -135,11 +139,31 @@ fn release_command_to_restarted_target_only_if_it_lists_the_cancellation() {
 }
 
 #[test]
-#[should_panic(expected = "the burn is withheld from the carrier")]
 fn release_command_to_carrier_after_restart_of_target() {
     let (mut gateway, burn_index, [copy_tag, _]) = create_gateway_after_restart_of_target();
     open_session(&mut gateway, CARRIER, SessionKind::TwoWayPass, vec![copy_tag]);
     assert!(poll_indexes(&mut gateway, CARRIER).contains(&burn_index), "the burn is withheld from the carrier");
+}
+
+#[test]
+fn release_command_without_inventory_of_target_only_if_every_later_boot_had_a_current_disk() {
+    for disk_states in [[true, true], [true, false], [false, true]] {
+        let mut ledger = Ledger::new();
+        let burn = ledger.finalize_order(&create_burn(1));
+        let cancellation = log_cancellation(&mut ledger, &create_burn(1), BOTH_OPERATORS[1]);
+        let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &cancellation]);
+        report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&cancellation]);
+        for (seed, is_disk_current) in (1..).zip(disk_states) {
+            let config = ChainConfig { boot: BootId::derive(&[seed; 32]), is_disk_current, disk_time: START };
+            report_boot(&ledger, &mut gateway, config, &[]);
+        }
+        let is_released = disk_states == [true, true];
+        open_session(&mut gateway, CARRIER, SessionKind::TwoWayPass, Vec::new());
+        let expected = if is_released { burn.index } else { cancellation.index };
+        assert_eq!(poll_indexes(&mut gateway, CARRIER), [expected], "{disk_states:?}");
+        gateway.open_session(START, TARGET, SessionKind::OneWayPass);
+        assert_eq!(poll_indexes(&mut gateway, TARGET).contains(&burn.index), is_released, "{disk_states:?}");
+    }
 }
 
 #[test]

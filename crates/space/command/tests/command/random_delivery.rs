@@ -177,6 +177,16 @@ fn start_no_command_that_was_cancelled_before_its_uplink_or_on_board() {
 
 #[test]
 fn end_every_command_and_cancellation_after_restarts_and_message_loss_stop() {
+    end_every_order_through_passes(&[(GATEWAY, TARGET)]);
+}
+
+#[test]
+fn end_every_command_and_cancellation_through_carrier_after_restarts() {
+    end_every_order_through_passes(&[(GATEWAY, CARRIER), (CARRIER, TARGET), (GATEWAY, CARRIER)]);
+}
+
+/// After the last fault, only the `final_passes` occur, once per hour.
+fn end_every_order_through_passes(final_passes: &[(NodeId, NodeId)]) {
     for seed in 0..100 {
         let mut network = Network::new(seed, 256);
         let mut burns = Vec::<CommandOrder>::new();
@@ -213,7 +223,7 @@ fn end_every_command_and_cancellation_after_restarts_and_message_loss_stop() {
         for _ in 0..4 {
             network.run_gate_until(network.satellite.now.add_ms(from_hours(1).0));
             network.satellite.open_ground_pass();
-            network.run_pass(GATEWAY, TARGET);
+            final_passes.iter().for_each(|&(first, second)| network.run_pass(first, second));
         }
         for outcome in network.get_courier(GATEWAY).list_outcomes(TARGET).filter(|outcome| outcome.kind.is_terminal()) {
             open_commands.remove(&outcome.command);
