@@ -149,11 +149,17 @@ impl Ground {
 mod tests {
     use super::*;
     use crate::{Simulation, SimulationOptions, ground::Output};
+    use orbital_protocol::FinalityMode;
+    use orbital_scenario::Scenario;
 
     #[test]
     fn send_anchors_again_when_wiped_gateway_has_caught_up() {
+        [FinalityMode::Witness, FinalityMode::TwoPhase].into_iter().for_each(assert_anchors_are_sent_again);
+    }
+
+    fn assert_anchors_are_sent_again(finality: FinalityMode) {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/short/scenario.toml");
-        let scenario = orbital_scenario::Scenario::read_file(path.as_ref()).unwrap();
+        let scenario = Scenario { finality, ..Scenario::read_file(path.as_ref()).unwrap() };
         let options = SimulationOptions::default();
         let mut simulation = Simulation::new(&scenario, &options);
         let center = NodeId::FIRST_CENTER;
