@@ -93,17 +93,16 @@ impl Courier {
         }
     }
 
-    /// Returns whether `held`, a copy of `command`, could overtake a cancellation. The gate may need the command to judge
+    /// Returns whether `target`, a copy of `command`, could overtake a cancellation. The gate may need the command to judge
     /// the cancellation, so a copy that gives the cancellation its authority follows once the target has signed that it has
     /// the cancellation, or another copy. That a cancellation was sent proves nothing: it may be lost or refused.
     /// `target_inventory` is what the target has listed in this pass, and `None` for a carrier or a one-way pass.
     pub(super) fn is_withheld(
         &self,
         command: CommandId,
-        held: &HeldBundle,
+        target: &SignedCommand,
         target_inventory: Option<&BTreeSet<Tag>>,
     ) -> bool {
-        let target = get_command(&held.bundle);
         let satellite = target.order.satellite;
         if !self.has_cancellation(command, target) {
             return self.restored_commands.as_ref().is_some_and(|(_, commands)| commands.contains(&command));
@@ -122,6 +121,19 @@ impl Courier {
             (may_have_other_copy || is_still_on_board || self.find_copy_kind(id, signed).is_some())
                 && signed.may_cancel(target, self.config.verifier.get_context(), &self.root.registry)
         })
+    }
+
+    /// Lists each command for which [`Self::is_withheld`] may hold, with its target.
+    pub(super) fn list_possibly_cancelled_commands(&self) -> BTreeSet<(NodeId, CommandId)> {
+        let stored = self.bundles.list_control_targets().into_iter().flat_map(|command| {
+            self.list_unconditional_cancellations(command).map(move |(_, held)| (held.get_order().satellite, command))
+        });
+        let unstored = self.unstored_cancellations.list_cancellations();
+        let restored = self.restored_commands.iter().flat_map(|(_, commands)| commands);
+        stored
+            .chain(unstored.map(|(command, .., signed)| (signed.order.satellite, command)))
+            .chain(restored.filter_map(|id| Some((self.bundles.find_bundle(*id)?.get_order().satellite, *id))))
+            .collect()
     }
 
     /// Attaches to `command`, if it is open, one cancellation and one confirmation of each operator.

@@ -62,9 +62,17 @@ impl Courier {
 
     /// Returns whether the target has signed an outcome for the copy `signed` of `command` in any boot.
     pub(super) fn has_outcome_for_copy(&self, command: CommandId, signed: &SignedCommand) -> bool {
-        let store = self.get_store(signed.order.satellite);
-        let reports = store.into_iter().flat_map(|store| store.list_command_reports(command));
-        reports.filter_map(|held| held.report.as_ref()?.get_link()?.get_copy()).any(|copy| copy.command == *signed)
+        self.list_admitted_copies(signed.order.satellite, command).any(|copy| copy == signed)
+    }
+
+    /// Lists the copies of `command` in the links of `satellite`.
+    pub(super) fn list_admitted_copies(
+        &self,
+        satellite: NodeId,
+        command: CommandId,
+    ) -> impl Iterator<Item = &SignedCommand> {
+        let reports = self.get_store(satellite).into_iter().flat_map(move |store| store.list_command_reports(command));
+        reports.filter_map(|held| Some(&held.report.as_ref()?.get_link()?.get_copy()?.command))
     }
 
     /// Returns whether the target has signed for the copy `signed` of `command`, and has kept its disk since. A gate repeats

@@ -29,6 +29,7 @@ mod shares;
 mod signing;
 mod stalls;
 mod state;
+mod triggers;
 
 pub use briefing::{Briefing, CommandList};
 pub use bundles::{Priority, Source};

@@ -4,6 +4,7 @@ use super::blobs::MAX_UPLOAD_COUNT;
 use super::bundles::{HeldBundle, Priority};
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
+use super::triggers::WithheldTriggers;
 use super::{Courier, CourierMessage, Event, ForwardedReport, OVERDUE_MS, Tag, is_overdue};
 use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
@@ -68,6 +69,8 @@ pub struct CourierSession {
     /// Each blob of the last [`CourierMessage::BlobRequests`], and whether it was an offer.
     announced_blobs: Vec<(BlobId, bool)>,
     queue: SendQueue,
+    /// As of `queue_revision`.
+    triggers: WithheldTriggers,
     /// After the first round of the queue, its messages alternate with chunks.
     is_chunk_turn: bool,
     /// The courier's revision when `queue` was built.
@@ -129,6 +132,7 @@ impl Courier {
             blob_requests: Vec::new(),
             announced_blobs: Vec::new(),
             queue: SendQueue::default(),
+            triggers: WithheldTriggers::default(),
             is_chunk_turn: false,
             queue_revision: None,
             routes: None,
@@ -347,21 +351,27 @@ impl Courier {
     fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
         let harmful = if peer.is_satellite() { self.list_harmful_cancellations(now, peer) } else { BTreeSet::new() };
         let inventory = session.peer_inventory_time.map(|_| &session.inventory);
+        session.triggers = self.list_withheld_triggers(peer, &session.known, inventory);
         let mut candidates: Vec<_> = (self.bundles.list_entries())
             .filter(|(command, held)| !harmful.contains(&(**command, held.copy_tag)))
             .filter(|(command, held)| !session.known.contains(&self.bundles.get_exchange_tag(**command, held)))
             .filter(|(command, held)| {
-                !self.is_withheld(**command, held, inventory.filter(|_| held.get_order().satellite == peer))
+                let inventory = inventory.filter(|_| held.get_order().satellite == peer);
+                !self.is_withheld(**command, get_command(&held.bundle), inventory)
             })
+            .filter(|(command, _)| !session.triggers.commands.contains(command))
             .filter(|(_, held)| {
-                self.is_repetition_due(peer, session, held.received_at) || self.is_command_at_peer(peer, session, held)
+                self.is_repetition_due(peer, session, held.received_at)
+                    || self.is_command_at_peer(peer, session, held)
+                    || session.triggers.awaits_cancellation(held.get_order())
             })
             .map(|(command, held)| (*command, held.clone()))
             .collect();
         // The commands of a dead satellite stay overdue for days, and must not take the budget from newer ones.
         let is_flooded = |held: &HeldBundle| held.get_order().satellite != peer && is_overdue(now, held);
         candidates.sort_by_cached_key(|(_, held)| {
-            let urgency = (self.is_command_at_peer(peer, session, held), held.is_attached);
+            let is_awaited = session.triggers.awaits_cancellation(held.get_order());
+            let urgency = (is_awaited, self.is_command_at_peer(peer, session, held), held.is_attached);
             (Reverse(urgency), is_flooded(held), held.bundle.leaf.time, held.bundle.index)
         });
         candidates.retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held));
@@ -497,6 +507,9 @@ impl Courier {
             match item {
                 Item::Bundle { command, tag, bundle, .. } => {
                     session.known.insert(*tag);
+                    if session.triggers.awaits_cancellation(&get_command(bundle).order) {
+                        session.queue_revision = None;
+                    }
                     if self.config.node.is_center() && peer.is_satellite() {
                         let event = DeliveryEvent::Uplinked { satellite: peer };
                         let delivery = Delivery { command: *command, event, time: now };
@@ -551,7 +564,7 @@ impl Courier {
         let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
             let index = missing_count.checked_sub(1)?;
             let chunk = self.blobs.get_blob(*id)?.get_chunk(index)?;
-            if !has_budget && !is_for_peer(*id) {
+            if (!has_budget && !is_for_peer(*id)) || session.triggers.images.contains(id) {
                 return None;
             }
             *missing_count = index;

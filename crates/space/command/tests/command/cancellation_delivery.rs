@@ -38,7 +38,7 @@ pub fn open_session(courier: &mut Courier, peer: NodeId, kind: SessionKind, tags
     courier.handle_message(START, peer, CourierMessage::Inventory { tags, is_starting: false }, true);
 }
 
-fn poll_indexes(courier: &mut Courier, peer: NodeId) -> Vec<u64> {
+pub fn poll_indexes(courier: &mut Courier, peer: NodeId) -> Vec<u64> {
     let messages = Vec::from_iter(std::iter::from_fn(|| courier.poll_message(START, peer, Urgency::Normal)));
     list_sent_indexes(&messages).concat()
 }

@@ -1,0 +1,106 @@
+//! Withholds the *triggers* of a cancelled command: its predecessors, its confirmations and its image. If the command is on
+//! board, a trigger that overtakes the cancellation starts it.
+
+use super::bundles::Priority;
+use super::{Courier, Tag};
+use crate::gate::get_command;
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What one session must not send yet.
+#[derive(Default)]
+pub(super) struct WithheldTriggers {
+    /// Predecessors and confirmations.
+    pub commands: BTreeSet<CommandId>,
+    pub images: BTreeSet<BlobId>,
+    /// The cancelled commands that a trigger would start first.
+    triggered_commands: BTreeSet<CommandId>,
+}
+
+impl WithheldTriggers {
+    /// Returns whether a trigger waits for `order`, which must then precede the other cancellations of its operator.
+    pub fn awaits_cancellation(&self, order: &CommandOrder) -> bool {
+        !self.triggered_commands.is_empty()
+            && order.compute_cancelled_id().is_some_and(|command| self.triggered_commands.contains(&command))
+    }
+}
+
+impl Courier {
+    /// `known` is what `peer` has listed or been sent in this session, and `inventory` what it has listed, if it has answered.
+    pub(super) fn list_withheld_triggers(
+        &self,
+        peer: NodeId,
+        known: &BTreeSet<Tag>,
+        inventory: Option<&BTreeSet<Tag>>,
+    ) -> WithheldTriggers {
+        let mut cancelled = self.list_withheld_commands(peer, inventory);
+        // A command that is not known to be on board delays no trigger until the next downlink, which may come too late for it.
+        cancelled.retain(|command, signed| {
+            let target = signed.order.satellite;
+            let mut controls = self.bundles.list_control_orders(*command);
+            self.is_accepted(target, *command)
+                || (target == peer && known.contains(&Tag::from_command(target, *command)))
+                || !controls.any(|(_, held)| {
+                    held.priority == Priority::Cancellation && held.is_attached && known.contains(&held.copy_tag)
+                })
+        });
+        let mut triggers = WithheldTriggers::default();
+        let mut visited = BTreeSet::new();
+        for (&command, &signed) in &cancelled {
+            let order = &signed.order;
+            let controls = self.bundles.list_control_orders(command);
+            let confirmations = controls.filter(|(_, held)| held.priority != Priority::Cancellation);
+            let mut commands = Vec::from_iter(confirmations.map(|(id, _)| id));
+            let image = self.bundles.find_bundle(command).and_then(|held| held.get_image());
+            let image = image.filter(|_| order.satellite == peer);
+            // A lone operator must not be able to delay another's command by naming it as a predecessor.
+            let operator = signed.find_operator(self.config.verifier.get_context(), &self.root.registry).ok();
+            let lone_operator = operator.filter(|_| !order.needs_two_signers(&self.root.registry));
+            let mut next = order.predecessor;
+            while let Some(id) = next.filter(|id| !cancelled.contains_key(id) && visited.insert((*id, lone_operator)))
+                && let Some(predecessor) = self.find_open_command(order.satellite, id)
+            {
+                let is_signer = |operator| predecessor.signatures.iter().any(|(signer, _)| *signer == operator);
+                commands.extend(lone_operator.is_none_or(is_signer).then_some(id));
+                next = predecessor.order.predecessor;
+            }
+            let has_predecessor = (order.predecessor).is_some_and(|id| {
+                !cancelled.contains_key(&id) && self.find_open_command(order.satellite, id).is_some()
+            });
+            if has_predecessor || image.is_some() || !commands.is_empty() {
+                triggers.triggered_commands.insert(command);
+            }
+            triggers.commands.extend(commands);
+            triggers.images.extend(image);
+        }
+        triggers
+    }
+
+    /// Lists the open commands that [`Self::is_withheld`] keeps from `peer`, whether or not this node still holds them.
+    fn list_withheld_commands(
+        &self,
+        peer: NodeId,
+        inventory: Option<&BTreeSet<Tag>>,
+    ) -> BTreeMap<CommandId, &SignedCommand> {
+        let mut commands = BTreeMap::new();
+        for (satellite, command) in self.list_possibly_cancelled_commands() {
+            let inventory = inventory.filter(|_| satellite == peer);
+            if let Some(signed) = self.find_open_command(satellite, command)
+                && (self.list_command_copies(command).chain([signed]))
+                    .all(|copy| self.is_withheld(command, copy, inventory))
+            {
+                commands.insert(command, signed);
+            }
+        }
+        commands
+    }
+
+    /// A carrier drops an accepted command, and then has only the copy in the target's link.
+    fn find_open_command(&self, satellite: NodeId, command: CommandId) -> Option<&SignedCommand> {
+        let held = self.bundles.find_bundle(command).map(|held| get_command(&held.bundle));
+        let signed = held.or_else(|| {
+            self.list_admitted_copies(satellite, command).next().filter(|_| self.is_accepted(satellite, command))
+        });
+        signed.filter(|signed| signed.order.satellite == satellite)
+    }
+}

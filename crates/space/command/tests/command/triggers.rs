@@ -1,0 +1,112 @@
+//! Nothing that starts a cancelled command on board overtakes its cancellation.
+
+use crate::cancellation_delivery::*;
+use crate::ledger::*;
+use orbital_command::courier::*;
+use orbital_protocol::*;
+
+const GATEWAY: NodeId = NodeId::FIRST_CENTER;
+const START: MissionTime = MissionTime::ZERO;
+const OWNER: PrincipalId = BOTH_OPERATORS[0];
+
+fn create_successor(order: CommandOrder, predecessor: &CommandOrder) -> CommandOrder {
+    CommandOrder { predecessor: Some(predecessor.compute_id()), ..order }
+}
+
+fn open_pass(courier: &mut Courier, kind: SessionKind) {
+    match kind {
+        SessionKind::OneWayPass => courier.open_session(START, TARGET, kind),
+        _ => open_session(courier, TARGET, kind, Vec::new()),
+    }
+}
+
+#[test]
+fn withhold_predecessor_until_target_signs_for_cancellation_of_successor_on_board() {
+    for node in [GATEWAY, NodeId(1)] {
+        for kind in [SessionKind::TwoWayPass, SessionKind::OneWayPass] {
+            let mut ledger = Ledger::new();
+            let second_order = create_successor(create_burn(2), &create_burn(1));
+            let third_order = create_successor(create_burn(3), &second_order);
+            let [first, second, third] =
+                [&create_burn(1), &second_order, &third_order].map(|order| ledger.finalize_order(order));
+            let cancellation = log_cancellation(&mut ledger, &third_order, OWNER);
+            let mut courier = create_filled_courier(&ledger, node, &[&first, &second, &third]);
+            report_acceptances(&ledger, &mut courier, create_current_boot(), &[&second, &third]);
+            courier.insert_bundle(START, Source::Local, cancellation.clone()).unwrap();
+            open_pass(&mut courier, kind);
+            assert_eq!(poll_indexes(&mut courier, TARGET), [cancellation.index], "{node}, {kind:?}");
+            report_acceptances(&ledger, &mut courier, create_current_boot(), &[&second, &third, &cancellation]);
+            assert!(poll_indexes(&mut courier, TARGET).contains(&first.index), "{node}, {kind:?}");
+        }
+    }
+}
+
+#[test]
+fn send_predecessor_after_cancellation_of_successor_that_is_not_known_to_be_on_board() {
+    for kind in [SessionKind::TwoWayPass, SessionKind::OneWayPass] {
+        let mut ledger = Ledger::new();
+        let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+        let mut cancel_burn = |order: &CommandOrder| {
+            let cancellation = log_cancellation(&mut ledger, order, OWNER);
+            for bundle in [ledger.finalize_order(order), cancellation.clone()] {
+                gateway.insert_bundle(START, Source::Local, bundle).unwrap();
+            }
+            cancellation.index
+        };
+        (10..40).for_each(|nonce| _ = cancel_burn(&create_burn(nonce)));
+        let cancellation_index = cancel_burn(&create_successor(create_burn(2), &create_burn(1)));
+        let predecessor = ledger.finalize_order(&create_burn(1));
+        gateway.insert_bundle(START, Source::Local, predecessor.clone()).unwrap();
+        open_pass(&mut gateway, kind);
+        let mut indexes = poll_indexes(&mut gateway, TARGET);
+        indexes.retain(|index| [cancellation_index, predecessor.index].contains(index));
+        assert_eq!(indexes, [cancellation_index, predecessor.index], "{kind:?}");
+    }
+}
+
+#[test]
+fn withhold_no_command_for_cancelled_routine_successor_of_another_operator() {
+    for (signer, is_sent) in [(THIRD_OPERATOR, true), (OWNER, false)] {
+        let mut ledger = Ledger::new();
+        ledger.add_third_operator();
+        let burn = ledger.finalize_order(&create_burn(1));
+        let order = create_successor(create_routine(2), &create_burn(1));
+        let successor = ledger.log_order(&order, &[signer]);
+        let cancellation = log_cancellation(&mut ledger, &order, signer);
+        let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &successor, &cancellation]);
+        report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&successor]);
+        assert_eq!(list_indexes_of_pass(&mut gateway, TARGET).contains(&burn.index), is_sent);
+    }
+}
+
+#[test]
+fn withhold_confirmation_of_cancelled_command() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.finalize_order(&create_burn(1));
+    let confirmation = create_burn(1).create_confirmation([0; 16], create_current_boot(), CommandClass::Hazardous);
+    let confirmation = ledger.finalize_order(&confirmation);
+    let cancellation = log_cancellation(&mut ledger, &create_burn(1), OWNER);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &confirmation, &cancellation]);
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&burn]);
+    assert_eq!(list_indexes_of_pass(&mut gateway, TARGET), [cancellation.index]);
+}
+
+#[test]
+fn withhold_image_of_cancelled_software_load() {
+    for is_cancelled in [false, true] {
+        let mut ledger = Ledger::new();
+        let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+        let image = gateway.upload_blob(START, OWNER, &[7; 100]).unwrap();
+        let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) };
+        let load = ledger.finalize_order(&order);
+        gateway.insert_bundle(START, Source::Local, load.clone()).unwrap();
+        report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&load]);
+        if is_cancelled {
+            gateway.insert_bundle(START, Source::Local, log_cancellation(&mut ledger, &order, OWNER)).unwrap();
+        }
+        open_pass(&mut gateway, SessionKind::TwoWayPass);
+        gateway.handle_message(START, TARGET, CourierMessage::BlobRequests(vec![(image, 1)]), true);
+        let mut messages = std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Normal));
+        assert_eq!(messages.any(|message| matches!(message, CourierMessage::Chunk { .. })), !is_cancelled);
+    }
+}
