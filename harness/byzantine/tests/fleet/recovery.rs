@@ -198,3 +198,26 @@ fn load_image_although_the_only_gateway_that_acknowledged_it_loses_its_disk() {
     fleet.wait_for_outcome(TARGET, load, Executed);
     assert!(fleet.flight.executions[0].image == Some(image));
 }
+
+#[test]
+fn execute_successor_of_command_whose_record_is_lost() {
+    for is_wiped in [false, true] {
+        let mut fleet = VirtualFleet::start();
+        fleet.run_for(HOUR_MS);
+        let old_disk = fleet.disks[&TARGET].clone();
+        let predecessor = fleet.submit_burn(TARGET);
+        fleet.wait_for_outcome(TARGET, predecessor, Executed);
+        // Peers return only the newest outcomes after a start.
+        for _ in 0..100 {
+            let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+            fleet.submit_order(&order);
+        }
+        fleet.run_for(12 * HOUR_MS);
+        fleet.disks.insert(TARGET, if is_wiped { Default::default() } else { old_disk });
+        fleet.start_node(TARGET);
+        fleet.run_for(12 * HOUR_MS);
+        let order = CommandOrder { predecessor: Some(predecessor), ..fleet.create_order(TARGET, BURN_APID) };
+        let successor = fleet.submit_order(&order);
+        fleet.wait_for_outcome(TARGET, successor, Executed);
+    }
+}

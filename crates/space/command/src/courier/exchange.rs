@@ -1,5 +1,6 @@
 //! Selects the reports and proofs that a peer lacks, and the tags with which this node lists its own.
 
+use super::bundles::Priority;
 use super::queue::{Item, Rank};
 use super::report::{ReportKey, get_required_center_count};
 use super::report_store::{HeldReport, ReportStore};
@@ -109,6 +110,10 @@ impl Courier {
                 items.extend(proofs.map(|proof| (held.received_at, rank, Item::Proof(proof.clone()))));
             }
         }
+        for held in self.list_lost_predecessor_reports(peer).filter(|held| !known.contains(&held.key.tag)) {
+            let item = held.report.clone().map(|report| Item::Report { report, lifetime_ms: 0 });
+            items.extend(item.map(|item| (now, Rank::DirectBundle(Priority::Hazardous), item)));
+        }
         if kind == SessionKind::OneWayPass {
             // The budget may end before the list does, and a peer without an inventory most likely lacks the newest.
             items.sort_by_key(|(received_at, rank, _)| rank.is_carriage().then_some(std::cmp::Reverse(*received_at)));
@@ -135,6 +140,19 @@ impl Courier {
             returned.push(ForwardedReport::new((**report).clone(), held.forward_until.get_ms_since(now)));
         }
         returned
+    }
+
+    /// Lists the terminal outcomes that the commands for `satellite` wait for, and that it may have lost with its disk.
+    fn list_lost_predecessor_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
+        let orders = self.bundles.list_bundles().map(|held| held.get_order());
+        let predecessors = orders.filter(|order| order.satellite == satellite).filter_map(|order| order.predecessor);
+        BTreeSet::from_iter(predecessors).into_iter().filter_map(move |predecessor| {
+            let store = self.get_store(satellite)?;
+            let is_terminal =
+                |held: &&HeldReport| held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal());
+            let held = store.list_command_reports(predecessor).filter(is_terminal).last()?;
+            held.point.is_none_or(|point| !store.has_kept_disk_since(point.boot)).then_some(held)
+        })
     }
 
     /// Acts on the `known` tags of the inventory of `peer`.

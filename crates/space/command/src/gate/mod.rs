@@ -349,11 +349,19 @@ impl Gate {
     }
 
     /// Ends the pending commands that the flight software has run already, or that a new registry does not authorize.
+    /// Also restores the lost record of a predecessor that the flight software has run.
     fn end_void_commands(&mut self, inputs: &GateInputs) {
         let previous_hash = self.registry_hash.replace(inputs.root.registry.get_hash());
         for (&command, record) in self.state.records.clone().iter() {
             let Some(bundle) = record.get_pending_bundle() else { continue };
             let is_unauthorized = previous_hash != self.registry_hash && !inputs.is_authorized(inputs.root, bundle);
+            if let Some(predecessor) = get_order(bundle).predecessor.filter(|id| !self.state.records.contains_key(id))
+                && let Some(&time) = inputs.past_executions.get(&predecessor)
+            {
+                let outcome =
+                    Outcome { command: predecessor, ..self.create_outcome(command, OutcomeKind::Executed, time) };
+                self.adopt_outcome(inputs.root, &outcome);
+            }
             if let Some(&time) = inputs.past_executions.get(&command) {
                 let outcome = self.create_outcome(command, OutcomeKind::Executed, time);
                 self.adopt_outcome(inputs.root, &outcome);

@@ -319,6 +319,18 @@ fn never_start_command_that_flight_software_remembers() {
 }
 
 #[test]
+fn start_successor_of_lost_predecessor_that_flight_software_remembers() {
+    let mut satellite = roll_back_after(&create_burn(1), Some(0));
+    satellite.open_ground_pass();
+    satellite.run_gate_until(from_hours(3));
+    let predecessor = create_burn(1).compute_id();
+    satellite.past_executions.insert(predecessor, from_hours(1));
+    let order = satellite.issue_order(CommandOrder { predecessor: Some(predecessor), ..create_burn(2) });
+    let successor = satellite.uplink_order(&order);
+    assert_eq!(satellite.list_outcomes(successor), [Executed]);
+}
+
+#[test]
 fn encode_state_to_known_bytes() {
     let mut satellite = TestSatellite::with_counter(Some(4));
     satellite.disk = codec::encode(&orbital_command::GateState::default());
