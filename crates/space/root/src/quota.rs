@@ -2,13 +2,15 @@
 //!
 //! The window has one *slot* per block. The anchors of a block pay for its slot in equal parts, and a large anchor pays
 //! further slots, so one quota bounds both the blocks and the bytes that a center has in flight. Usage is counted from
-//! the final head and needs no clock. It only falls as the head advances, so a block that its proposer could admit is
-//! admitted by every node that has the proposer's head.
+//! the final head and needs no clock. As the head advances, usage only falls and the window only grows, so a block that
+//! one node has admitted is admitted by every node with that node's head or a later one.
 
-use crate::{Block, Item};
+use crate::{Item, tree::Node};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
+/// Keeps the span of a certificate below [`MAX_CERTIFICATE_SPAN`].
+const MAX_BLOCK_WINDOW: u16 = 512;
 /// Usage is counted in fractions of a slot.
 const UNITS_PER_SLOT: u64 = 1 << 16;
 /// An anchor pays one further slot for each full multiple of this size. An aligned anchor has about 400 bytes.
@@ -18,9 +20,13 @@ const MAX_QUOTA_DIVISOR: u64 = 3;
 /// An interval doubles this many times while the last three quarters of a capacity fill.
 const SLOWDOWN_STEP_COUNT: u64 = 12;
 
-/// What each center has in a chain of blocks above the final head.
-#[derive(Clone, Default)]
-pub(crate) struct WindowUsage(BTreeMap<NodeId, CenterUsage>);
+/// The window of a chain of blocks above the final head, and what each center has in it.
+#[derive(Clone)]
+pub(crate) struct WindowUsage {
+    /// The least of the final head and of the chain's blocks.
+    block_window: u64,
+    centers: BTreeMap<NodeId, CenterUsage>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct CenterUsage {
@@ -44,11 +50,22 @@ impl Quota {
 }
 
 impl WindowUsage {
-    pub fn add_block(&mut self, block: &Block, arrival: MissionTime, anchor_interval_ms: u64) {
-        let anchors = || block.items.iter().filter_map(Item::as_anchor);
+    /// Returns the usage of the empty chain above a final head with `state`.
+    pub fn new(state: &RootState) -> Self {
+        Self { block_window: get_block_window(state), centers: BTreeMap::new() }
+    }
+
+    pub fn get_block_window(&self) -> u64 {
+        self.block_window
+    }
+
+    pub fn add_block(&mut self, node: &Node, anchor_interval_ms: u64) {
+        self.block_window = self.block_window.min(get_block_window(&node.state));
+        let arrival = node.arrival;
+        let anchors = || node.signed.block.items.iter().filter_map(Item::as_anchor);
         let anchor_count = anchors().count() as u64;
         for anchor in anchors() {
-            let usage = self.0.entry(anchor.get_checkpoint().log.center).or_default();
+            let usage = self.centers.entry(anchor.get_checkpoint().log.center).or_default();
             let unit_count = UNITS_PER_SLOT / anchor_count + count_size_slots(anchor) * UNITS_PER_SLOT;
             let periodic_unit_count =
                 arrival.get_ms_since(usage.last_arrival).saturating_mul(UNITS_PER_SLOT) / anchor_interval_ms;
@@ -64,20 +81,24 @@ impl WindowUsage {
 
     /// Returns the arrival of the last added block with an anchor of `center`.
     pub fn get_last_arrival(&self, center: NodeId) -> Option<MissionTime> {
-        self.0.get(&center).map(|usage| usage.last_arrival)
+        self.centers.get(&center).map(|usage| usage.last_arrival)
     }
 
     /// Returns the least time between two blocks with anchors of `center`. It grows once bursts take a quarter of the
     /// quota, or all anchors take three quarters.
     pub fn compute_interval_ms(&self, center: NodeId, quota: Quota, base_interval_ms: u64) -> u64 {
-        let usage = self.0.get(&center).copied().unwrap_or_default();
+        let usage = self.centers.get(&center).copied().unwrap_or_default();
         let stretched_unit_count = (3 * usage.unit_count).saturating_sub(2 * quota.unit_count);
         scale_interval_ms(base_interval_ms, usage.burst_unit_count.max(stretched_unit_count), quota.unit_count)
     }
 
     fn get_unit_count(&self, center: NodeId) -> u64 {
-        self.0.get(&center).map_or(0, |usage| usage.unit_count)
+        self.centers.get(&center).map_or(0, |usage| usage.unit_count)
     }
+}
+
+pub(crate) fn get_block_window(state: &RootState) -> u64 {
+    state.registry.parameters.block_window.min(MAX_BLOCK_WINDOW).into()
 }
 
 /// Returns the slots that `anchor` pays for its size.

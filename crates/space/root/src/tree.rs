@@ -47,10 +47,10 @@ impl BlockTree {
     pub fn new(snapshot: Arc<RootSnapshot>) -> Self {
         Self {
             root: Parent::from_snapshot(&snapshot).id,
+            tip_usage: WindowUsage::new(&snapshot.state),
             snapshot,
             nodes: BTreeMap::new(),
             tip_chain: Vec::new(),
-            tip_usage: WindowUsage::default(),
         }
     }
 
@@ -148,7 +148,7 @@ impl BlockTree {
         let extends_tip = node.header.parent_hash == self.get_tip().id.hash;
         if extends_tip {
             self.tip_chain.push(Arc::clone(&node));
-            self.tip_usage.add_block(&node.signed.block, node.arrival, self.get_anchor_interval_ms());
+            self.tip_usage.add_block(&node, self.get_anchor_interval_ms());
         }
         self.nodes.entry(node.get_key()).or_insert(node);
         extends_tip
@@ -191,7 +191,7 @@ impl BlockTree {
         if keeps_tip {
             chain.retain(|node| node.id.height > head.height);
         }
-        *self = Self { snapshot, root, nodes, tip_chain: Vec::new(), tip_usage: WindowUsage::default() };
+        *self = Self { nodes, ..Self::new(snapshot) };
         if keeps_tip && root == head {
             std::mem::swap(&mut self.tip_chain, &mut chain);
             self.tip_usage = self.sum_usage(&self.tip_chain);
@@ -216,9 +216,9 @@ impl BlockTree {
 
     /// `chain` lists parents first.
     fn sum_usage<'a>(&self, chain: impl IntoIterator<Item = &'a Arc<Node>>) -> WindowUsage {
-        let mut usage = WindowUsage::default();
+        let mut usage = WindowUsage::new(&self.snapshot.state);
         for node in chain {
-            usage.add_block(&node.signed.block, node.arrival, self.get_anchor_interval_ms());
+            usage.add_block(node, self.get_anchor_interval_ms());
         }
         usage
     }

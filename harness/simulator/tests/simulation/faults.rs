@@ -225,9 +225,8 @@ fn keep_two_copies_on_random_center_changes() {
     assert_seeds_pass_in_mode(3_000_003..3_000_004, FinalityMode::TwoPhase);
 }
 
-/// See `journal/bug-root-halts-on-slow-uplinks.md`.
+/// An operation lowers `block_window` during a backlog.
 #[test]
-#[should_panic(expected = "telemetry samples never became root-final")]
 fn resume_finality_after_outage_on_slow_uplinks() {
     assert_seeds_pass_in_mode(800_189..800_190, FinalityMode::TwoPhase);
 }

@@ -37,8 +37,6 @@ use std::{
     sync::Arc,
 };
 
-/// Keeps the span of a certificate below [`MAX_CERTIFICATE_SPAN`].
-const MAX_BLOCK_WINDOW: u16 = 512;
 /// Peers toward which no transmitter is up. Beyond this count the least recently active is forgotten.
 const MAX_CLOSED_SESSION_COUNT: usize = 8;
 
@@ -466,8 +464,9 @@ impl Replica {
         if self.has_witness_votes() { LockRule::Unlock } else { self.config.genesis.registry.parameters.lock_rule }
     }
 
+    /// Returns the window of the final head, which no chain's window exceeds.
     fn get_block_window(&self) -> u64 {
-        self.get_final_state().registry.parameters.block_window.min(MAX_BLOCK_WINDOW).into()
+        crate::quota::get_block_window(self.get_final_state())
     }
 
     fn get_votes(&self, phase: Phase) -> &VoteTable {

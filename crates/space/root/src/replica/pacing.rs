@@ -27,13 +27,20 @@ impl Replica {
     /// from filling the window, the passes and the memory of relays.
     pub(super) fn get_block_interval_ms(&self) -> u64 {
         let block_count = self.tree.get_tip_chain().len() as u64;
-        scale_interval_ms(self.config.tuning.block_interval_ms, block_count, self.get_block_window())
+        scale_interval_ms(
+            self.config.tuning.block_interval_ms,
+            block_count,
+            self.tree.get_tip_usage().get_block_window(),
+        )
     }
 
     /// Returns the least time between two blocks with anchors of `center`, at the current fill of its quota.
     pub(super) fn get_center_interval_ms(&self, center: NodeId) -> u64 {
-        let quota = self.get_quota(self.tree.get_tip());
-        self.tree.get_tip_usage().compute_interval_ms(center, quota, self.config.tuning.block_interval_ms)
+        self.tree.get_tip_usage().compute_interval_ms(
+            center,
+            self.get_tip_quota(),
+            self.config.tuning.block_interval_ms,
+        )
     }
 
     /// Returns when the block is due that has been needed since `pending_since`.
@@ -66,10 +73,15 @@ impl Replica {
             || (!may_close_epoch(&block.items) && block.items.iter().filter_map(Item::get_center).any(is_center_early))
     }
 
-    /// Returns whether every center and every rejoining satellite in `block` has room in the chain up to `parent`.
-    pub(super) fn is_within_quotas(&self, block: &Block, parent: Parent<'_>) -> bool {
+    /// Returns whether `block`, and every center and rejoining satellite in it, has room in the chain up to `parent`.
+    /// A later final head must never turn this false, or a node could not fetch a block that its peers have certified.
+    pub(super) fn is_within_window(&self, block: &Block, parent: Parent<'_>) -> bool {
         let usage = self.tree.compute_usage(&parent.id.hash);
-        let quota = self.get_quota(parent);
+        // A view's first block is exempt from the window, or a full window could never be finalized in a later view.
+        if block.view == parent.id.view && block.height - self.get_final_height() > usage.get_block_window() {
+            return false;
+        }
+        let quota = Quota::new(usage.get_block_window(), &parent.state.registry);
         block.items.iter().all(|item| match item {
             Item::Rejoin(signed) => {
                 signed.request.previous_incarnation <= self.get_final_state().get_incarnation(signed.request.satellite)
@@ -88,7 +100,7 @@ impl Replica {
     /// Returns when a block may next hold an anchor of `center`, or `None` while its quota is used up.
     fn get_release_time(&self, now: MissionTime, center: NodeId) -> Option<MissionTime> {
         let usage = self.tree.get_tip_usage();
-        (usage.has_room(center, self.get_quota(self.tree.get_tip()))).then(|| {
+        (usage.has_room(center, self.get_tip_quota())).then(|| {
             self.compute_interval_end(now, usage.get_last_arrival(center), self.get_center_interval_ms(center))
         })
     }
@@ -108,8 +120,8 @@ impl Replica {
         self.tree.get_tip_chain().last().filter(|node| node.id.view == self.view).map(|node| node.arrival)
     }
 
-    fn get_quota(&self, parent: Parent<'_>) -> Quota {
-        Quota::new(self.get_block_window(), &parent.state.registry)
+    fn get_tip_quota(&self) -> Quota {
+        Quota::new(self.tree.get_tip_usage().get_block_window(), &self.tree.get_tip().state.registry)
     }
 }
 

@@ -221,7 +221,7 @@ impl Replica {
         }
         self.pool.find_oldest_arrival().is_some()
             && !self.tree.get_tip().changes_committee()
-            && (self.tree.get_tip_chain().len() as u64) < self.get_block_window()
+            && (self.tree.get_tip_chain().len() as u64) < self.tree.get_tip_usage().get_block_window()
     }
 
     fn get_block_time(&self) -> Option<MissionTime> {

@@ -103,11 +103,7 @@ impl Replica {
             return Err(Verdict::Ignored);
         }
         let parent = self.tree.get_parent(&block.parent_hash).ok_or(Verdict::Deferred)?;
-        // A view's first block is exempt from the window, or a full window could never be finalized in a later view.
-        if block.view > self.view
-            || (block.view == parent.id.view && block.height - head.height > self.get_block_window())
-            || !self.is_within_quotas(block, parent)
-        {
+        if block.view > self.view || !self.is_within_window(block, parent) {
             return Err(Verdict::Deferred);
         }
         Ok(parent)

@@ -143,3 +143,49 @@ fn keep_the_disk_state_bounded_over_a_year() {
     }
     network.wait_for_finality(24);
 }
+
+/// Returns 40 blocks. From the second on, one block sets each of `block_windows`.
+fn build_window_changes(forge: &Forge, block_windows: &[u16]) -> Vec<TestBlock> {
+    let mut chain = vec![forge.build_child(&forge.get_genesis_block(), 1, 0)];
+    for (sequence, &block_window) in (0..).zip(block_windows) {
+        let parameters = Parameters { block_window, ..forge.genesis.registry.parameters.clone() };
+        let operation = forge.fleet.sign_governance(sequence, vec![GovernanceAction::SetParameters { parameters }]);
+        let block = forge.build_block(chain.last().unwrap(), 1, vec![Item::Governance(operation.into())]);
+        assert_eq!(block.state.registry.parameters.block_window, block_window);
+        chain.push(block);
+    }
+    while chain.len() < 40 {
+        chain.push(forge.build_child(chain.last().unwrap(), 1, chain.len() as u16 % 8));
+    }
+    chain
+}
+
+#[test]
+fn accept_every_block_of_a_peer_after_its_head_changes_the_window() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    for block_windows in [&[8][..], &[8, 256], &[2, 30, 4]] {
+        let chain = build_window_changes(&forge, block_windows);
+        for head in &chain[..6] {
+            let [mut sender, mut receiver] = [(); 2].map(|()| forge.start_voter(StoredState::Provisioned));
+            chain.iter().for_each(|block| deliver(&mut sender, forge.sign_block(block, None)));
+            deliver(&mut sender, forge.create_jump(head, &[2, 3, 4]));
+            list_messages(&sender).into_iter().for_each(|message| deliver(&mut receiver, message));
+            assert_eq!(receiver.get_tip().id, sender.get_tip().id, "{block_windows:?}, head {}", head.header.height);
+        }
+    }
+}
+
+#[test]
+fn propose_within_a_lowered_window_before_it_is_final() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut proposer = forge.start_node(NodeId(4), StoredState::Provisioned);
+    let parameters = Parameters { block_window: 8, ..forge.genesis.registry.parameters.clone() };
+    let operation = forge.fleet.sign_governance(0, vec![GovernanceAction::SetParameters { parameters }]);
+    proposer.submit_item(MissionTime::ZERO, Item::Governance(operation.into()));
+    for day in 1..=40 {
+        let now = MissionTime(day * 24 * crate::HOUR_MS);
+        proposer.submit_item(now, forge.create_anchor(get_log(day as u16 % 8), (day - 1) / 8, (day - 1) / 8 + 1));
+        proposer.handle_timeout(now.add_ms(crate::MINUTE_MS));
+    }
+    assert_eq!(proposer.get_status().tip_height, 8);
+}
