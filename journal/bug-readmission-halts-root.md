@@ -1,13 +1,34 @@
-# A readmission can halt the root, and its remedy can revert a final block
+# A readmission can halt the root, and its remedy could revert a final block
 
-**Found by** the simulator's seed 901. It stays open. It needs more than `f` wiped satellites, witness votes, and a proposer that equivocates.
+**Found by** the simulator's seed 901. Everything here needs more than `f` wiped satellites.
 
-**Cause.** The base of a readmission is the last reported block that can be final. Intact satellites that are locked on its rival refuse it. `--discard-uncertified` resumes the root, but gives up that base.
+**Cause.** The base of a readmission is the last reported block that can be final. With witness votes, after a proposer has equivocated, intact satellites that are locked on a rival of the base, or on
+rival blocks above it, refuse it. The only remedy was `--discard-uncertified`, which gave up every block above the certified one. It was accepted in every mode, also in two phases, where no lock refuses a base.
 
-**No rule is both safe and live.** Of four satellites, 1 and 2 are wiped, 3 is locked on Y, and 4 is faulty and silent. Either 1, 2 and 4 have finalized X, or 1, 2 and 3 have witnessed Y, and the certificate was only on the lost disks
-and at 4. Every remaining honest disk is the same in both executions. To resume, 3 must vote: for X, which in the second execution reverts a root-final checkpoint, or for a chain without X, which in the first reverts a final block.
-So the root halts, and only governance takes that risk. [Readmission](readmission.md#the-model-check) lists the options that were tried.
+**Fix.** A draft with `--override-locks` keeps the base. A lock that no child of the base can satisfy then takes the base for certified; every other lock binds as before. The operation repeats its second action to say so,
+which earlier releases decode and ignore. `--discard-uncertified` is refused unless a satellite runs a release that has no other way to resume, or has reported no version.
 
-This shows that some halts must remain, not that the one of seed 901 must. The [rule that would end that one](root-review.md) weakens the prepare rule of every fleet, and was not built.
+| Mode | First draft | Remedy | `--discard-uncertified` |
+|---|---|---|---|
+| Two phases, `unlock` (default) | Resumes | None needed | Refused |
+| Two phases, `reports` | Resumes, but not satellites on 10e8ad4 | Upgrade them | Only with a satellite on 10e8ad4 |
+| Witness votes | Can halt after an equivocation | `--override-locks`, which reverts no block of the base's chain | Only with a satellite on 59c83e23 |
 
-**Tests**, both expected to fail, in `orbital-root`: `readmission::resume_from_the_base_although_an_unreported_lock_is_on_its_rival` and `keep_every_block_that_can_be_final_after_discarding_uncertified_blocks`.
+**What cannot be fixed.** Of four satellites, 1 and 2 are wiped, 3 has voted for Y, and 4 is faulty and silent. X and Y are rivals of one view. Either 1, 2 and 4 have finalized X, or 1, 2 and 3 have
+certified Y, and the certificates were only on the lost disks and at 4. Every remaining honest disk is the same in both executions. So in any mode, whichever branch the root resumes on, the other may have been final; the draft names it.
+With witness votes and a forked log, Y's checkpoint can be root-final in the second execution, and no chain holds both it and X. That is why the override is never automatic: a satellite cannot tell a forked log
+from an honest one by two checkpoints. An honest log that the base leaves open loses nothing. The ground cannot change what satellites of earlier releases accept.
+
+**Not built.** Merkle links between each lock and the base's checkpoint would let honest logs resume on the first draft. They need a new item and running validators, and would save the day between two drafts.
+
+| Option, by reading | Why not |
+|---|---|
+| Allow claims on the base for locks above it, without governance | It ends the halt of seed 901, but not one for a lock on a rival, so the discard would have stayed |
+| Discard only down to the fork of the branches | Reports do not name the block of a lock, so a second draft could halt again, with no third step |
+| Take the base for certified for all locks | A Byzantine proposer could then drop a checkpoint of a log that the base does not change |
+
+**Tests.** `resume_from_the_base_although_an_unreported_lock_is_on_its_rival` and the four after it in `witness_rules/readmission.rs`. The model check now drafts an override in every state: it must resume the root, and keep
+every final block of the base's chain. Expected to fail: `keep_every_checkpoint_of_a_forked_log_after_overriding_locks`, and, for earlier releases,
+`keep_every_block_that_can_be_final_after_discarding_uncertified_blocks`.
+
+**Cost.** No format changes. The discard reads every log for the satellites' versions.

@@ -76,8 +76,13 @@ pub enum ActionArguments {
         /// Go without the report of this center's gateway. May be repeated.
         #[arg(long = "skip-center", value_name = "CENTER")]
         skipped_centers: Vec<NodeId>,
-        /// Resume from the highest certified block. This can revert a final block.
+        /// With witness votes: resume although intact satellites are locked on a rival of the base. No block is
+        /// reverted, but a forked log can lose root-final entries.
         #[arg(long)]
+        override_locks: bool,
+        /// Resume from the highest certified block. This can revert a final block, and is refused unless satellites
+        /// of an earlier release can need it.
+        #[arg(long, conflicts_with = "override_locks")]
         discard_uncertified: bool,
     },
     /// Make entries root-final in one sweep instead of two, for good. A fork can then leave entries contested for good.
@@ -140,8 +145,14 @@ impl ActionArguments {
             Self::SetParameters { ref file } => {
                 GovernanceAction::SetParameters { parameters: orbital_config::read_toml(file)? }
             }
-            Self::ReadmitSatellites { ref skipped_centers, discard_uncertified } => {
-                return super::readmission::draft_readmission(session, skipped_centers, discard_uncertified).await;
+            Self::ReadmitSatellites { ref skipped_centers, override_locks, discard_uncertified } => {
+                return super::readmission::draft_readmission(
+                    session,
+                    skipped_centers,
+                    override_locks,
+                    discard_uncertified,
+                )
+                .await;
             }
             Self::EnableWitnessVotes => {
                 eprintln!(

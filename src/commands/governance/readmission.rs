@@ -1,5 +1,6 @@
 //! Drafts a readmission from the reports of the gateways.
 
+use super::versions::read_oldest_version;
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, ensure};
 use orbital_protocol::*;
@@ -25,6 +26,7 @@ async fn fetch_reports(session: &ClientSession, skipped_centers: &[NodeId]) -> a
 pub async fn draft_readmission(
     session: &ClientSession,
     skipped_centers: &[NodeId],
+    overrides_locks: bool,
     discards_uncertified_blocks: bool,
 ) -> anyhow::Result<Vec<GovernanceAction>> {
     let client = &session.client;
@@ -35,13 +37,30 @@ pub async fn draft_readmission(
         RootVerifier::new(client.get_session().get_genesis(), client.get_session().get_context().scheme.clone());
     let mut plan = orbital_root::plan_readmission(&verifier, &head, &reports)?;
     ensure!(plan.base.committee_epoch == registry.committee.epoch, "the committee has just changed; draft again");
-    if discards_uncertified_blocks && plan.base != plan.certified {
+    let has_witness_votes = registry.committee.has_witness_votes();
+    ensure!(
+        has_witness_votes || !overrides_locks,
+        "without witness votes no checkpoint lock can refuse the base; draft without --override-locks"
+    );
+    if overrides_locks && plan.base != plan.certified {
         eprintln!(
-            "warning: blocks {} to {} can be final, and may be reverted with their governance operations; a forked log may lose root-final entries, and commands under them may have run",
+            "warning: a log that has forked, or that blocks {} to {} close, may lose root-final entries of a rival block, and commands under them may have run",
             plan.certified.height + 1,
             plan.base.height
         );
-        plan.discard_uncertified_blocks();
+        plan.overrides_locks = true;
+    }
+    if discards_uncertified_blocks && plan.base != plan.certified {
+        let last_height = plan.base.height;
+        let oldest_version = read_oldest_version(session, &head.state).await;
+        let remedy = if has_witness_votes { "with --override-locks instead" } else { "without it" };
+        plan.discard_uncertified_blocks(&registry, oldest_version)
+            .with_context(|| format!("--discard-uncertified is refused; draft {remedy}"))?;
+        eprintln!(
+            "warning: blocks {} to {} can be final, and may be reverted with their governance operations; a forked log may lose root-final entries, and commands under them may have run",
+            plan.certified.height + 1,
+            last_height
+        );
     }
     eprintln!("The final head is at height {}.", head.head.header.height);
     describe_plan(&plan, &registry).iter().for_each(|line| eprintln!("{line}"));

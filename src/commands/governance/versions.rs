@@ -20,6 +20,12 @@ async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeI
     versions
 }
 
+/// Returns the lowest software version of the committee. A satellite that has reported none counts as 0.
+pub async fn read_oldest_version(session: &ClientSession, state: &RootState) -> u8 {
+    let versions = read_versions(session, state).await.into_iter();
+    versions.map(|(_, version)| version.map_or(0, |known| known.version)).min().unwrap_or(0)
+}
+
 fn format_version(version: Option<SatelliteVersion>) -> String {
     version.map_or("unknown".to_owned(), |known| known.version.to_string())
 }

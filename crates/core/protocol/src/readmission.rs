@@ -9,7 +9,8 @@ const NONCE_COUNTER_SIZE: usize = 4;
 #[serde(deny_unknown_fields)]
 pub struct Readmission {
     /// The highest certified block that any node reported. It replaces the lost locks. A second readmission of the same
-    /// operation, without requests, names a descendant that can be final, and that the root must extend.
+    /// operation, without requests, names a descendant that can be final, and that the root must extend. A
+    /// third, equal to the second, overrides the checkpoint locks that refuse that descendant.
     pub base: BlockId,
     /// The highest view that any node reported. The satellites may have voted in it, so they vote only in later ones.
     pub view: View,
@@ -55,6 +56,11 @@ impl GovernanceOperation {
             GovernanceAction::ReadmitSatellites(readmission) => Some(readmission),
             _ => None,
         })
+    }
+
+    /// Releases before [`LOCK_OVERRIDE_SOFTWARE_VERSION`] decode the repeated action, and ignore it.
+    pub fn overrides_locks(&self) -> bool {
+        matches!(Vec::from_iter(self.list_readmissions())[..], [_, second, third] if second == third)
     }
 }
 

@@ -48,7 +48,7 @@ pub use item::Item;
 pub use lock::{CheckpointLock, LockReport, ReportVersion, SignedLockReport};
 pub use message::Message;
 pub use proposer::{Authorization, Proposer, compute_sequencer_quorum, get_first_view, order_proposers};
-pub use readmission::{NoRejoinError, ReadmissionPlan, RecoveryReport, plan_readmission};
+pub use readmission::{DiscardError, NoRejoinError, ReadmissionPlan, RecoveryReport, plan_readmission};
 pub use replica::{Proposal, ProposalError, Replica, Status, VotingStatus};
 pub use session::{BudgetState, SessionKind};
 pub use summary::Summary;

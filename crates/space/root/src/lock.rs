@@ -80,7 +80,16 @@ pub(crate) struct LockCheck<'a> {
     pub certified: Parent<'a>,
 }
 
-impl LockCheck<'_> {
+impl<'a> LockCheck<'a> {
+    /// Returns the check for `lock` in a chain through `overriding_base`. That block counts as certified if none of its
+    /// children could satisfy the lock otherwise.
+    pub fn apply_override(self, lock: &CheckpointLock, overriding_base: Option<Parent<'a>>) -> Self {
+        match overriding_base {
+            Some(base) if !self.allows_parent(lock, base) => Self { certified: base, ..self },
+            _ => self,
+        }
+    }
+
     /// The tree keeps the block of this satellite's own `lock` while that descends from the final head.
     pub fn is_binding(&self, lock: &CheckpointLock) -> bool {
         self.is_binding_with_ancestry(lock, false)

@@ -54,22 +54,47 @@ pub struct ReadmissionPlan {
     pub conflicting_blocks: Vec<BlockId>,
     /// The readmitted satellites are a quorum, so they can have finalized blocks that no other node has seen.
     pub is_quorum_wiped: bool,
+    /// A checkpoint lock that no child of `base` can satisfy takes `base` for certified. Every block of the chain stays,
+    /// but a log that has forked, or that `base` closes, can lose a checkpoint whose witness certificate was not reported.
+    pub overrides_locks: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "blocks {first_height} to {last_height} can be final, and every satellite runs a release that resumes without reverting them"
+)]
+pub struct DiscardError {
+    pub first_height: u64,
+    pub last_height: u64,
 }
 
 impl ReadmissionPlan {
     /// Lowers the base to the certified block, a child of which every honest satellite accepts. The blocks above it may
-    /// be reverted although they can be final. The adopted locks keep their anchors.
-    pub fn discard_uncertified_blocks(&mut self) {
+    /// be reverted although they can be final, so this fails unless software of `oldest_version` can need it under
+    /// `registry`. The adopted locks keep their anchors.
+    pub fn discard_uncertified_blocks(&mut self, registry: &Registry, oldest_version: u8) -> Result<(), DiscardError> {
+        let is_needed = if registry.committee.has_witness_votes() {
+            oldest_version < LOCK_OVERRIDE_SOFTWARE_VERSION
+        } else {
+            registry.parameters.lock_rule == LockRule::Reports && oldest_version < WITNESS_SOFTWARE_VERSION
+        };
+        if self.base != self.certified && !is_needed {
+            return Err(DiscardError { first_height: self.certified.height + 1, last_height: self.base.height });
+        }
         self.base = self.certified;
+        Ok(())
     }
 
-    /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`.
-    /// The locks to adopt follow.
+    /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`, which
+    /// `overrides_locks` repeats. The locks to adopt follow.
     pub fn create_actions(&self) -> Vec<GovernanceAction> {
         let Self { base, certified, view, requests, locked_anchors, .. } = self.clone();
         let mut readmissions = vec![Readmission { base: certified, view, requests, endorsement: None }];
         if base != certified {
             readmissions.push(Readmission { base, view, requests: Vec::new(), endorsement: None });
+            if self.overrides_locks {
+                readmissions.extend_from_within(1..);
+            }
         }
         let mut actions = Vec::from_iter(readmissions.into_iter().map(GovernanceAction::ReadmitSatellites));
         if !locked_anchors.is_empty() {
@@ -159,6 +184,7 @@ pub fn plan_readmission(
         conflicting_blocks: candidates.into_iter().filter(|block| !tree.is_ancestor(block, &base)).collect(),
         is_quorum_wiped: group_by_satellite(&requests).count() >= committee.get_quorum_size(),
         requests,
+        overrides_locks: false,
     })
 }
 

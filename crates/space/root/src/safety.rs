@@ -86,9 +86,10 @@ impl VoteState {
     }
 
     /// Returns the lowest block of the tip's chain for which a checkpoint lock forbids a prepare vote.
-    pub fn find_refused_block(&self, check: LockCheck<'_>) -> Option<BlockId> {
-        let binding_locks = self.witness.locks.values().filter(|lock| check.is_binding(lock));
-        binding_locks.filter_map(|lock| check.find_refused_block(lock)).min()
+    pub fn find_refused_block(&self, check: LockCheck<'_>, overriding_base: Option<Parent<'_>>) -> Option<BlockId> {
+        let locks = self.witness.locks.values().map(|lock| (lock, check.apply_override(lock, overriding_base)));
+        let binding_locks = locks.filter(|(lock, check)| check.is_binding(lock));
+        binding_locks.filter_map(|(lock, check)| check.find_refused_block(lock)).min()
     }
 
     /// Returns whether the rules allow `vote` in `view`. A prepare vote is for a block of the tip's chain below

@@ -1,7 +1,7 @@
 //! Acts on a readmission while it is pending, since the root cannot finalize it before.
 
 use super::Replica;
-use crate::{CheckpointLock, Item, Position, RecoveryReport, safety::get_view_end};
+use crate::{CheckpointLock, Item, Parent, Position, RecoveryReport, safety::get_view_end};
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -79,7 +79,9 @@ impl Replica {
 
     /// Returns the lowest block of the tip's chain that an adopted lock forbids. The readmission's base counts as final.
     pub(super) fn find_block_refused_by_adopted_lock(&self) -> Option<BlockId> {
-        if !self.vote_state.is_readmitted {
+        // No claims can follow a committee change.
+        let is_overridden = self.find_overriding_base_of_tip().is_some_and(|base| base.changes_committee());
+        if !self.vote_state.is_readmitted || is_overridden {
             return None;
         }
         let is_base_kept = self.tree.is_on_tip_chain(&self.get_view_base());
@@ -99,6 +101,17 @@ impl Replica {
         let is_overruled =
             lock.view >= base.view && self.tree.contains_block(&base) && self.tree.is_conflict(&base, &lock);
         (base.view <= view && Position::from(certified) < base.into() && !is_overruled).then_some(base)
+    }
+
+    /// Returns the base of the view if the newest readmission names it and overrides the locks that refuse it.
+    pub(super) fn find_overriding_base(&self) -> Option<Parent<'_>> {
+        let newest = self.list_readmitting_operations().last()?;
+        let base = self.get_view_parent();
+        (newest.overrides_locks() && self.find_readmitted_base() == Some(base.id)).then_some(base)
+    }
+
+    pub(super) fn find_overriding_base_of_tip(&self) -> Option<Parent<'_>> {
+        self.find_overriding_base().filter(|base| self.tree.is_on_tip_chain(&base.id))
     }
 
     /// Returns whether the tip keeps the base of a readmission, or else the certified block, which replaces it.
@@ -130,6 +143,12 @@ impl Replica {
 
     fn find_readmission(&self, is_selected: impl Fn(&Readmission) -> bool) -> Option<&Readmission> {
         self.list_readmissions().find(|readmission| is_selected(readmission))
+    }
+
+    fn list_readmitting_operations(&self) -> impl Iterator<Item = &GovernanceOperation> {
+        self.pool.list_operations().map(|(_, signed)| &signed.operation).filter(|operation| {
+            operation.list_readmissions().any(|readmission| readmission.base.committee_epoch == self.get_epoch())
+        })
     }
 
     fn list_readmissions(&self) -> impl Iterator<Item = &Readmission> {

@@ -68,7 +68,11 @@ impl Replica {
     /// Returns whether so many satellites refuse a block of the tip's chain that it cannot be certified.
     pub(super) fn is_view_refused(&self) -> bool {
         let check = self.create_tip_check();
-        let is_refusing = |lock| check.may_be_binding(lock) && check.find_refused_block(lock).is_some();
+        let overriding_base = self.find_overriding_base_of_tip();
+        let is_refusing = |lock| {
+            let check = check.apply_override(lock, overriding_base);
+            check.may_be_binding(lock) && check.find_refused_block(lock).is_some()
+        };
         let refusal_count = self.list_view_reports().filter(|report| report.locks.iter().any(is_refusing)).count();
         refusal_count > self.get_committee().get_fault_count()
     }

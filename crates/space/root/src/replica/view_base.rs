@@ -93,12 +93,16 @@ impl Replica {
         items
     }
 
-    /// Lists the locks, each with the check that its holder applies. Only an adopted lock takes a readmission's base for
-    /// certified.
+    /// Lists the locks, each with the check that its holder applies. Only an adopted or overridden lock takes a
+    /// readmission's base for certified.
     fn list_known_locks(&self) -> Vec<(CheckpointLock, LockCheck<'_>)> {
         let base_check = self.create_base_check();
         let certified = self.tree.get_parent(&self.get_highest_block_lock().hash).expect("the tree keeps the lock");
-        let held_locks = self.list_held_locks().into_iter().map(|lock| (lock, LockCheck { certified, ..base_check }));
+        let overriding_base = self.find_overriding_base();
+        let held_locks = self.list_held_locks().into_iter().map(|lock| {
+            let check = LockCheck { certified, ..base_check }.apply_override(&lock, overriding_base);
+            (lock, check)
+        });
         held_locks.chain(self.list_readmitted_locks().into_iter().map(|lock| (lock, base_check))).collect()
     }
 

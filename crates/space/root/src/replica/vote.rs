@@ -75,7 +75,7 @@ impl Replica {
 
     /// Returns the lowest block of the tip's chain for which a checkpoint lock of this satellite forbids a prepare vote.
     pub(super) fn find_refused_block(&self) -> Option<BlockId> {
-        let refused = self.vote_state.find_refused_block(self.create_tip_check());
+        let refused = self.vote_state.find_refused_block(self.create_tip_check(), self.find_overriding_base_of_tip());
         refused.into_iter().chain(self.find_block_refused_by_adopted_lock()).min()
     }
 

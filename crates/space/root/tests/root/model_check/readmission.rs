@@ -4,7 +4,7 @@
 //!   root-final checkpoint that neither the base nor a certified block contradicts. The draft names every other
 //!   reported final block.
 //! - Resumption: the root resumes from the drafted base. If the intact satellite is locked outside that block's chain, it
-//!   may need a second draft, from the certified block.
+//!   may need a second draft, which overrides its locks and must always resume the root.
 //!
 //! What follows the wipe depends only on the intact satellite, so it is computed once for each of its states. The
 //! signatures before the wipe decide what had to be kept, and which certificates the adversary can still present.
@@ -21,6 +21,14 @@ use crate::forge::*;
 use orbital_protocol::*;
 use orbital_root::*;
 use std::sync::Arc;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DraftKind {
+    Plain,
+    LockOverride,
+    /// For satellites of an earlier release.
+    Discard,
+}
 
 /// The outcome of one signed draft.
 pub struct ReadmittedRoot {
@@ -41,7 +49,7 @@ struct CertifiableBlock {
     certified_block: Option<usize>,
 }
 
-/// Readmits from the blocks that `intact` relays, and from all blocks, each with and without the uncertified ones.
+/// Readmits from the blocks that `intact` relays, and from all blocks, with each kind of draft.
 pub fn list_readmitted_roots(tree: &ModelTree<'_>, intact: Option<&Replica>) -> Vec<ReadmittedRoot> {
     let start_replica = |node| match intact {
         Some(replica) if node == INTACT_SATELLITE => (node, replica.clone()),
@@ -53,27 +61,29 @@ pub fn list_readmitted_roots(tree: &ModelTree<'_>, intact: Option<&Replica>) -> 
         deliver(&mut fleet.gateway, tree.certify_view(0, create_view(tree.shape.get_max_view_number())));
         gateway_blocks.iter().for_each(|block| deliver(&mut fleet.gateway, tree.forge.sign_block(block, None)));
         fleet.exchange_messages();
-        roots.extend([false, true].map(|discards_blocks| readmit_satellites(tree, fleet.clone(), discards_blocks)));
+        let kinds = [DraftKind::Plain, DraftKind::LockOverride, DraftKind::Discard];
+        roots.extend(kinds.map(|kind| readmit_satellites(tree, fleet.clone(), kind)));
     }
     roots
 }
 
-fn readmit_satellites(tree: &ModelTree<'_>, mut fleet: Resumption<'_>, discards_blocks: bool) -> ReadmittedRoot {
+fn readmit_satellites(tree: &ModelTree<'_>, mut fleet: Resumption<'_>, kind: DraftKind) -> ReadmittedRoot {
     let blocks = fleet.gateway.create_recovery_report().blocks;
     let reported_blocks = blocks.iter().map(|signed| tree.find_block(signed.block.compute_id())).collect();
-    let plan = submit_readmission(tree, &mut fleet.gateway, discards_blocks);
+    let plan = submit_readmission(tree, &mut fleet.gateway, kind);
     fleet.exchange_messages();
     let certifiable_blocks = list_certifiable_blocks(tree, &fleet);
 
     let base = tree.find_block(plan.base);
     let mut locks = fleet.list_replicas().flat_map(Replica::list_checkpoint_locks);
-    let may_be_refused = plan.base != plan.certified
+    let may_be_refused = kind == DraftKind::Plain
+        && plan.base != plan.certified
         && locks.any(|lock| !tree.shape.is_ancestor(tree.find_block(lock.get_block()), base));
     drop(locks);
     let result = match fleet.resume_root(HONEST_TERM) {
         Ok(resumed) => Ok(Some(resumed.head)),
         Err(_) if may_be_refused => {
-            submit_readmission(tree, &mut fleet.gateway, true);
+            submit_readmission(tree, &mut fleet.gateway, DraftKind::LockOverride);
             fleet.resume_root(2 * HONEST_TERM).map(|_| None)
         }
         Err(statuses) => Err(statuses),
@@ -81,17 +91,24 @@ fn readmit_satellites(tree: &ModelTree<'_>, mut fleet: Resumption<'_>, discards_
     let resumed_head = result.unwrap_or_else(|statuses| {
         panic!("the root does not resume after {plan:?} with shape {:?}; statuses: {statuses:?}", tree.shape)
     });
-    ReadmittedRoot { plan, has_discarded_blocks: discards_blocks, reported_blocks, certifiable_blocks, resumed_head }
+    ReadmittedRoot {
+        plan,
+        has_discarded_blocks: kind == DraftKind::Discard,
+        reported_blocks,
+        certifiable_blocks,
+        resumed_head,
+    }
 }
 
-fn submit_readmission(tree: &ModelTree<'_>, gateway: &mut Replica, discards_blocks: bool) -> ReadmissionPlan {
+fn submit_readmission(tree: &ModelTree<'_>, gateway: &mut Replica, kind: DraftKind) -> ReadmissionPlan {
     let reports = [gateway.create_recovery_report()];
     let mut plan = plan_readmission(&tree.forge.fleet.create_verifier(), gateway.get_snapshot(), &reports).unwrap();
-    if discards_blocks {
-        plan.discard_uncertified_blocks();
+    plan.overrides_locks = kind == DraftKind::LockOverride;
+    if kind == DraftKind::Discard {
+        plan.discard_uncertified_blocks(&gateway.get_final_state().registry, WITNESS_SOFTWARE_VERSION).unwrap();
     }
     // The closing is drafted at time 1.
-    let signed = tree.forge.fleet.sign_queued_governance(0, 2 + u64::from(discards_blocks), plan.create_actions());
+    let signed = tree.forge.fleet.sign_queued_governance(0, 2 + kind as u64, plan.create_actions());
     assert!(gateway.submit_item(MissionTime::ZERO, Item::Governance(signed.into())), "{plan:?} must be valid");
     plan
 }

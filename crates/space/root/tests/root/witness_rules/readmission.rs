@@ -111,24 +111,117 @@ fn plan_from_the_branch_that_intact_satellites_accept() {
     }
 }
 
-/// The draft cannot tell which branch the lost disks supported. See `journal/bug-readmission-halts-root.md`.
-#[test]
-#[should_panic(expected = "the intact satellite refuses the base")]
-fn resume_from_the_base_although_an_unreported_lock_is_on_its_rival() {
-    let (report, shorter, longer) = report_two_branches();
-    let (mut intact, certified) = start_locked("a");
-    deliver_blocks(&mut intact, &[&shorter]);
-    deliver_certificate(&mut intact, Phase::Prepare, &certified);
+/// Returns an intact satellite that has witness-voted for `voted` above `certified`, and holds the blocks of `report`.
+fn start_intact(certified: &TestBlock, voted: &TestBlock, report: &RecoveryReport) -> Replica {
+    let mut intact = FORGE.start_voter(StoredState::Provisioned);
+    deliver_blocks(&mut intact, &[certified, voted]);
+    deliver_certificate(&mut intact, Phase::Prepare, certified);
+    assert!(has_voted(&intact, Phase::Witness, voted));
     report.blocks.iter().for_each(|signed| deliver(&mut intact, Message::Block(signed.clone())));
-    let (_, plan) = start_readmitted(&[report]);
-    deliver(&mut intact, Message::Item(sign_actions(plan.create_actions())));
-    assert_eq!(plan.base, longer.get_id());
-    assert!(
-        accepts_chain(&intact, &[&FORGE.build_block(&longer, 2, Vec::new())]),
-        "the intact satellite refuses the base"
-    );
+    intact
 }
 
+fn deliver_draft(replica: &mut Replica, drafted_unix_ms: u64, plan: &ReadmissionPlan) {
+    let operation = FORGE.fleet.sign_queued_governance(0, drafted_unix_ms, plan.create_actions());
+    deliver(replica, Message::Item(Item::Governance(operation.into())));
+}
+
+fn override_locks(plan: &ReadmissionPlan) -> ReadmissionPlan {
+    ReadmissionPlan { overrides_locks: true, ..plan.clone() }
+}
+
+#[test]
+fn resume_from_the_base_although_an_unreported_lock_is_on_its_rival() {
+    let (report, shorter, longer) = report_two_branches();
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let mut intact = start_intact(&certified, &shorter, &report);
+    let (mut readmitted, plan) = start_readmitted(&[report]);
+    assert_eq!(plan.base, longer.get_id());
+    let child = FORGE.build_block(&longer, 2, Vec::new());
+    deliver_draft(&mut intact, 0, &plan);
+    assert!(!accepts_chain(&intact, &[&child]));
+
+    [&mut intact, &mut readmitted].into_iter().for_each(|replica| deliver_draft(replica, 1, &override_locks(&plan)));
+    assert!(accepts_chain(&intact, &[&child]) && accepts_chain(&readmitted, &[&child]));
+    assert!(!accepts_chain(&readmitted, &[&FORGE.build_block(&shorter, 2, Vec::new())]));
+    assert!(!accepts_chain(&intact, &[&build_anchor(&certified, 2, "ab")]), "the lock binds outside the base's chain");
+    deliver_draft(&mut intact, 2, &plan);
+    assert!(!accepts_chain(&intact, &[&child]), "only the newest readmission counts");
+}
+
+#[test]
+fn keep_an_overridden_lock_on_a_descendant_of_the_base() {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let base = build_anchor(&certified, 1, "aa");
+    let report = report_blocks(Phase::Prepare, &[&certified, &base]);
+    let mut intact = start_intact(&certified, &base, &report);
+    deliver_blocks(&mut intact, &[&build_anchor(&base, 1, "aaa")]);
+    let (_, plan) = start_readmitted(&[report]);
+    let dispute = build_item(&base, 2, Item::Claims(create_claims(&["aaa", "aaaa"]).into()));
+    deliver_draft(&mut intact, 0, &plan);
+    assert!(!accepts_chain(&intact, &[&dispute]));
+    deliver_draft(&mut intact, 1, &override_locks(&plan));
+    assert!(accepts_chain(&intact, &[&dispute]) && !accepts_chain(&intact, &[&build_anchor(&base, 2, "aab")]));
+}
+
+#[test]
+fn override_no_lock_that_a_child_of_the_base_can_satisfy() {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let base = FORGE.build_child(&certified, 1, 1);
+    let report = report_blocks(Phase::Prepare, &[&certified, &base]);
+    let mut intact = start_intact(&certified, &build_anchor(&certified, 1, "aa"), &report);
+    deliver_draft(&mut intact, 0, &override_locks(&start_readmitted(&[report]).1));
+    assert!(!accepts_chain(&intact, &[&build_anchor(&base, 2, "ab")]));
+    assert!(accepts_chain(&intact, &[&build_item(&base, 2, Item::Claims(create_claims(&["aa"]).into()))]));
+}
+
+#[test]
+fn override_an_adopted_lock_for_a_base_that_changes_the_committee() {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let base = build_item(&certified, 1, create_committee_change());
+    let report = report_blocks(Phase::Prepare, &[&certified, &base]);
+    let (mut replica, plan) =
+        start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("aa")], ..report }]);
+    let child = FORGE.build_block(&base, 2, Vec::new());
+    assert!(!accepts_chain(&replica, &[&child]));
+    deliver_draft(&mut replica, 1, &override_locks(&plan));
+    assert!(accepts_chain(&replica, &[&child]));
+}
+
+#[test]
+fn discard_uncertified_blocks_only_for_satellites_that_cannot_keep_them() {
+    let (_, plan) = start_readmitted(&[report_two_branches().0]);
+    let cases = [
+        (FinalityMode::TwoPhase, LockRule::Unlock, 0),
+        (FinalityMode::TwoPhase, LockRule::Reports, WITNESS_SOFTWARE_VERSION),
+        (FinalityMode::Witness, LockRule::Unlock, LOCK_OVERRIDE_SOFTWARE_VERSION),
+    ];
+    for (finality, lock_rule, first_refused_version) in cases {
+        let forge = Forge::new(&FleetSpec { finality, ..crate::network::create_spec(4, 1, lock_rule) });
+        for version in 0..=SOFTWARE_VERSION {
+            let mut discarded = plan.clone();
+            let result = discarded.discard_uncertified_blocks(&forge.genesis.registry, version);
+            let expected = match version < first_refused_version {
+                true => (Ok(()), plan.certified),
+                false => (Err(DiscardError { first_height: 2, last_height: 3 }), plan.base),
+            };
+            assert_eq!((result, discarded.base), expected, "{finality:?}, {lock_rule:?}, version {version}");
+        }
+    }
+}
+
+/// The lost disks can have finalized `longer` or witnessed `shorter`. See `journal/bug-readmission-halts-root.md`.
+#[test]
+#[should_panic(expected = "a checkpoint that can be root-final is orphaned")]
+fn keep_every_checkpoint_of_a_forked_log_after_overriding_locks() {
+    let (report, shorter, longer) = report_two_branches();
+    let mut intact = start_intact(&build_anchor(&FORGE.get_genesis_block(), 1, "a"), &shorter, &report);
+    deliver_draft(&mut intact, 0, &override_locks(&start_readmitted(&[report]).1));
+    let child = FORGE.build_block(&longer, 2, Vec::new());
+    assert!(!accepts_chain(&intact, &[&child]), "a checkpoint that can be root-final is orphaned");
+}
+
+/// Satellites of an earlier release accept no other base. See `journal/bug-readmission-halts-root.md`.
 #[test]
 #[should_panic(expected = "a block that can be final is reverted")]
 fn keep_every_block_that_can_be_final_after_discarding_uncertified_blocks() {
@@ -137,8 +230,7 @@ fn keep_every_block_that_can_be_final_after_discarding_uncertified_blocks() {
     let (mut replica, mut plan) = start_readmitted(&[report]);
     let rival = build_anchor(&certified, 2, "aa");
     assert!(!accepts_chain(&replica, &[&rival]));
-    plan.discard_uncertified_blocks();
-    let operation = FORGE.fleet.sign_queued_governance(0, 1, plan.create_actions());
-    deliver(&mut replica, Message::Item(Item::Governance(operation.into())));
+    plan.discard_uncertified_blocks(&FORGE.genesis.registry, WITNESS_SOFTWARE_VERSION).unwrap();
+    deliver_draft(&mut replica, 1, &plan);
     assert!(!accepts_chain(&replica, &[&rival]), "a block that can be final is reverted");
 }
