@@ -6,8 +6,9 @@
 use super::Tag;
 use super::bundles::Priority;
 use super::report::{Report, ReportProof};
+use crate::gate::get_order;
 use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, codec};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 const BUNDLES_PER_ROUND: usize = 8;
@@ -52,6 +53,11 @@ impl Item {
             Self::Report { report, .. } => Signer::Satellite(report.get_satellite()),
             Self::Proof(proof) => Signer::Satellite(proof.inclusion.satellite),
         }
+    }
+
+    fn get_command_target(&self) -> Option<NodeId> {
+        let Self::Bundle { bundle, .. } = self else { return None };
+        Some(get_order(bundle).satellite)
     }
 
     fn get_round_size(&self) -> usize {
@@ -134,17 +140,22 @@ impl SendQueue {
             .sum()
     }
 
-    /// Takes the first item, and those of its round and rank that fit in the same message.
+    /// Takes the first item, and those of its round and rank that fit in the same message. No command overtakes another
+    /// for its target, which starts a due command on arrival.
     pub fn pop_batch(&mut self) -> Option<(Rank, Vec<Item>)> {
         let (order, first) = self.items.pop_front()?;
         let mut batch = vec![first];
         let mut index = 0;
+        let mut skipped_targets = BTreeSet::new();
         while batch.len() < batch[0].get_round_size()
             && let Some((_, item)) = self.items.get(index).filter(|(other_order, _)| *other_order == order)
         {
-            match batch[0].can_share_message(item) {
-                true => batch.extend(self.items.remove(index).map(|(_, item)| item)),
-                false => index += 1,
+            let target = item.get_command_target();
+            if batch[0].can_share_message(item) && target.is_none_or(|target| !skipped_targets.contains(&target)) {
+                batch.extend(self.items.remove(index).map(|(_, item)| item));
+            } else {
+                skipped_targets.extend(target);
+                index += 1;
             }
         }
         batch.iter().for_each(|item| *self.sent_counts.entry((order.1, item.get_signer())).or_default() += 1);

@@ -473,3 +473,24 @@ fn restore_image_and_its_records_after_flip_of_any_stored_bit() {
         }
     }
 }
+
+#[test]
+fn share_no_proof_across_an_earlier_command_for_the_same_target() {
+    let other_target = NodeId(TARGET.0 % 4 + 1);
+    for (middle_target, expected) in
+        [(TARGET, vec![vec![0], vec![1], vec![2]]), (other_target, vec![vec![0, 2], vec![1]])]
+    {
+        let mut ledger = Ledger::new();
+        let orders = [create_burn(0), CommandOrder { satellite: middle_target, ..create_burn(1) }, create_burn(2)];
+        let [first, middle, last] = orders.map(|order| ledger.log_order(&order, &BOTH_OPERATORS));
+        let [first, last] = [first, last].map(|bundle| ledger.finalize_bundle(&bundle));
+        ledger.change_state(|_| {});
+        let middle = ledger.finalize_bundle(&middle);
+        let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+        [first, middle, last]
+            .into_iter()
+            .for_each(|bundle| gateway.insert_bundle(START, Source::Local, bundle).unwrap());
+        let messages = run_pass(&mut gateway, START, if middle_target == TARGET { TARGET } else { NodeId(1002) });
+        assert_eq!(list_sent_indexes(&messages), expected);
+    }
+}
