@@ -12,7 +12,7 @@ The gate is a function of those inputs, so no rule is right in both. Each altern
 - Waiting for a pass after every start misses each burn between a restart and the next pass. That is the mutant `gate-needs-pass-after-restart`.
 - Holding every overdue command makes each outage across a burn's time need two people and two passes.
 
-A fallback to 10e8ad4 followed by a restored disk is the second case: that image does not advance the counter, and cannot be changed. The gate already uses every other input that can tell the executions
-apart: outcomes that peers return, and the executions that the flight software remembers.
+A fallback to 10e8ad4 followed by a restored disk is the second case: that image does not advance the counter, and cannot be changed. The gate uses the other inputs that can tell the executions
+apart: outcomes that peers return, and the executions that the flight software remembers. A first version of this entry missed one: a clock error that [the previous boot knew of](bug-restart-forgets-clock-error.md).
 
 **Tests**, both expected to fail, in `orbital-byzantine`: `restart::execute_no_burn_early_after_start_with_plausible_wrong_clock` and `never_repeat_burn_after_counter_is_restored_with_disk`.

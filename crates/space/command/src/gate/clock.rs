@@ -128,6 +128,18 @@ impl GateClock {
         (self.has_valid_bounds() && !is_disputed).then(|| self.get_time())
     }
 
+    /// Returns the latest time that the disk may hold while the clock is known to be wrong, by so little that the next boot
+    /// would find it plausible. Neither that reading nor a corrected one is plausible after the returned time.
+    pub fn get_max_stored_time(&self) -> Option<MissionTime> {
+        let bounds = self.get_bounds();
+        let dispute_ms = bounds.latest.get_ms_since(bounds.earliest);
+        let step_ms = self.reading.0.abs_diff(self.get_time().0);
+        let has_plausible_error = (DEFAULT_TOLERANCE_MS + 1..=MAX_PLAUSIBLE_DOWNTIME_MS).contains(&dispute_ms)
+            || (self.margin_ms + 1..=MAX_PLAUSIBLE_DOWNTIME_MS).contains(&step_ms);
+        let time = MissionTime(self.get_time().0.saturating_sub(2 * MAX_PLAUSIBLE_DOWNTIME_MS + 1));
+        (self.has_valid_bounds() && has_plausible_error).then_some(time)
+    }
+
     pub fn has_peer_time(&self) -> bool {
         self.peer_boot_time_ms.is_some()
     }

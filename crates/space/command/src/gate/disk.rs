@@ -55,12 +55,18 @@ impl Gate {
         let completeness_time = self.get_completeness_time();
         self.state.counter = completeness_time.and(self.counter);
         self.state.complete_after = completeness_time.unwrap_or(self.state.complete_after);
-        self.state.written_at = self.clock.get_undisputed_time().unwrap_or(self.state.written_at);
+        self.state.written_at = match self.clock.get_max_stored_time() {
+            Some(max_time) => max_time.min(self.state.written_at),
+            None => self.clock.get_undisputed_time().unwrap_or(self.state.written_at),
+        };
         GateWrite { state: self.state.clone(), is_counter_increment_due: needs_next_value && self.counter.is_some() }
     }
 
     /// Returns the gate's time at which the stored time is outdated.
     pub(super) fn get_write_deadline(&self) -> MissionTime {
+        if let Some(max_time) = self.clock.get_max_stored_time() {
+            return if self.state.written_at > max_time { self.clock.get_time() } else { MissionTime::MAX };
+        }
         match self.clock.get_undisputed_time() {
             None => MissionTime::MAX,
             Some(time) if time < self.state.written_at => time,

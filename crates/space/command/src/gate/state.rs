@@ -35,7 +35,8 @@ impl GateLimits {
 /// What the gate must find again after a restart. Cloning copies no records.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GateState {
-    /// The gate's time at the last write at which that time was undisputed.
+    /// The gate's time at the last write at which that time was undisputed, or an earlier one while the clock is
+    /// known to be wrong.
     pub(super) written_at: MissionTime,
     /// The greatest `not_after` of a pruned record.
     pub(super) pruned_until: MissionTime,

@@ -298,3 +298,28 @@ fn cancel_recovery_command_of_earlier_incarnation() {
         assert_eq!(satellite.executed, [], "is_cancellation_first {is_cancellation_first}");
     }
 }
+
+#[test]
+fn await_peer_time_after_restart_with_clock_that_was_known_to_be_wrong() {
+    for (offset_ms, is_disputed) in [5 * 60_000, -5 * 60_000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        for is_corrected in [false, true] {
+            let mut satellite = TestSatellite::new();
+            let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(5), None));
+            satellite.run_gate_until(from_minutes(270));
+            satellite.clock_offset_ms = offset_ms;
+            if is_disputed {
+                satellite.restart_gate_at(from_minutes(280));
+                satellite.open_ground_pass();
+            }
+            satellite.run_gate_until(from_minutes(285));
+            if is_corrected {
+                satellite.clock_offset_ms = 0;
+                satellite.run_gate_until(from_minutes(286));
+            }
+            satellite.restart_gate_at(from_minutes(292));
+            satellite.run_gate_until(from_minutes(310));
+            let expected = Vec::from_iter(is_corrected.then_some(burn));
+            assert_eq!(satellite.executed, expected, "offset_ms {offset_ms}, is_disputed {is_disputed}");
+        }
+    }
+}

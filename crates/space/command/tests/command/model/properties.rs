@@ -47,6 +47,8 @@ pub struct History {
     is_burn_lost: bool,
     /// The last time at which the satellite ran and knew the time.
     last_known_time: Option<MissionTime>,
+    /// The error of the clock, if the gate had evidence of it when it was last idle.
+    known_clock_error_ms: Option<i64>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -55,6 +57,8 @@ struct BootHistory {
     start_time: MissionTime,
     initial_clock_offset_ms: i64,
     clock_offset_ms: i64,
+    /// The previous boot knew of `initial_clock_offset_ms`.
+    is_initial_error_known: bool,
     has_had_wrong_clock: bool,
     has_had_false_time: bool,
     has_plausible_clock: bool,
@@ -93,6 +97,7 @@ impl History {
         self.boot = BootHistory {
             start_time: MissionTime(now.0.saturating_add_signed(clock_offset_ms.min(0))),
             initial_clock_offset_ms: clock_offset_ms,
+            is_initial_error_known: !may_be_old && self.known_clock_error_ms == Some(clock_offset_ms),
             has_plausible_clock: self
                 .last_known_time
                 .is_some_and(|time| now.get_ms_since(time) <= MAX_SHORT_DOWNTIME_MS),
@@ -196,7 +201,12 @@ impl History {
         let may_approver_cancel =
             (has_burn || self.is_burn_scheduled) && !self.is_approver_revoked && !self.has_received_second_copy;
         self.is_burn_cancelled |= inbox.contains(&BundleName::Cancellation(Signer::Approver)) && may_approver_cancel;
+        self.known_clock_error_ms = self.boot.find_known_clock_error_ms();
         if !self.boot.knows_time() {
+            // The gate cannot tell this dispute from a wrong clock, so a restart does not end it.
+            if self.boot.has_heard_hacked_gateway {
+                self.last_known_time = None;
+            }
             return Ok(());
         }
         self.last_known_time = Some(now);
@@ -245,7 +255,18 @@ impl BootHistory {
         self.has_had_wrong_clock && (has_hacked_support || has_recorded_support || has_shared_error)
     }
 
+    /// Returns the error of a clock that has stepped while the gate knew the time, or that only honest peers have judged.
+    fn find_known_clock_error_ms(&self) -> Option<i64> {
+        let is_unchanged = self.clock_offset_ms == self.initial_clock_offset_ms;
+        let is_disputed = self.is_initial_error_known || self.honest_peers.contains(&Peer::Gateway);
+        let has_false_peer = self.has_had_false_time || self.has_heard_hacked_gateway;
+        let is_known = self.knows_time() || (is_unchanged && is_disputed && !has_false_peer);
+        (is_known && self.clock_offset_ms != 0).then_some(self.clock_offset_ms)
+    }
+
     fn has_undetectable_clock_error(&self) -> bool {
-        ![0, YEAR_MS].contains(&self.initial_clock_offset_ms) && !self.honest_peers.contains(&Peer::Gateway)
+        ![0, YEAR_MS].contains(&self.initial_clock_offset_ms)
+            && !self.is_initial_error_known
+            && !self.honest_peers.contains(&Peer::Gateway)
     }
 }
