@@ -90,6 +90,16 @@ fn replace_leader_that_delays_with_valid_messages() {
     assert!(report.view_change_count >= Some(1));
 }
 
+#[test]
+fn acknowledge_every_queued_entry_despite_leader_that_delays_with_valid_messages() {
+    let faults = format_faults(&[("byzantine", "'leader', 'follower'", 1.0, 5.0)]) + "strategy = 'tiny-blocks'\n";
+    let workload = format_workload(6, 4_000, &format!("has_unbounded_queues = true\n{faults}"));
+    let report = run_workload(tempfile::tempdir().unwrap().path(), &workload, " --no-root");
+    assert!((24_000..24_016).contains(&report.acknowledged_count), "{}", report.acknowledged_count);
+    assert_eq!(report.rejected_count, 0);
+    assert!(report.view_change_count >= Some(1));
+}
+
 /// Without a quorum no receipt is possible, so each kind of fault must show as a stall of about its length.
 #[test]
 fn measure_the_stall_of_each_fault_that_removes_the_quorum() {

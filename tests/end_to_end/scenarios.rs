@@ -3,8 +3,9 @@
 use super::{CENTERS, create_scenario, lock_machine, start_testbed};
 use orbital_cluster::{ProcessId, wait_until};
 use orbital_protocol::{EpochStatus, GovernanceAction, LogId, MissionTime, NodeId, RootSnapshot, ValidatorId};
-use orbital_scenario::{CommandStatus, Report};
-use orbital_testbed::Testbed;
+use orbital_scenario::{CommandStatus, Report, Scenario};
+use orbital_simulator::{Simulation, SimulationOptions};
+use orbital_testbed::{BranchOrder, Testbed};
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -74,25 +75,71 @@ fn execute_command_despite_byzantine_satellite_and_gateway() {
     finish_run(start_testbed(&create_scenario(&[(100, 1001, 1), (200, 1002, 2)], faults)), &[0, 1]);
 }
 
-#[test]
-fn convict_forking_validators_and_resume_in_next_epoch() {
-    let _lock = lock_machine();
+const FORKED_LOG: LogId = LogId { center: CENTERS[1], epoch: 0 };
+const FAULTY_VALIDATORS: [ValidatorId; 3] = [ValidatorId(2), ValidatorId(4), ValidatorId(7)];
+const FORK_END_S: u64 = 5000;
+
+fn create_fork_scenario() -> Scenario {
     let faults = r#"{ kind = "center-fork", nodes = [1002], validators = [2, 4, 7], start_s = 500 }"#;
-    let mut testbed = start_testbed(&create_scenario(&[(1000, 1001, 1)], faults));
-    // On a slow machine a fixed `end_s` can precede the fork or the root's ruling.
-    let forked_log = LogId { center: CENTERS[1], epoch: 0 };
-    assert!(testbed.run_until(|testbed| testbed.get_orphaned_count(forked_log) > 0).unwrap());
-    assert!(testbed.run_until(|testbed| testbed.get_time() >= MissionTime::from_seconds(5000)).unwrap());
+    create_scenario(&[(1000, 1001, 1)], faults)
+}
+
+/// Ends the fork once `is_done` holds, and runs until the next epoch has a root-final entry. On a slow machine a fixed
+/// `end_s` could precede the fork.
+fn run_fork(order: BranchOrder, is_done: impl FnMut(&Testbed) -> bool) -> Report {
+    let _lock = lock_machine();
+    let mut testbed = start_testbed(&create_fork_scenario());
+    testbed.set_branch_order(order);
+    assert!(testbed.run_until(is_done).unwrap());
+    assert!(testbed.run_until(|testbed| testbed.get_time() >= MissionTime::from_seconds(FORK_END_S)).unwrap());
     testbed.end_fork(CENTERS[1]).unwrap();
     let next_log = LogId { center: CENTERS[1], epoch: 1 };
     let has_resumed = |testbed: &Testbed| {
         get_head(testbed, CENTERS[1]).state.chain.logs.get(&next_log).is_some_and(|log| log.get_size() > 0)
     };
     assert!(testbed.run_until(has_resumed).unwrap());
-    let report = finish_run(testbed, &[0]);
+    finish_run(testbed, &[0])
+}
+
+fn assert_conviction(report: &Report) {
     let [fork] = &report.forks[..] else { panic!("expected one fork, found {:?}", report.forks) };
-    assert_eq!((fork.center, &fork.culprits[..]), (CENTERS[1], &[2, 4, 7].map(ValidatorId)[..]));
+    assert_eq!((fork.center, &fork.culprits[..]), (CENTERS[1], &FAULTY_VALIDATORS[..]));
     assert!(fork.detected_s > Some(500.0) && fork.detected_s <= fork.resolved_s && fork.orphaned_count > 0, "{fork:?}");
+}
+
+#[test]
+fn convict_forking_validators_and_resume_in_next_epoch() {
+    assert_conviction(&run_fork(BranchOrder::Concurrent, |testbed| testbed.get_orphaned_count(FORKED_LOG) > 0));
+}
+
+#[test]
+fn convict_forking_validators_whose_second_branch_follows_a_root_final_entry() {
+    let is_ruled = |testbed: &Testbed| {
+        let is_active = get_head(testbed, CENTERS[1]).state.chain.logs[&FORKED_LOG].status.is_active();
+        testbed.get_orphaned_count(FORKED_LOG) > 0 && !is_active
+    };
+    assert_conviction(&run_fork(BranchOrder::HiddenSecond, is_ruled));
+}
+
+/// Its validators find a certificate beyond their logs at their start, so the second branch may never get a receipt.
+#[test]
+fn keep_promises_if_second_branch_starts_after_a_root_final_entry() {
+    let report = run_fork(BranchOrder::LateSecond, |testbed| {
+        testbed.get_second_branch_start(CENTERS[1]).is_some_and(|start| testbed.get_time() >= start.add_ms(1_800_000))
+    });
+    let mut culprits = report.forks.iter().flat_map(|fork| &fork.culprits);
+    assert!(culprits.all(|culprit| FAULTY_VALIDATORS.contains(culprit)), "{:?}", report.forks);
+}
+
+/// The time bound is checked on virtual time, which the load of the machine does not affect.
+#[test]
+fn rule_on_fork_before_its_end_in_simulation() {
+    let mut scenario = create_fork_scenario();
+    scenario.faults[0].end_s = Some(FORK_END_S as f64);
+    let report = Simulation::new(&scenario, &SimulationOptions::default()).finish_run().unwrap();
+    assert_eq!(report.violations, []);
+    assert_conviction(&report);
+    assert!(report.forks[0].resolved_s < Some(FORK_END_S as f64), "{:?}", report.forks);
 }
 
 #[test]

@@ -127,6 +127,10 @@ impl CenterClient {
     /// Reads the entry now and when the root has ruled on it, and returns the second answer.
     pub async fn follow_entry(&self, key: EntryKey) -> ProvenEntry {
         self.read_entry(key).await;
+        self.wait_for_ruling(key).await
+    }
+
+    pub async fn wait_for_ruling(&self, key: EntryKey) -> ProvenEntry {
         loop {
             let result = self.get_client().wait_until_ruled(get_location(key), Some(key.leaf_hash)).await;
             if let Some(answer) = self.observe_answer(key, result) {

@@ -1,21 +1,21 @@
 //! The `center-fork` fault. Each faulty validator runs as two real processes with one key (*twins*), one per branch,
 //! and the honest validators are divided between the branches. With 3 or more faulty validators each has a quorum.
 //!
-//! A validator that has just started takes a certificate beyond its log for proof of an old disk, and signs nothing. So until
-//! both branches have a receipt, neither reaches a gateway or a mirror, and only its own client reaches the second one.
+//! A validator that has just started takes a certificate beyond its log for proof of an old disk, and signs nothing. So
+//! [`BranchOrder`] decides which branch learns of the other when.
 
 use crate::center::CenterClient;
 use crate::context::Context;
 use crate::processes::ProcessGroup;
 use orbital_cluster::{Cluster, PortReservation, ProcessId, wait_until};
 use orbital_config::{ConfigFile, ValidatorAddress, ValidatorConfig};
-use orbital_protocol::{Entry, Hash, LogId, NodeId, ValidatorId};
-use orbital_scenario::Subject;
+use orbital_protocol::{Entry, Hash, LogId, MissionTime, NodeId, ValidatorId};
+use orbital_scenario::{EntryKey, Subject};
 use orbital_workload::{IsolationSwitch, TcpProxy, copy_directory};
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -26,15 +26,31 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(300);
 /// The wall time within which a dropped proxy closes its listener.
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How the two branches of a fork start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BranchOrder {
+    /// Until both have a receipt, neither reaches a gateway or a mirror, and only its own client reaches the second.
+    #[default]
+    Concurrent,
+    /// The root finalizes an entry of the first. The second is cut off until it has a receipt after that.
+    HiddenSecond,
+    /// Both reach gateways, mirrors and clients. The validators of the second reach each other once the root has
+    /// finalized an entry of the first.
+    LateSecond,
+}
+
 /// Dropping it kills the twins.
 pub(crate) struct Fork {
     pub faulty_validators: Vec<ValidatorId>,
     pub twins: ProcessGroup,
     pub branch_clients: [Arc<CenterClient>; 2],
+    /// When the root had finalized an entry of the first branch, unless the branches are concurrent.
+    pub second_start_time: Arc<OnceLock<MissionTime>>,
     _tasks: JoinSet<()>,
     /// The configurations from before the fork.
     original_configs: Vec<ValidatorConfig>,
     _branch_partition: Partition,
+    _start_partition: Partition,
     outer_partition: Partition,
     _ports: PortReservation,
 }
@@ -77,6 +93,7 @@ impl Fork {
         executable: &Path,
         log: LogId,
         faulty_validators: &[ValidatorId],
+        order: BranchOrder,
     ) -> anyhow::Result<Self> {
         let center = log.center;
         let cluster = &context.cluster;
@@ -91,6 +108,10 @@ impl Fork {
         let mut ports = PortReservation::default();
         let mut branch_partition = Partition::new();
         let mut outer_partition = Partition::new();
+        let mut start_partition = Partition::new();
+        if order == BranchOrder::LateSecond {
+            outer_partition.switch.reconnect_node();
+        }
         let mut branches: [Vec<ValidatorAddress>; 2] = Default::default();
         // The honest validators of each branch, as the other branch's honest validators dial them.
         let mut partitioned: [Vec<ValidatorAddress>; 2] = Default::default();
@@ -120,11 +141,17 @@ impl Fork {
                 let is_faulty = faulty_validators.contains(&member.number);
                 let mut config = original_configs[member.number.get_index()].clone();
                 config.validators = members.iter().copied().filter(|peer| peer != member).collect();
+                if branch == 1 && order == BranchOrder::LateSecond {
+                    let mut addresses = config.validators.iter_mut().map(|peer| &mut peer.address);
+                    addresses.try_for_each(|address| start_partition.redirect_address(address))?;
+                }
                 if !is_faulty {
                     config.validators.extend(&partitioned[1 - branch]);
                 }
                 config.listen = member.address;
-                outer_partition.redirect_other_nodes(&mut config)?;
+                if branch == 1 || order == BranchOrder::Concurrent {
+                    outer_partition.redirect_other_nodes(&mut config)?;
+                }
                 if branch == 1 && is_faulty {
                     copy_directory(&config.node.data_directory, &twin_cluster.get_data_directory(id))?;
                     config.node.data_directory = twin_cluster.get_data_directory(id);
@@ -145,14 +172,32 @@ impl Fork {
         });
         let mut tasks = JoinSet::new();
         let switches = [&branch_partition, &outer_partition].map(|partition| partition.switch.clone());
-        tasks.spawn(extend_branches(context.clone(), branch_clients.clone(), switches));
+        let second_start_time = Arc::<OnceLock<MissionTime>>::default();
+        let (context, clients) = (context.clone(), branch_clients.clone());
+        if order == BranchOrder::Concurrent {
+            tasks.spawn(extend_branches(context, clients, switches));
+        } else {
+            let start_switch = start_partition.switch.clone();
+            let start_time = second_start_time.clone();
+            tasks.spawn(async move {
+                clients[0].follow_entry(submit_probe(&clients, 0, 0).await).await;
+                start_time.get_or_init(|| context.clock.get_time());
+                start_switch.reconnect_node();
+                let key = submit_probe(&clients, 1, 0).await;
+                switches.iter().for_each(IsolationSwitch::reconnect_node);
+                // P3 binds a validator only once it has the root's block, so the entry is not read before its ruling.
+                clients[1].wait_for_ruling(key).await;
+            });
+        }
         Ok(Self {
             faulty_validators: faulty_validators.to_vec(),
             twins: ProcessGroup::new(&twin_cluster, executable, faulty_validators.iter().copied().map(get_id)),
             branch_clients,
+            second_start_time,
             _tasks: tasks,
             original_configs,
             _branch_partition: branch_partition,
+            _start_partition: start_partition,
             outer_partition,
             _ports: ports,
         })
@@ -185,6 +230,11 @@ fn create_twin_cluster(cluster: &Cluster, log: LogId) -> anyhow::Result<Cluster>
     Ok(Cluster::open_directory(&directory)?)
 }
 
+async fn submit_probe(clients: &[Arc<CenterClient>; 2], branch: usize, round: u32) -> EntryKey {
+    let digest = Hash::compute(format!("branch {branch} round {round}").as_bytes());
+    clients[branch].submit_entry(Subject::Probe, Entry::Telemetry { satellite: NodeId(1), digest }).await
+}
+
 /// Logs different entries on the two branches for as long as both accept them, and follows each entry.
 async fn extend_branches(
     context: Arc<Context>,
@@ -194,12 +244,9 @@ async fn extend_branches(
     let mut tasks = JoinSet::new();
     let mut newest_keys = BTreeMap::new();
     let convert_duration = |duration| context.clock.convert_to_wall_duration(duration);
-    let submit_probe = async |branch: usize, round: u32| {
-        let digest = Hash::compute(format!("branch {branch} round {round}").as_bytes());
-        clients[branch].submit_entry(Subject::Probe, Entry::Telemetry { satellite: NodeId(1), digest }).await
-    };
     for round in 0.. {
-        let mut probes = std::pin::pin!(futures::future::join(submit_probe(0, round), submit_probe(1, round)));
+        let mut probes =
+            std::pin::pin!(futures::future::join(submit_probe(&clients, 0, round), submit_probe(&clients, 1, round)));
         // Reads reveal when the validators know of the fork, also after they have stopped accepting entries.
         let keys = loop {
             match tokio::time::timeout(convert_duration(PROBE_INTERVAL), &mut probes).await {

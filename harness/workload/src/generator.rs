@@ -240,7 +240,8 @@ impl CenterLoad {
         addresses.retain(|address| address.center == center);
         anyhow::ensure!(!addresses.is_empty(), "the cluster has no center {center}");
         let session = Session::new(genesis, SessionOptions::new(addresses, Vec::new()));
-        let limits = if workload.is_closed_loop() { SubmitLimits::UNLIMITED } else { SubmitLimits::default() };
+        let is_unlimited = workload.is_closed_loop() || workload.has_unbounded_queues;
+        let limits = if is_unlimited { SubmitLimits::UNLIMITED } else { SubmitLimits::default() };
         let create_client = |index| {
             let client = session.create_client(orbital_config::read_secret_keys(&read_profile(index)?.key)?);
             Ok(LoadClient {

@@ -33,6 +33,9 @@ pub struct Workload {
     pub client_count: u32,
     #[serde(default = "get_default_outstanding_count")]
     pub outstanding_per_client: u32,
+    /// In an open loop, a client queues every entry instead of refusing some under overload.
+    #[serde(default)]
+    pub has_unbounded_queues: bool,
     #[serde(default)]
     pub client_zipf: f64,
     #[serde(default)]

@@ -5,7 +5,7 @@ mod report;
 
 use crate::center::CenterClient;
 use crate::context::Context;
-use crate::fork::Fork;
+use crate::fork::{BranchOrder, Fork};
 use crate::processes::ProcessGroup;
 use crate::wan::Wan;
 use anyhow::{Context as _, ensure};
@@ -68,6 +68,7 @@ pub struct Testbed {
     generator: Option<LoadGenerator>,
     pub(crate) centers: BTreeMap<NodeId, Arc<CenterClient>>,
     forks: BTreeMap<NodeId, Fork>,
+    branch_order: BranchOrder,
     wan: Wan,
     pub(crate) runtime: Runtime,
     processes: ProcessGroup,
@@ -126,6 +127,7 @@ impl Testbed {
             generator: None,
             centers,
             forks: BTreeMap::new(),
+            branch_order: BranchOrder::default(),
             wan,
             runtime,
             processes,
@@ -226,6 +228,16 @@ impl Testbed {
         self.context.orphaned_counts.lock().get(&log).copied().unwrap_or(0)
     }
 
+    /// Applies to the forks that start from now on.
+    pub fn set_branch_order(&mut self, order: BranchOrder) {
+        self.branch_order = order;
+    }
+
+    /// Returns when the second branch of the fork of `center` has started, if that followed the first.
+    pub fn get_second_branch_start(&self, center: NodeId) -> Option<MissionTime> {
+        self.forks.get(&center)?.second_start_time.get().copied()
+    }
+
     /// Ends the `center-fork` fault of `center` now, as its `end_s` would.
     pub fn end_fork(&mut self, center: NodeId) -> anyhow::Result<()> {
         self.replace_forked_validators(center)?;
@@ -266,8 +278,14 @@ impl Testbed {
                 Step::StartFork(center, validators) if !self.forks.contains_key(&center) => {
                     let _guard = self.runtime.enter();
                     let log = self.validator_sets[&center].0;
-                    let fork =
-                        Fork::split_center(&self.context, &mut self.processes, &self.executable, log, &validators)?;
+                    let fork = Fork::split_center(
+                        &self.context,
+                        &mut self.processes,
+                        &self.executable,
+                        log,
+                        &validators,
+                        self.branch_order,
+                    )?;
                     self.forks.insert(center, fork);
                 }
                 Step::StartFork(..) => {}
