@@ -234,6 +234,37 @@ fn readmit_more_wiped_satellites_than_the_quorum_can_spare() {
 }
 
 #[test]
+fn refuse_to_discard_an_uncertified_block_and_keep_it_with_overridden_locks() {
+    let mut fixture = Fixture::new();
+    fixture.start_processes(|_| true);
+    wait_until("every satellite has reported its version", || {
+        !fixture.run_orbital("governance versions --timeout 120s").unwrap().contains("unknown")
+    });
+    let wiped = [1, 2].map(|number| ProcessId::Satellite(NodeId(number)));
+    wiped.into_iter().for_each(|id| fixture.supervisor.kill_process(id));
+    // Its block precedes the rejoin requests, and cannot be certified.
+    fixture.draft_action("first", "revoke-principal 2").unwrap();
+    fixture.submit_operation("first", "--as operator-1").unwrap();
+    wiped.into_iter().for_each(|id| fixture.wipe_process(id));
+
+    let mut draft_count = 0;
+    wait_until("a draft names both requests and an uncertified base", || {
+        draft_count += 1;
+        let draft = fixture.draft_action(&format!("draft-{draft_count}"), "readmit-satellites --override-locks");
+        draft
+            .is_ok_and(|text| (text.matches("nonce_hex").count(), text.matches("readmit-satellites").count()) == (2, 3))
+    });
+    let error = fixture.draft_action("discard", "readmit-satellites --discard-uncertified").unwrap_err();
+    assert!(error.contains("can be final") && error.contains("--override-locks"), "{error}");
+    fixture.submit_operation(&format!("draft-{draft_count}"), "--as operator-1").unwrap();
+    let registry = fixture.wait_for_sequence(2);
+    assert_eq!(
+        [0, 1].map(|index| registry.get_operation_record(index).unwrap().result.clone()),
+        [OperationResult::Applied, OperationResult::Applied]
+    );
+}
+
+#[test]
 fn catch_up_on_the_ground_after_every_key_is_replaced_and_discarded() {
     let mut fixture = Fixture::new();
     let gateways = CENTERS.map(ProcessId::Gateway);

@@ -2,7 +2,9 @@
 
 use super::{CENTERS, create_scenario, lock_machine, start_testbed};
 use orbital_cluster::{ProcessId, wait_until};
-use orbital_protocol::{EpochStatus, GovernanceAction, LogId, MissionTime, NodeId, RootSnapshot, ValidatorId};
+use orbital_protocol::{
+    EntryStatus, EpochStatus, GovernanceAction, LogId, MissionTime, NodeId, RootSnapshot, ValidatorId,
+};
 use orbital_scenario::{CommandStatus, Report, Scenario};
 use orbital_simulator::{Simulation, SimulationOptions};
 use orbital_testbed::{BranchOrder, Testbed};
@@ -116,7 +118,9 @@ fn convict_forking_validators_and_resume_in_next_epoch() {
 fn convict_forking_validators_whose_second_branch_follows_a_root_final_entry() {
     let is_ruled = |testbed: &Testbed| {
         let is_active = get_head(testbed, CENTERS[1]).state.chain.logs[&FORKED_LOG].status.is_active();
-        testbed.get_orphaned_count(FORKED_LOG) > 0 && !is_active
+        let ruling = testbed.get_second_branch(CENTERS[1]).ruling;
+        assert!(ruling.is_none_or(|status| status == EntryStatus::Orphaned), "the second branch reads {ruling:?}");
+        ruling.is_some() && !is_active
     };
     assert_conviction(&run_fork(BranchOrder::HiddenSecond, is_ruled));
 }
@@ -125,7 +129,10 @@ fn convict_forking_validators_whose_second_branch_follows_a_root_final_entry() {
 #[test]
 fn keep_promises_if_second_branch_starts_after_a_root_final_entry() {
     let report = run_fork(BranchOrder::LateSecond, |testbed| {
-        testbed.get_second_branch_start(CENTERS[1]).is_some_and(|start| testbed.get_time() >= start.add_ms(1_800_000))
+        testbed
+            .get_second_branch(CENTERS[1])
+            .start_time
+            .is_some_and(|start| testbed.get_time() >= start.add_ms(1_800_000))
     });
     let mut culprits = report.forks.iter().flat_map(|fork| &fork.culprits);
     assert!(culprits.all(|culprit| FAULTY_VALIDATORS.contains(culprit)), "{:?}", report.forks);

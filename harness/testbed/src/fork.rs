@@ -9,13 +9,14 @@ use crate::context::Context;
 use crate::processes::ProcessGroup;
 use orbital_cluster::{Cluster, PortReservation, ProcessId, wait_until};
 use orbital_config::{ConfigFile, ValidatorAddress, ValidatorConfig};
-use orbital_protocol::{Entry, Hash, LogId, MissionTime, NodeId, ValidatorId};
+use orbital_protocol::{Entry, EntryStatus, Hash, LogId, MissionTime, NodeId, ValidatorId};
 use orbital_scenario::{EntryKey, Subject};
 use orbital_workload::{IsolationSwitch, TcpProxy, copy_directory};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -39,13 +40,21 @@ pub enum BranchOrder {
     LateSecond,
 }
 
+/// The progress of a second branch that follows the first.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SecondBranch {
+    /// When the root had finalized an entry of the first branch.
+    pub start_time: Option<MissionTime>,
+    /// The root's ruling on the entry that the second branch logged after that.
+    pub ruling: Option<EntryStatus>,
+}
+
 /// Dropping it kills the twins.
 pub(crate) struct Fork {
     pub faulty_validators: Vec<ValidatorId>,
     pub twins: ProcessGroup,
     pub branch_clients: [Arc<CenterClient>; 2],
-    /// When the root had finalized an entry of the first branch, unless the branches are concurrent.
-    pub second_start_time: Arc<OnceLock<MissionTime>>,
+    pub second_branch: Arc<Mutex<SecondBranch>>,
     _tasks: JoinSet<()>,
     /// The configurations from before the fork.
     original_configs: Vec<ValidatorConfig>,
@@ -172,28 +181,29 @@ impl Fork {
         });
         let mut tasks = JoinSet::new();
         let switches = [&branch_partition, &outer_partition].map(|partition| partition.switch.clone());
-        let second_start_time = Arc::<OnceLock<MissionTime>>::default();
+        let second_branch = Arc::<Mutex<SecondBranch>>::default();
         let (context, clients) = (context.clone(), branch_clients.clone());
         if order == BranchOrder::Concurrent {
             tasks.spawn(extend_branches(context, clients, switches));
         } else {
             let start_switch = start_partition.switch.clone();
-            let start_time = second_start_time.clone();
+            let progress = second_branch.clone();
             tasks.spawn(async move {
                 clients[0].follow_entry(submit_probe(&clients, 0, 0).await).await;
-                start_time.get_or_init(|| context.clock.get_time());
+                progress.lock().start_time = Some(context.clock.get_time());
                 start_switch.reconnect_node();
                 let key = submit_probe(&clients, 1, 0).await;
                 switches.iter().for_each(IsolationSwitch::reconnect_node);
                 // P3 binds a validator only once it has the root's block, so the entry is not read before its ruling.
-                clients[1].wait_for_ruling(key).await;
+                let answer = clients[1].wait_for_ruling(key).await;
+                progress.lock().ruling = Some(answer.entry.status);
             });
         }
         Ok(Self {
             faulty_validators: faulty_validators.to_vec(),
             twins: ProcessGroup::new(&twin_cluster, executable, faulty_validators.iter().copied().map(get_id)),
             branch_clients,
-            second_start_time,
+            second_branch,
             _tasks: tasks,
             original_configs,
             _branch_partition: branch_partition,

@@ -18,7 +18,7 @@ mod wan;
 
 pub use byzantine::{FLEET_KEY_FILE, run_byzantine_gateway, run_byzantine_satellite, run_colluding_gateway};
 pub use demo::{DemoOptions, run_demo};
-pub use fork::BranchOrder;
+pub use fork::{BranchOrder, SecondBranch};
 pub use run::run_scenario;
 pub use station_server::start_station_server;
 pub use testbed::{RunOptions, Testbed};

@@ -5,7 +5,7 @@ mod report;
 
 use crate::center::CenterClient;
 use crate::context::Context;
-use crate::fork::{BranchOrder, Fork};
+use crate::fork::{BranchOrder, Fork, SecondBranch};
 use crate::processes::ProcessGroup;
 use crate::wan::Wan;
 use anyhow::{Context as _, ensure};
@@ -233,9 +233,8 @@ impl Testbed {
         self.branch_order = order;
     }
 
-    /// Returns when the second branch of the fork of `center` has started, if that followed the first.
-    pub fn get_second_branch_start(&self, center: NodeId) -> Option<MissionTime> {
-        self.forks.get(&center)?.second_start_time.get().copied()
+    pub fn get_second_branch(&self, center: NodeId) -> SecondBranch {
+        self.forks.get(&center).map(|fork| *fork.second_branch.lock()).unwrap_or_default()
     }
 
     /// Ends the `center-fork` fault of `center` now, as its `end_s` would.
