@@ -259,7 +259,7 @@ fn refuse_to_discard_an_uncertified_block_and_keep_it_with_overridden_locks() {
     fixture.submit_operation(&format!("draft-{draft_count}"), "--as operator-1").unwrap();
     let registry = fixture.wait_for_sequence(2);
     assert_eq!(
-        [0, 1].map(|index| registry.get_operation_record(index).unwrap().result.clone()),
+        [0, 1].map(|index| registry.get_operation_record(index).unwrap().result),
         [OperationResult::Applied, OperationResult::Applied]
     );
 }

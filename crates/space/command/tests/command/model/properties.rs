@@ -209,7 +209,8 @@ impl History {
             }
             return Ok(());
         }
-        self.last_known_time = Some(now);
+        // A clock that is corrected while the gate is off reads like the wrong one after another downtime.
+        self.last_known_time = [0, YEAR_MS].contains(&self.boot.clock_offset_ms).then_some(now);
         self.is_burn_scheduled |=
             inbox.contains(&BundleName::Confirmation { boot_number }) && !self.is_approver_revoked;
         let window = Order::Burn.get_window();
