@@ -17,7 +17,10 @@ which earlier releases decode and ignore. `--discard-uncertified` is refused unl
 **What cannot be fixed.** Of four satellites, 1 and 2 are wiped, 3 has voted for Y, and 4 is faulty and silent. X and Y are rivals of one view. Either 1, 2 and 4 have finalized X, or 1, 2 and 3 have
 certified Y, and the certificates were only on the lost disks and at 4. Every remaining honest disk is the same in both executions. So in any mode, whichever branch the root resumes on, the other may have been final; the draft names it.
 With witness votes and a forked log, Y's checkpoint can be root-final in the second execution, and no chain holds both it and X. That is why the override is never automatic: a satellite cannot tell a forked log
-from an honest one by two checkpoints. An honest log that the base leaves open loses nothing. The ground cannot change what satellites of earlier releases accept.
+from an honest one by two checkpoints. An honest log that the base leaves open keeps every reported lock, since the readmitted satellites adopt those. The ground cannot change what satellites of earlier releases accept.
+
+My first version let already readmitted satellites ignore the locks that only the second draft names, while their holders were overridden: a closing could then orphan them. They now adopt the locks of every pending
+draft, and the override starts only after the draft's view, when those bind.
 
 **Not built.** Merkle links between each lock and the base's checkpoint would let honest logs resume on the first draft. They need a new item and running validators, and would save the day between two drafts.
 
@@ -27,7 +30,7 @@ from an honest one by two checkpoints. An honest log that the base leaves open l
 | Discard only down to the fork of the branches | Reports do not name the block of a lock, so a second draft could halt again, with no third step |
 | Take the base for certified for all locks | A Byzantine proposer could then drop a checkpoint of a log that the base does not change |
 
-**Tests.** `resume_from_the_base_although_an_unreported_lock_is_on_its_rival` and the four after it in `witness_rules/readmission.rs`. The model check now drafts an override in every state: it must resume the root, and keep
+**Tests.** `resume_from_the_base_although_an_unreported_lock_is_on_its_rival` and the five after it in `witness_rules/readmission.rs`. The model check now drafts an override in every state: it must resume the root, and keep
 every final block of the base's chain. Expected to fail: `keep_every_checkpoint_of_a_forked_log_after_overriding_locks`, and, for earlier releases,
 `keep_every_block_that_can_be_final_after_discarding_uncertified_blocks`.
 

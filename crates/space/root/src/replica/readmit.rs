@@ -38,6 +38,9 @@ impl Replica {
 
     /// Resumes voting once the readmission's view has ended and its base has arrived.
     pub(super) fn advance_readmission(&mut self) {
+        if self.vote_state.is_readmitted {
+            self.adopt_pending_locks();
+        }
         if !self.vote_state.is_suspended() {
             return;
         }
@@ -53,11 +56,18 @@ impl Replica {
         tracing::warn!(node = %self.config.node, lock_height = lock.height, %view, "readmitted by governance");
         let certified = self.tree.get_parent(&certified.hash).expect("the tree keeps the certified block");
         self.vote_state.readmit_at(certified, lock, view);
-        self.adopted_locks = self.list_readmitted_locks();
         // Stored locks would also refuse a resolution in the readmission's base, which every vote must extend.
-        self.adopted_locks.extend(CheckpointLock::list_unknown(certified));
+        self.adopted_locks = CheckpointLock::list_unknown(certified).collect();
+        self.adopt_pending_locks();
         self.needs_sync = true;
         self.revision += 1;
+    }
+
+    /// A later draft can name locks that the one which readmitted this satellite lacked.
+    fn adopt_pending_locks(&mut self) {
+        let mut locks = self.list_readmitted_locks();
+        locks.retain(|lock| !self.adopted_locks.contains(lock));
+        self.adopted_locks.extend(locks);
     }
 
     /// Lists the locks that pending readmissions assign, as if witness votes at the end of their views had set them.
@@ -107,7 +117,9 @@ impl Replica {
     pub(super) fn find_overriding_base(&self) -> Option<Parent<'_>> {
         let newest = self.list_readmitting_operations().last()?;
         let base = self.get_view_parent();
-        (newest.overrides_locks() && self.find_readmitted_base() == Some(base.id)).then_some(base)
+        // The locks that it adopts bind only after its view.
+        let is_due = newest.list_readmissions().all(|readmission| readmission.view < self.view);
+        (newest.overrides_locks() && is_due && self.find_readmitted_base() == Some(base.id)).then_some(base)
     }
 
     pub(super) fn find_overriding_base_of_tip(&self) -> Option<Parent<'_>> {

@@ -176,6 +176,24 @@ fn override_no_lock_that_a_child_of_the_base_can_satisfy() {
 }
 
 #[test]
+fn adopt_the_locks_of_a_second_draft_before_it_overrides_their_holders() {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let base = build_anchor(&certified, 1, "aa");
+    let report = report_blocks(Phase::Prepare, &[&certified, &base]);
+    let mut intact = start_intact(&certified, &build_anchor(&certified, 1, "aaa"), &report);
+    let (mut readmitted, plan) = start_readmitted(&[report]);
+    deliver(&mut readmitted, FORGE.certify_view(2, QUORUM));
+    assert_eq!(readmitted.get_voting_status(), VotingStatus::Readmitted);
+    let locked_anchors = vec![certify_branch("aaa")];
+    let second_plan = ReadmissionPlan { view: create_view(2), locked_anchors, ..override_locks(&plan) };
+    [&mut intact, &mut readmitted].into_iter().for_each(|replica| deliver_draft(replica, 1, &second_plan));
+    assert!(!accepts_chain(&intact, &[&build_closing(&base, 2)]), "adopted locks bind only after the draft's view");
+    assert!(!accepts_chain(&readmitted, &[&build_closing(&base, 3)]));
+    let dispute = build_item(&base, 3, Item::Claims(create_claims(&["aaa"]).into()));
+    assert!(accepts_chain(&intact, &[&dispute]) && accepts_chain(&readmitted, &[&dispute]));
+}
+
+#[test]
 fn override_an_adopted_lock_for_a_base_that_changes_the_committee() {
     let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
     let base = build_item(&certified, 1, create_committee_change());
