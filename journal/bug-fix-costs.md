@@ -13,5 +13,13 @@ Commit `f00a75b6` against the release `59c83e23`, in three alternating runs on 3
 | `saturation`: throughput | Within the release's range |
 | `saturation`: p99 of a burn's receipt | +24%, outside the release's range. The cause is unknown |
 
-The planning benchmark reached the runs' timeout before its stages with rebooking or faults. Those stages, the WAN traffic of two mirrors,
-the demo and the size of plan changes were not measured again.
+Commit `6c6075fd` against the same release, in the same way:
+
+| Figure | Change of the median |
+|---|---|
+| p99 wait under everyday faults, with the planner: for the proof; until on board | 2.0; 1.4 times as long |
+| Disk of all validators after 30 s of `six-centers` | +36%. The mirrors' share doubles |
+| `six-centers` for 30 s: p50; p99 | 16.0 to 24.8 ms; 47 to 80 ms. One run of the release on a busy host had 27 and 142 ms |
+
+An attempt to count the WAN's bytes from the kernel's socket statistics on one machine gave 1.0 to 2.5 Mbit/s per center, less than the 7 Mbit/s that one mirror stores, so it was discarded.
+The demo and the size of plan changes were not measured again.
