@@ -13,6 +13,5 @@ it logs one operator action, after which they cannot commit any more, and looks 
 
 **Test.** `log_submission_in_flight_once_after_return_from_center_that_logged_nothing`.
 
-**What remains.** The disk holds only the newest attempt, so a crash between the two changes of center can still repeat a submission.
-An independent tester (a model) also showed that what a killed gate of 59c83e23 had in flight is logged twice. That release stored no stream tag, so its
-submission looks like an equal one of another process; taking it as logged would bring back the release of an unlogged entry.
+**A second form**, found by a review. The disk held only the newest attempt, so a crash between the two changes of center still repeated a submission. The outbox now stores one attempt per center,
+and the route none (`log_submission_in_flight_once_after_restart_between_two_changes_of_center`). [An upgrade](bug-upgrade-repeats-submission.md) was a third.

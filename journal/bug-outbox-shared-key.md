@@ -17,7 +17,7 @@ has the time of its last leaf. Only leaves with that tag, and no later time, cou
 whole identifier would need a sync at each lost race for a sequence number, when the submitter draws a new one.
 
 **Cost.** The commits of the outbox have format version 2; version 1 is read, and earlier programs refuse version 2. A submission
-that an earlier program left in flight names no tag, so it is logged again and can appear twice. The streams of one durable
+that an earlier program left in flight names no tag, so [any stream matches it](bug-upgrade-repeats-submission.md). The streams of one durable
 submitter differ in 40 random bits instead of 64.
 
 **Tests.** `log_entry_in_flight_after_restart_although_another_process_has_logged_an_equal_one`,

@@ -415,6 +415,25 @@ fn take_over_queue_of_gate_that_ends_after_start() {
 }
 
 #[test]
+fn log_adopted_queue_before_exit_at_stop() {
+    let cluster = TestCluster::create_cluster();
+    let predecessor = TestGate::start_gate(&cluster);
+    predecessor.send_command(1);
+    let digest = predecessor.exchange_telemetry(2);
+    let gate = TestGate::start_gate(&cluster);
+    predecessor.end_gate(Signal::KILL);
+    gate.wait_for_event("queue-recovered");
+    gate.process.send_signal(Signal::STOP);
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    assert_eq!(list_logged_values(&cluster, "/digest"), [""; 0]);
+    gate.process.send_signal(Signal::TERM);
+    gate.process.send_signal(Signal::CONT);
+    gate.end_gate(Signal::TERM);
+    assert_eq!(list_logged_values(&cluster, "/digest"), [digest]);
+    assert_eq!(list_logged_values(&cluster, "/order/action/bytes"), [hex::encode(create_packet(1))]);
+}
+
+#[test]
 fn report_orphaned_telecommand_and_issue_unsubmitted_ones_after_crash_and_end_of_epoch() {
     let cluster = TestCluster::create_with_passes(2);
     // Without a gateway, no anchor leaves.

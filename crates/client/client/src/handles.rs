@@ -1,5 +1,6 @@
 //! The handles of `orbital-client-proto`, with the constructors that need files or a runtime.
 
+use crate::durable::SequenceLocks;
 use crate::{ClientError, SessionOptions, SubmitLimits, Timeouts};
 use derive_more::Deref;
 use orbital_client_proto as proto;
@@ -15,7 +16,7 @@ pub struct Session(#[deref] proto::Session, Instant);
 
 /// Reads, submits and issues commands with one key. Cloning is cheap.
 #[derive(Clone, Deref)]
-pub struct Client(#[deref] proto::Client, Session);
+pub struct Client(#[deref] proto::Client, Session, SequenceLocks);
 
 /// One key's ordered pipeline to one center: see [`proto::Submitter`].
 #[derive(Deref)]
@@ -33,7 +34,7 @@ impl Session {
         let endpoint = Endpoint::new(&keys, self.get_context().genesis_hash);
         let (client, machine) = proto::Client::new(self.0.clone(), Arc::new(GroundSigner::new(Arc::new(keys))));
         tokio::spawn(crate::driver::run_machine(machine, endpoint, self.1));
-        Client(client, self.clone())
+        Client(client, self.clone(), SequenceLocks::default())
     }
 }
 
@@ -62,6 +63,10 @@ impl Client {
 
     pub fn get_session(&self) -> &Session {
         &self.1
+    }
+
+    pub(crate) fn get_sequence_locks(&self) -> &SequenceLocks {
+        &self.2
     }
 
     /// Starts connecting in the background. Submissions may be made at once.

@@ -12,9 +12,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use orbital_client::{Client, OutboxError};
 use orbital_protocol::NodeId;
-use std::convert::Infallible;
 use std::path::Path;
 use std::time::Duration;
+use tokio_util::sync::CancellationToken;
 
 /// A gate that restarts within this time usually resumes its own queue.
 const SCAN_INTERVAL: Duration = Duration::from_secs(3);
@@ -22,14 +22,15 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) struct QueueAdopter<'a> {
     pub client: &'a Client,
     pub center: NodeId,
+    pub stop: &'a CancellationToken,
     pub report_event: &'a dyn Fn(&GateEvent),
     /// Reports an event, and logs it through this gate's own queue.
     pub log_event: &'a dyn Fn(&GateEvent),
 }
 
 impl QueueAdopter<'_> {
-    /// Dropping the future leaves each queue as a crash would.
-    pub async fn adopt_queues(&self, parent: &Path) -> Infallible {
+    /// Returns after the stop, once each adopted queue has its receipts. Dropping the future leaves each queue as a crash would.
+    pub async fn adopt_queues(&self, parent: &Path) -> Result<(), OutboxError> {
         let scanner = QueueScanner::new(parent, self.center);
         let scans = futures::stream::unfold(scanner, async |mut scanner| {
             tokio::time::sleep(SCAN_INTERVAL).await;
@@ -47,11 +48,13 @@ impl QueueAdopter<'_> {
                 Some(result) = adoptions.next() => if let Err(error) = result {
                     failures.report_failure(format_args!("cannot finish another gate's queue: {error}"));
                 },
+                () = self.stop.cancelled() => break,
             }
         }
+        adoptions.collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    /// Returns once everything in `queue` is root-final or reported.
+    /// Returns once everything in `queue` is root-final or reported. After the stop, a receipt is enough.
     async fn finish_queue(&self, queue: Queue) -> Result<(), OutboxError> {
         let Self { client, report_event, .. } = *self;
         let submitter = queue.open_submitter(client, self.center, report_event);
@@ -63,8 +66,14 @@ impl QueueAdopter<'_> {
                 update.state.status.is_running = false;
             });
             issuer.issue_commands(queue.read_state(|state| state.commands.len())).await?;
-            queue.wait_until(|state| !state.has_drops() && state.logged_commands.is_empty()).await;
-            queue.outbox.wait_until_released().await
+            queue.wait_until(|state| !state.has_drops()).await;
+            let wait_for_finality = async {
+                queue.wait_until(|state| state.logged_commands.is_empty()).await;
+                queue.outbox.wait_until_released().await
+            };
+            self.stop.run_until_cancelled(wait_for_finality).await.transpose()?;
+            queue.outbox.wait_until_acknowledged().await?;
+            queue.outbox.wait_until_durable(queue.update_state(|_| {})).await
         };
         let log_submitter_events = async {
             loop {

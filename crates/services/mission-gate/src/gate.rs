@@ -162,14 +162,8 @@ impl MissionGate {
             std::future::pending::<Infallible>().await
         };
         let drops = DropReporter::new(&self.queue, report_event);
-        let adopter = QueueAdopter { client: &self.client, center: self.center, report_event, log_event: &log_event };
-        let adopt_until_stop = async {
-            self.stop.run_until_cancelled(adopter.adopt_queues(&self.queue_directory)).await;
-            std::future::pending::<Infallible>().await
-        };
         let result = tokio::select! {
             result = log_submitter_events => result,
-            never = adopt_until_stop => match never {},
             never = drops.follow_drops() => match never {},
             never = follow_logged_commands(&self.client, &self.queue, &log_event) => match never {},
             never = stop_at_shutdown => match never {},
@@ -217,12 +211,19 @@ impl MissionGate {
         let issuer = CommandIssuer { client: &self.client, submitter, queue: &self.queue, report_event };
         let recovered_count = self.queue.read_state(|state| state.commands.len());
         let has_recovered = Cell::new(false);
-        let drain_queue = async {
+        let issue_commands = async {
             drop(submitter.lock_route().await);
             has_recovered.set(true);
-            issuer.issue_commands(recovered_count).await?;
+            issuer.issue_commands(recovered_count).await
+        };
+        let adopter =
+            QueueAdopter { client: &self.client, center: self.center, stop: &self.stop, report_event, log_event };
+        let drain_queue = async {
+            let (own_result, adoption_result) =
+                tokio::join!(issue_commands, adopter.adopt_queues(&self.queue_directory));
+            own_result?;
             self.queue.wait_until(|state| !state.has_drops()).await;
-            self.queue.outbox.wait_until_acknowledged().await
+            self.queue.outbox.wait_until_acknowledged().await.map(|()| adoption_result)
         };
         let receive_input = async {
             let mut ports = std::pin::pin!(self.run_ports(log_event));
@@ -244,7 +245,7 @@ impl MissionGate {
         };
         // `receive_input` reports a failure of the outbox.
         let result = tokio::select! {
-            Ok(()) = drain_queue => Ok(()),
+            Ok(adoption_result) = drain_queue => adoption_result.context("cannot finish another gate's queue"),
             result = receive_input => result,
         };
         // An unreported crash of the previous run must still be reported by the next one.

@@ -5,7 +5,7 @@
 use crate::queue::{Queue, QueueStatus, QueuedCommand, get_outbox_path, list_queue_paths, parse_center};
 use anyhow::Context;
 use borsh::BorshDeserialize;
-use orbital_client::{OutboxError, OutboxLimits, SequenceBound};
+use orbital_client::{Attempt, OutboxError, OutboxLimits, SequenceBound};
 use orbital_protocol::{Entry, NodeId, codec};
 use orbital_storage::{Directory, DirectoryLock, StorageError, Wal, WalOptions};
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ enum RecordV1 {
     Entry { number: u64, entry: Entry },
     CommandRemoved { number: u64 },
     EntriesRemoved { end_number: u64 },
-    Status { status: QueueStatus, _attempt: Option<(SequenceBound, u64)> },
+    Status { status: QueueStatus, attempt: Option<(SequenceBound, u64)> },
 }
 
 #[derive(Default)]
@@ -29,6 +29,8 @@ struct QueueV1 {
     commands: BTreeMap<u64, QueuedCommand>,
     entries: BTreeMap<u64, Entry>,
     status: QueueStatus,
+    /// The entries below the number may have been submitted, at or after the bound.
+    attempt: Option<(SequenceBound, u64)>,
 }
 
 /// Converts each queue below `parent` that no running gate has locked.
@@ -72,8 +74,10 @@ fn read_queue(path: &Path) -> anyhow::Result<QueueV1> {
             RecordV1::Entry { number, entry } => drop(queue.entries.insert(number, entry)),
             RecordV1::CommandRemoved { number } => drop(queue.commands.remove(&number)),
             RecordV1::EntriesRemoved { end_number } => queue.entries = queue.entries.split_off(&end_number),
-            // The attempt names no stream tag, so the entries in flight are logged again.
-            RecordV1::Status { status, .. } => queue.status = status,
+            RecordV1::Status { status, attempt } => {
+                queue.status = status;
+                queue.attempt = attempt;
+            }
         }
     }
     if recovery.is_corrupt {
@@ -84,6 +88,10 @@ fn read_queue(path: &Path) -> anyhow::Result<QueueV1> {
 
 async fn write_queue(path: &Path, old: QueueV1) -> anyhow::Result<()> {
     let queue = Queue::open_directory(path, OutboxLimits::UNLIMITED)?;
+    let attempt = old.attempt.map(|(start, end_number)| {
+        let entry_count = old.entries.range(..end_number).count();
+        Attempt { start, numbers: 0..entry_count as u64, stream_tag: 0 }
+    });
     for entry in old.entries.into_values() {
         while let (Err(error), _) = queue.outbox.update_contents(|outbox| outbox.append_entry(entry.clone())) {
             anyhow::ensure!(error == OutboxError::Full, error);
@@ -94,6 +102,9 @@ async fn write_queue(path: &Path, old: QueueV1) -> anyhow::Result<()> {
     }
     let change = queue.update_state(|update| {
         update.state.status = old.status;
+        if let Some(attempt) = attempt {
+            update.outbox.set_attempt(attempt);
+        }
         old.commands.into_values().for_each(|command| update.push_command(command));
     });
     Ok(queue.outbox.wait_until_durable(change).await?)

@@ -85,7 +85,7 @@ impl Client {
                     log,
                     client: principal,
                     sequence,
-                    stream,
+                    stream: stream.replace_tag(first_leaf.stream_tag),
                     first_index: start.index,
                     entry_count: entries.len() as u32,
                     time: first_leaf.time,

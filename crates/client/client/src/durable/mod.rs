@@ -9,12 +9,14 @@ mod observer;
 mod outbox;
 mod route;
 mod sender;
+mod sequence_locks;
 
 pub use observer::{FinalityObserver, LogRuling};
 pub use outbox::{
     Attempt, ChangeNumber, Outbox, OutboxContents, OutboxError, OutboxLimits, OutboxStatus, SequenceBound,
 };
 pub use route::SubmissionRoute;
+pub(crate) use sequence_locks::SequenceLocks;
 
 use crate::{Client, Timeouts};
 use orbital_protocol::{Entry, LogId, NodeId};
@@ -140,7 +142,7 @@ impl Client {
     ) -> DurableSubmitter {
         let outbox = outbox.into();
         let mut center = home_center;
-        if let Some(attempt) = outbox.read_state(|state| state.attempt.clone()) {
+        if let Some(attempt) = outbox.read_state(|state| state.list_unsettled_attempts()).pop() {
             center = attempt.start.log.center;
             recovery_entry.get_or_insert(Entry::OperatorAction { bytes: DEFAULT_RECOVERY_ACTION.into() });
         }
@@ -155,7 +157,7 @@ impl Client {
         let task = tokio::spawn(async move {
             let submit_entries = async {
                 if let Some(entry) = recovery_entry {
-                    task_shared.recover_attempt(&mut locked_route, entry).await?;
+                    while !task_shared.settle_attempt(&mut locked_route, entry.clone()).await? {}
                 }
                 drop(locked_route);
                 task_shared.submit_pending().await

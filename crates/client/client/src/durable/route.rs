@@ -1,17 +1,19 @@
 //! Chooses the center to which a durable submitter sends.
 
-use super::{Attempt, DurableEvent, EventSender, RETRY_DELAY, SequenceBound};
+use super::{DurableEvent, EventSender, RETRY_DELAY, SequenceBound};
 use crate::{Client, ClientError, Submitter};
 use futures::future::select_ok;
 use orbital_protocol::ledger::list_mirror_centers;
 use orbital_protocol::{LogId, NodeId};
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::sync::OwnedMutexGuard;
+use tokio::time::{Instant, sleep, timeout};
 
 /// Each candidate center is probed this much later than the previous one.
 const PROBE_STAGGER: Duration = Duration::from_millis(250);
+/// A recovery looks up each submission of the key from an attempt's bound on, including those of other processes.
+const MAX_BOUND_AGE: Duration = Duration::from_secs(5);
 
 /// The exclusive right to submit, at the center in use. The submissions in flight form one stream, so that after a restart
 /// the receipt of any new one shows that each of them is either in the log or can never be.
@@ -21,23 +23,14 @@ pub struct SubmissionRoute {
     pub(super) stream_tag: u32,
     failover_timeout: Duration,
     events: EventSender,
-    /// Known after the first answer from the center.
-    pub(super) next_submission: Option<SequenceBound>,
-    /// What was in flight when the route left each center. That center may have logged it since.
-    pub(super) abandoned_attempts: BTreeMap<NodeId, Attempt>,
+    /// Known after the first answer from the center, with the time of the newest answer.
+    next_submission: Option<(SequenceBound, Instant)>,
 }
 
 impl SubmissionRoute {
     pub(super) fn new(client: &Client, center: NodeId, failover_timeout: Duration, events: EventSender) -> Self {
         let (submitter, stream_tag) = client.open_tagged_submitter(center);
-        Self {
-            submitter: Arc::new(submitter),
-            stream_tag,
-            failover_timeout,
-            events,
-            next_submission: None,
-            abandoned_attempts: BTreeMap::new(),
-        }
+        Self { submitter: Arc::new(submitter), stream_tag, failover_timeout, events, next_submission: None }
     }
 
     pub fn get_center(&self) -> NodeId {
@@ -57,14 +50,26 @@ impl SubmissionRoute {
         let client = self.submitter.get_client().clone();
         loop {
             let center = self.get_center();
-            if let Some(bound) = self.next_submission
+            if let Some((bound, time)) = self.next_submission
+                && time.elapsed() < MAX_BOUND_AGE
                 && get_open_log(&client, center).is_ok_and(|log| log == bound.log)
             {
                 return bound;
             }
-            self.next_submission =
-                self.run_with_failover(retry_operation(|| fetch_sequence_bound(&client, center))).await;
+            let bound = self.run_with_failover(retry_operation(|| fetch_sequence_bound(&client, center))).await;
+            self.next_submission = bound.map(|bound| (bound, Instant::now()));
         }
+    }
+
+    pub(super) fn advance_bound(&mut self, bound: SequenceBound) {
+        self.next_submission = self.next_submission.max(Some((bound, Instant::now())));
+    }
+
+    /// Waits until no other durable submitter of the client has submissions in flight at the center. Returns `None` if the
+    /// route has changed instead.
+    pub(super) async fn lock_sequence(&mut self) -> Option<OwnedMutexGuard<()>> {
+        let lock = self.submitter.get_client().get_sequence_locks().lock_center(self.get_center());
+        self.run_with_failover(lock).await
     }
 
     /// Returns the submitter for one call of [`Self::run_with_failover`].
@@ -87,8 +92,7 @@ impl SubmissionRoute {
     pub(super) fn change_center(&mut self, center: NodeId) {
         if center != self.get_center() {
             self.events.send_event(DurableEvent::CenterChanged { previous_center: self.get_center(), center });
-            let route = Self::new(self.submitter.get_client(), center, self.failover_timeout, self.events.clone());
-            *self = Self { abandoned_attempts: std::mem::take(&mut self.abandoned_attempts), ..route };
+            *self = Self::new(self.submitter.get_client(), center, self.failover_timeout, self.events.clone());
         }
     }
 

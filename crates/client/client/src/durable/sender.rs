@@ -6,7 +6,7 @@ use super::{
     Attempt, DEFAULT_RECOVERY_ACTION, DurableEvent, OutboxError, SequenceBound, SharedSubmitter, SubmissionRoute,
 };
 use crate::{Acknowledgement, ClientError, SubmissionLookup};
-use orbital_protocol::{Entry, LogId, Submission, SubmissionStream};
+use orbital_protocol::{Entry, LogId, NodeId, Submission, SubmissionStream};
 use std::convert::Infallible;
 use std::ops::Range;
 use tokio::time::sleep;
@@ -16,43 +16,35 @@ use tokio::time::sleep;
 const MAX_SUBMISSION_COUNT: usize = 8;
 
 impl SharedSubmitter {
-    /// Logs `recovery_entry`, and settles the previous run's last submissions.
-    pub(super) async fn recover_attempt(
-        &self,
-        route: &mut SubmissionRoute,
-        recovery_entry: Entry,
-    ) -> Result<(), OutboxError> {
-        if let Some(attempt) = self.outbox.read_state(|state| state.attempt.clone()) {
-            route.abandoned_attempts.insert(attempt.start.log.center, attempt);
-        }
-        while !self.settle_attempt(route, recovery_entry.clone()).await? {}
-        Ok(())
-    }
-
     /// Logs `entry`, and then looks up the abandoned submissions of the route's center. None of them can be committed any
     /// more, since each but the first is valid only directly after its predecessor. Returns whether `entry` is logged.
-    async fn settle_attempt(&self, route: &mut SubmissionRoute, entry: Entry) -> Result<bool, OutboxError> {
-        let center = route.get_center();
+    pub(super) async fn settle_attempt(&self, route: &mut SubmissionRoute, entry: Entry) -> Result<bool, OutboxError> {
+        let Some(sequence_lock) = route.lock_sequence().await else { return Ok(false) };
         let result = route.get_submitter().submit_entries(vec![entry.clone()]);
         let Some(acknowledgement) = wait_for_receipt(route, vec![entry.clone()], result).await else {
             return Ok(false);
         };
+        drop(sequence_lock);
         self.outbox.update_contents(|contents| {
             if let Ok(number) = contents.append_entry(entry) {
                 contents.set_stage(number..number + 1, Some(create_stage(&acknowledgement)));
             }
         });
-        let Some(mut attempt) = route.abandoned_attempts.remove(&center) else { return Ok(true) };
+        let Some(mut attempt) = self.find_unsettled_attempt(route.get_center()) else { return Ok(true) };
+        let end = SequenceBound { log: acknowledgement.log, sequence: acknowledgement.sequence };
         for entries in self.read_submissions(attempt.numbers.clone()).await? {
-            let find_receipt = retry_operation(|| self.find_attempt(&attempt, entries.clone()));
-            let Some(lookup) = route.run_with_failover(find_receipt).await else {
-                route.abandoned_attempts.insert(center, attempt);
-                break;
-            };
+            let find_receipt = retry_operation(|| self.find_attempt(&attempt, end, entries.clone()));
+            let Some(lookup) = route.run_with_failover(find_receipt).await else { return Ok(true) };
             let Some(acknowledgement) = lookup else { break };
             self.record_receipt(&mut attempt, &acknowledgement);
         }
+        self.outbox.update_contents(|contents| contents.set_attempt(Attempt { numbers: 0..0, ..attempt }));
         Ok(true)
+    }
+
+    fn find_unsettled_attempt(&self, center: NodeId) -> Option<Attempt> {
+        let attempts = self.outbox.read_state(|state| state.list_unsettled_attempts());
+        attempts.into_iter().find(|attempt| attempt.start.log.center == center)
     }
 
     /// Divides the start of `numbers` into submissions, up to the first missing entry. The division depends only on the
@@ -85,21 +77,22 @@ impl SharedSubmitter {
         attempt.start = get_next_bound(acknowledgement);
         self.outbox.update_contents(|contents| {
             contents.set_stage(numbers, Some(create_stage(acknowledgement)));
-            contents.set_attempt((!attempt.numbers.is_empty()).then(|| attempt.clone()));
+            contents.set_attempt(attempt.clone());
         });
     }
 
-    /// Skips the submissions of other processes that share the key, which may have equal entries.
+    /// Searches below `end`. Skips the submissions of other processes that share the key, which may have equal entries.
     async fn find_attempt(
         &self,
         attempt: &Attempt,
+        end: SequenceBound,
         entries: Vec<Entry>,
     ) -> Result<Option<Acknowledgement>, ClientError> {
         let SequenceBound { log, sequence } = attempt.start;
         let stream = SubmissionStream::default().replace_tag(attempt.stream_tag);
         let mut submission = Submission { log, client: self.client.get_principal()?, sequence, stream, entries };
-        loop {
-            let is_last_log = submission.log >= self.client.get_session().get_current_log(log.center)?;
+        while (SequenceBound { log: submission.log, sequence: submission.sequence }) < end {
+            let is_last_log = submission.log == end.log;
             match self.client.look_up_submission(&submission).await {
                 Ok(SubmissionLookup::Logged(acknowledgement)) => return Ok(Some(acknowledgement)),
                 Ok(SubmissionLookup::Taken) => submission.sequence += 1,
@@ -111,6 +104,7 @@ impl SharedSubmitter {
                 }
             }
         }
+        Ok(None)
     }
 
     /// What arrives while submissions are in flight forms the next ones, so there is no batching timer.
@@ -124,9 +118,7 @@ impl SharedSubmitter {
     async fn submit_oldest(&self, route: &mut SubmissionRoute) -> Result<(), OutboxError> {
         let start = route.find_next_submission().await;
         let mut numbers = self.outbox.wait_for_pending().await?;
-        if let Some(attempt) = route.abandoned_attempts.get(&start.log.center)
-            && attempt.numbers.start.max(numbers.start) < attempt.numbers.end.min(numbers.end)
-        {
+        if self.find_unsettled_attempt(start.log.center).is_some() {
             let entry = Entry::OperatorAction { bytes: DEFAULT_RECOVERY_ACTION.into() };
             return self.settle_attempt(route, entry).await.map(drop);
         }
@@ -141,26 +133,18 @@ impl SharedSubmitter {
         }
         numbers.end = numbers.start + submissions.iter().map(Vec::len).sum::<usize>() as u64;
         let mut attempt = Attempt { start, numbers, stream_tag: route.stream_tag };
-        let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(Some(attempt.clone())));
+        let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(attempt.clone()));
         self.outbox.wait_until_durable(change).await?;
+        let Some(_sequence_lock) = route.lock_sequence().await else { return Ok(()) };
         let submitter = route.get_submitter();
         let mut results = Vec::new();
         for entries in &submissions {
             results.push(submitter.submit_entries(entries.clone()));
         }
         for (entries, result) in submissions.into_iter().zip(results) {
-            let Some(acknowledgement) = wait_for_receipt(route, entries, result).await else {
-                route.abandoned_attempts.insert(start.log.center, attempt);
-                break;
-            };
+            let Some(acknowledgement) = wait_for_receipt(route, entries, result).await else { break };
             self.record_receipt(&mut attempt, &acknowledgement);
         }
-        let has_pending_entry = |attempt: &Attempt| {
-            self.outbox.read_state(|state| {
-                state.stages.overlapping(&attempt.numbers).any(|(_, stage)| *stage == Stage::Pending)
-            })
-        };
-        route.abandoned_attempts.retain(|_, attempt| has_pending_entry(attempt));
         Ok(())
     }
 
@@ -192,7 +176,7 @@ async fn wait_for_receipt(
         }
     };
     let acknowledgement = route.run_with_failover(submit_until_logged).await?;
-    route.next_submission = route.next_submission.max(Some(get_next_bound(&acknowledgement)));
+    route.advance_bound(get_next_bound(&acknowledgement));
     Some(acknowledgement)
 }
 

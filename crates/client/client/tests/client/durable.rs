@@ -2,7 +2,8 @@
 
 use crate::mock::*;
 use orbital_client::{
-    Client, DurableEvent, DurableOptions, DurableSubmitter, Outbox, OutboxError, OutboxLimits, Refusal,
+    Attempt, Client, DurableEvent, DurableOptions, DurableSubmitter, Outbox, OutboxError, OutboxLimits, Refusal,
+    SequenceBound,
 };
 use orbital_net::ledger::{ClientMessage, Response};
 use orbital_protocol::*;
@@ -177,11 +178,7 @@ async fn use_other_center_during_outage() {
 #[tokio::test]
 async fn log_submission_in_flight_once_after_restart() {
     let fixture = Fixture::start_fleet();
-    let withhold_receipts: Behavior = Arc::new(|message, answer_honestly| {
-        let answers = answer_honestly();
-        if matches!(message, ClientMessage::Submit(_)) { Vec::new() } else { answers }
-    });
-    fixture.fleet.set_behavior(1..=7, withhold_receipts);
+    fixture.fleet.set_behavior(1..=7, withhold_receipts());
     let submitter = fixture.open_submitter(TIMEOUT);
     submitter.store_entry(create_entries([0]).remove(0)).await.unwrap();
     wait_until(|| !fixture.list_digests(LOG).is_empty()).await;
@@ -231,16 +228,8 @@ async fn log_entry_in_flight_after_restart_although_another_process_has_logged_a
     let submitter = fixture.open_submitter(TIMEOUT);
     log_entries(&submitter, [0]).await;
     log_with_shared_key(&fixture, 1).await;
-    let is_submitted = Arc::new(AtomicBool::new(false));
-    let flag = is_submitted.clone();
-    let drop_submissions: Behavior = Arc::new(move |message, answer_honestly| match message {
-        ClientMessage::Submit(_) => {
-            flag.store(true, Ordering::Relaxed);
-            Vec::new()
-        }
-        _ => answer_honestly(),
-    });
-    fixture.fleet.set_behavior(1..=7, drop_submissions);
+    let (behavior, is_submitted) = drop_submissions();
+    fixture.fleet.set_behavior(1..=7, behavior);
     submitter.store_entry(create_entries([1]).remove(0)).await.unwrap();
     wait_until(|| is_submitted.load(Ordering::Relaxed)).await;
     submitter.close_submitter().await;
@@ -293,11 +282,7 @@ async fn log_entries_under_invented_anchor_of_active_epoch_at_other_center() {
 #[tokio::test]
 async fn log_submission_in_flight_once_after_return_from_center_that_logged_nothing() {
     let fixture = Fixture::start_fleet();
-    let withhold_receipts: Behavior = Arc::new(|message, answer_honestly| {
-        let answers = answer_honestly();
-        if matches!(message, ClientMessage::Submit(_)) { Vec::new() } else { answers }
-    });
-    fixture.fleet.set_behavior(1..=7, withhold_receipts);
+    fixture.fleet.set_behavior(1..=7, withhold_receipts());
     fixture.fleet.update_validators(OTHER_CENTER, 1..=7, |validator| {
         validator.behavior = Some(refuse_submissions(Refusal::NotReady));
     });
@@ -308,4 +293,117 @@ async fn log_submission_in_flight_once_after_return_from_center_that_logged_noth
     fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
     log_entries(&submitter, [1]).await;
     assert_eq!(fixture.list_digests(LOG), create_entries([0, 1]));
+}
+
+fn withhold_receipts() -> Behavior {
+    Arc::new(|message, answer_honestly| {
+        let answers = answer_honestly();
+        if matches!(message, ClientMessage::Submit(_)) { Vec::new() } else { answers }
+    })
+}
+
+/// Returns a behavior that drops each submission, and a flag that the first one sets.
+fn drop_submissions() -> (Behavior, Arc<AtomicBool>) {
+    let is_submitted = Arc::new(AtomicBool::new(false));
+    let flag = is_submitted.clone();
+    let behavior: Behavior = Arc::new(move |message, answer_honestly| match message {
+        ClientMessage::Submit(_) => {
+            flag.store(true, Ordering::Relaxed);
+            Vec::new()
+        }
+        _ => answer_honestly(),
+    });
+    (behavior, is_submitted)
+}
+
+#[tokio::test]
+async fn log_submission_in_flight_once_after_restart_between_two_changes_of_center() {
+    let fixture = Fixture::start_fleet();
+    fixture.fleet.set_behavior(1..=7, withhold_receipts());
+    let (behavior, is_submitted) = drop_submissions();
+    fixture.fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = Some(behavior.clone()));
+    let submitter = fixture.open_submitter(Duration::from_secs(2));
+    submitter.store_entries(create_entries([0])).await.unwrap();
+    wait_until(|| is_submitted.load(Ordering::Relaxed) && !fixture.list_digests(LOG).is_empty()).await;
+    submitter.close_submitter().await;
+    fixture.fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    log_entries(&fixture.open_submitter(Duration::from_secs(2)), [1]).await;
+    assert_eq!(fixture.list_digests(LOG), create_entries([0, 1]));
+}
+
+/// Resumes an outbox in which a release without stream tags has left the entry `tag` in flight.
+async fn resume_untagged_attempt(fixture: &Fixture, tag: u8) -> DurableSubmitter {
+    Outbox::open_directory(fixture.directory.path(), OutboxLimits::UNLIMITED).unwrap().update_contents(|contents| {
+        contents.append_entries(create_entries([tag])).unwrap();
+        contents.set_attempt(Attempt { start: SequenceBound { log: LOG, sequence: 0 }, numbers: 0..1, stream_tag: 0 });
+    });
+    let submitter = fixture.open_submitter(TIMEOUT);
+    limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
+    submitter
+}
+
+#[tokio::test]
+async fn log_submission_that_earlier_release_left_in_flight_once() {
+    for is_logged in [false, true] {
+        let fixture = Fixture::start_fleet();
+        log_with_shared_key(&fixture, 0).await;
+        if is_logged {
+            log_with_shared_key(&fixture, 1).await;
+        }
+        resume_untagged_attempt(&fixture, 1).await;
+        assert_eq!(fixture.list_digests(LOG), create_entries([0, 1]));
+    }
+}
+
+/// The log and the outbox are those of the test above; see `journal/bug-upgrade-repeats-submission.md`.
+#[tokio::test]
+#[should_panic(expected = "the equal entry of the other process has replaced it")]
+async fn log_submission_of_earlier_release_although_another_process_has_logged_an_equal_one() {
+    let fixture = Fixture::start_fleet();
+    log_with_shared_key(&fixture, 1).await;
+    resume_untagged_attempt(&fixture, 1).await;
+    assert_eq!(fixture.list_digests(LOG).len(), 2, "the equal entry of the other process has replaced it");
+}
+
+#[tokio::test]
+async fn log_entry_beside_busy_submitter_of_same_client() {
+    let fixture = Fixture::start_fleet();
+    let directory = tempfile::tempdir().unwrap();
+    let outbox = Arc::new(Outbox::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap());
+    let busy = fixture.client.open_durable_submitter(
+        CENTER,
+        outbox.clone(),
+        DurableOptions { failover_timeout: TIMEOUT, recovery_entry: None },
+    );
+    // Each submission of the busy submitter makes its next one pending.
+    let busy_outbox = Arc::downgrade(&outbox);
+    let has_raced = Arc::new(AtomicBool::new(false));
+    let flag = has_raced.clone();
+    let is_held = Arc::new(AtomicBool::new(true));
+    let held = is_held.clone();
+    let hold_busy_submissions: Behavior = Arc::new(move |message, answer_honestly| match message {
+        ClientMessage::Submit(signed) if signed.submission.entries[0] == create_entries([0])[0] => {
+            if let Some(outbox) = busy_outbox.upgrade() {
+                outbox.update_contents(|contents| contents.append_entries(create_entries([0])).unwrap());
+            }
+            if held.load(Ordering::Relaxed) { Vec::new() } else { answer_honestly() }
+        }
+        ClientMessage::Submit(_) => {
+            flag.fetch_or(held.load(Ordering::Relaxed), Ordering::Relaxed);
+            answer_honestly()
+        }
+        _ => answer_honestly(),
+    });
+    fixture.fleet.set_behavior(1..=7, hold_busy_submissions);
+    busy.store_entries(create_entries([0])).await.unwrap();
+    wait_until(|| outbox.get_status().pending_count > 1).await;
+    let submitter = fixture.open_submitter(TIMEOUT);
+    submitter.store_entries(create_entries([1])).await.unwrap();
+    // The busy submitter sends its submission to two further validators.
+    let resent_count = outbox.get_status().pending_count + 2;
+    wait_until(|| outbox.get_status().pending_count >= resent_count).await;
+    assert!(!has_raced.load(Ordering::Relaxed), "the submitters have raced for a sequence number");
+    is_held.store(false, Ordering::Relaxed);
+    limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
+    assert_eq!(fixture.list_digests(LOG)[..2], create_entries([0, 1]));
 }

@@ -190,9 +190,15 @@ impl OutboxContents {
         self.uncommitted_metadata_keys.insert(key);
     }
 
-    /// Names the submission in flight. The next submitter that opens the outbox looks it up before it repeats it.
-    pub(super) fn set_attempt(&mut self, attempt: Option<Attempt>) {
-        self.add_record(Record::Attempt(attempt));
+    /// Names the submissions in flight at one center, or none if `attempt.numbers` is empty. A submitter looks them up before
+    /// it sends their entries to that center again.
+    pub fn set_attempt(&mut self, attempt: Attempt) {
+        let mut attempts = self.state.attempts.clone();
+        attempts.retain(|other| other.start.log.center != attempt.start.log.center);
+        if !attempt.numbers.is_empty() {
+            attempts.push(attempt);
+        }
+        self.add_record(Record::Attempts(attempts));
     }
 
     pub(super) fn set_stage(&mut self, numbers: Range<u64>, stage: Option<Stage>) {

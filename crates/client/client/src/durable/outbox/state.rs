@@ -21,7 +21,7 @@ pub struct SequenceBound {
 pub struct Attempt {
     pub start: SequenceBound,
     pub numbers: Range<u64>,
-    /// The tag in the leaves of these submissions.
+    /// The tag in the leaves of these submissions. 0 if a release that stored no tag has sent them: any stream then matches.
     pub stream_tag: u32,
 }
 
@@ -69,7 +69,7 @@ pub(super) enum Record {
         numbers: Range<u64>,
         stage: Option<Stage>,
     },
-    Attempt(Option<Attempt>),
+    Attempts(Vec<Attempt>),
     Metadata {
         key: u64,
         value: Option<Vec<u8>>,
@@ -85,7 +85,8 @@ pub(crate) struct OutboxState {
     pub next_number: u64,
     /// By entry number. A released entry has no stage.
     pub stages: RangeMap<u64, Stage>,
-    pub attempt: Option<Attempt>,
+    /// What was in flight when the submitter last used each center, oldest first. That center may have logged it since.
+    pub attempts: Vec<Attempt>,
     pub metadata: BTreeMap<u64, Vec<u8>>,
 }
 
@@ -99,7 +100,7 @@ impl OutboxState {
             }
             Record::Stage { numbers, stage: Some(stage) } => self.stages.insert(numbers.clone(), *stage),
             Record::Stage { numbers, stage: None } => self.stages.remove(numbers.clone()),
-            Record::Attempt(attempt) => self.attempt.clone_from(attempt),
+            Record::Attempts(attempts) => self.attempts.clone_from(attempts),
             Record::Metadata { key, value: Some(value) } => drop(self.metadata.insert(*key, value.clone())),
             Record::Metadata { key, value: None } => drop(self.metadata.remove(key)),
             Record::Snapshot { next_number } => *self = Self { next_number: *next_number, ..Self::default() },
@@ -108,7 +109,7 @@ impl OutboxState {
 
     pub(super) fn create_snapshot(&self) -> Vec<Record> {
         let mut records =
-            vec![Record::Snapshot { next_number: self.next_number }, Record::Attempt(self.attempt.clone())];
+            vec![Record::Snapshot { next_number: self.next_number }, Record::Attempts(self.attempts.clone())];
         for (numbers, stage) in self.stages.iter() {
             records.push(Record::Stage { numbers: numbers.clone(), stage: Some(*stage) });
         }
@@ -121,6 +122,13 @@ impl OutboxState {
     /// Returns the oldest run of pending entries.
     pub fn find_pending(&self) -> Option<Range<u64>> {
         self.stages.iter().find(|(_, stage)| **stage == Stage::Pending).map(|(numbers, _)| numbers.clone())
+    }
+
+    /// Lists the attempts that have a pending entry, oldest first.
+    pub fn list_unsettled_attempts(&self) -> Vec<Attempt> {
+        let has_pending_entry =
+            |attempt: &&Attempt| self.stages.overlapping(&attempt.numbers).any(|(_, stage)| *stage == Stage::Pending);
+        self.attempts.iter().filter(has_pending_entry).cloned().collect()
     }
 
     pub fn list_spans(&self) -> Vec<(Range<u64>, ReceiptSpan)> {

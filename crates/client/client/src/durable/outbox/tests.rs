@@ -177,10 +177,11 @@ async fn open_outbox_of_format_version_1_whole() {
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/outbox-version-1.tar.gz");
     let status = std::process::Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status();
     assert!(status.unwrap().success());
+    let start = SequenceBound { log: LogId { center: NodeId(1001), epoch: 0 }, sequence: 1 };
     let expected = OutboxState {
         next_number: 7,
         stages: [(1..3, RECEIPT), (3..7, Stage::Pending)].into_iter().collect(),
-        attempt: None,
+        attempts: vec![Attempt { start, numbers: 3..5, stream_tag: 0 }],
         metadata: BTreeMap::from([(7, vec![8])]),
     };
     // The second time, the write-ahead log has commits of both versions.

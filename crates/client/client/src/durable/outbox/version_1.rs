@@ -1,6 +1,6 @@
 //! Reads the commits of format version 1, which name no stream tag.
 
-use super::state::{ReceiptSpan, Record, SequenceBound, Stage};
+use super::state::{Attempt, ReceiptSpan, Record, SequenceBound, Stage};
 use borsh::BorshDeserialize;
 use orbital_protocol::{Checkpoint, Entry, codec};
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::ops::Range;
 enum RecordV1 {
     Entries { first_number: u64, entries: Vec<Entry> },
     Stage { numbers: Range<u64>, stage: Option<StageV1> },
-    Attempt { _attempt: Option<(SequenceBound, Range<u64>)> },
+    Attempt(Option<(SequenceBound, Range<u64>)>),
     Metadata { key: u64, value: Option<Vec<u8>> },
     Snapshot { next_number: u64 },
 }
@@ -28,8 +28,9 @@ fn convert_record(record: RecordV1) -> Record {
     match record {
         RecordV1::Entries { first_number, entries } => Record::Entries { first_number, entries },
         RecordV1::Stage { numbers, stage } => Record::Stage { numbers, stage: stage.map(convert_stage) },
-        // Its submissions cannot be told from those of another process, so their entries are logged again.
-        RecordV1::Attempt { .. } => Record::Attempt(None),
+        RecordV1::Attempt(attempt) => {
+            Record::Attempts(Vec::from_iter(attempt.map(|(start, numbers)| Attempt { start, numbers, stream_tag: 0 })))
+        }
         RecordV1::Metadata { key, value } => Record::Metadata { key, value },
         RecordV1::Snapshot { next_number } => Record::Snapshot { next_number },
     }
