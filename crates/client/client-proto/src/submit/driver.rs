@@ -2,14 +2,14 @@
 
 use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection, ValidatorLink};
 use super::pipeline::Position;
-use super::{SharedState, SubmissionLookup};
+use super::{Acknowledgement, SharedState, SubmissionLookup};
 use crate::machine::wait_until;
 use crate::query::Agreement;
 use crate::{Client, ClientError};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use orbital_protocol::ledger::Refusal;
-use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot};
+use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot, Submission};
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -347,12 +347,22 @@ impl<'a> Driver<'a> {
     async fn resolve_submissions(&self, is_closed_as_planned: bool) -> Result<(), ClientError> {
         let submissions = self.shared.pipeline.lock().list_signed(..);
         let mut unlogged_sequences = Vec::new();
+        // An epoch that has ended may have no quorum to report a signature.
+        let session = self.shared.client.get_session();
+        let is_current = |log: LogId| {
+            session.is_log_open(log) && session.get_current_log(log.center).is_ok_and(|current| current == log)
+        };
         for (index, (submission, _)) in submissions.iter().enumerate() {
             if submission.stream.is_continuation && !unlogged_sequences.is_empty() {
                 unlogged_sequences.push(submission.sequence);
                 continue;
             }
             match self.shared.client.search_entries(submission, is_closed_as_planned).await? {
+                SubmissionLookup::Logged(acknowledgement)
+                    if is_current(submission.log) && !self.has_own_signature(submission, &acknowledgement).await? =>
+                {
+                    unlogged_sequences.push(submission.sequence)
+                }
                 SubmissionLookup::Logged(acknowledgement) => {
                     self.shared.complete_submission(submission.sequence, Ok(acknowledgement));
                 }
@@ -370,6 +380,13 @@ impl<'a> Driver<'a> {
             self.shared.pipeline.lock().requeue_submissions(self.shared.client.get_time(), &unlogged_sequences);
         }
         Ok(())
+    }
+
+    /// Tells `submission` from one of another process with equal entries and an equal tag. No leaf holds the rest of a
+    /// stream's identifier, but the signature covers it.
+    async fn has_own_signature(&self, submission: &Submission, logged: &Acknowledgement) -> Result<bool, ClientError> {
+        let signature = self.shared.client.get_submission_signature(logged.get_location(0)).await?;
+        Ok(signature == self.shared.sign_submission(submission.clone()).signature)
     }
 
     fn has_forked(&self, log: LogId) -> bool {
