@@ -153,6 +153,7 @@ impl<'a> Decoder<'a> {
 
     fn read_field(&mut self, Field { name, data_type, .. }: &'a Field) -> Result<DecodedArgument, DecodeFailure> {
         let add_name = |reason| format!("{}: {reason}", escape_text(name));
+        self.scope.count_text(name.len() + data_type.unit.as_ref().map_or(0, String::len))?;
         let start = self.reader.position;
         let (value, text) = self.read_value(name, data_type).map_err(|failure| match failure {
             DecodeFailure::Invalid(reason) => DecodeFailure::Invalid(add_name(reason)),
@@ -207,6 +208,7 @@ impl<'a> Decoder<'a> {
                 }
                 let value = scalar.convert_from_raw(raw)?;
                 let text = format_scalar(&scalar.meaning, &value, raw, data_type.unit.as_deref());
+                self.scope.count_text(text.len())?;
                 (value, escape_text(&text))
             }
             TypeKind::String(buffer) => {

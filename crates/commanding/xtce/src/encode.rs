@@ -107,6 +107,7 @@ impl<'a> Encoder<'a> {
 
     /// Returns the value in the form of [`Self::expected_values`].
     pub fn write_field(&mut self, field: &'a Field, siblings: &[Field], values: &Arguments) -> Result<Value, String> {
+        self.scope.count_text(field.name.len())?;
         let bits = match &field.data_type.kind {
             TypeKind::Scalar(scalar) => self.writer.position..self.writer.position + scalar.size_bits,
             _ => 0..0,
@@ -135,7 +136,7 @@ impl<'a> Encoder<'a> {
                 let length = if is_string { format_plain(value).chars().count() } else { bytes.len() };
                 let length = Number::Integer(length as i128);
                 let violation = data_type.find_range_violation(length, length);
-                self.warnings.extend(violation.map(|text| format!("{}: length {text}", escape_text(name))));
+                self.add_warning(violation.map(|text| format!("{}: length {text}", escape_text(name))))?;
                 self.write_buffer(buffer, &bytes)?;
                 Ok(if is_string { value.clone() } else { hex::encode(bytes).into() })
             }
@@ -162,6 +163,12 @@ impl<'a> Encoder<'a> {
         }
     }
 
+    fn add_warning(&mut self, warning: Option<String>) -> Result<(), String> {
+        self.scope.count_text(warning.as_ref().map_or(0, String::len))?;
+        self.warnings.extend(warning);
+        Ok(())
+    }
+
     fn write_scalar(
         &mut self,
         name: &'a str,
@@ -176,17 +183,19 @@ impl<'a> Encoder<'a> {
             Meaning::AmbiguousCalibrator(calibrator) => Some(calibrator.describe_ambiguity(raw)),
             _ => data_type.find_range_violation(Number::parse(&text).unwrap_or(raw), raw),
         };
-        self.warnings.extend(warning.map(add_name));
+        self.add_warning(warning.map(add_name))?;
         if let (Meaning::Number, Ok(integer)) = (&scalar.meaning, raw.to_integer()) {
             self.scope.integers.push((name, integer));
         }
         let bits = scalar.pack_raw(raw)?;
         self.writer.write_integer(bits, scalar.size_bits, scalar.is_little_endian)?;
         let nearest = scalar.convert_from_raw(scalar.unpack_raw(bits))?;
+        self.scope.count_text(nearest.as_str().map_or(0, str::len))?;
         if !scalar.is_same_value(value, &nearest) {
             let nearest = format_plain(&nearest);
-            self.rounding_errors
-                .push(add_name(format!("its field cannot represent {text}; the nearest value is {nearest}")));
+            let reason = add_name(format!("its field cannot represent {text}; the nearest value is {nearest}"));
+            self.scope.count_text(reason.len())?;
+            self.rounding_errors.push(reason);
         }
         Ok(nearest)
     }

@@ -33,6 +33,8 @@ pub const FILE_SEPARATOR: &str = "\0";
 
 /// Each command copies what it inherits, so a dictionary's memory can grow with the square of its size.
 const MAX_EXPANDED_BYTES: usize = 256 << 20;
+/// Bounds the text for one packet: that of each command, and that of all commands which it matches.
+const MAX_TEXT_BYTES: usize = 16 << 20;
 
 /// Values by argument name. A string is parsed by the argument's type, as JSON for an aggregate or an array.
 pub type Arguments = serde_json::Map<String, Value>;
@@ -181,9 +183,20 @@ impl Dictionary {
         let mut unsupported = Vec::new();
         let mut invalid = Vec::new();
         let mut bases = Vec::new();
+        let mut text_bytes = 0;
         for command in &self.commands {
             let describe_failure = |reason| format!("{}, but {reason}", escape_text(&command.name));
-            match decode::decode_container(command, container, self.checksum, input) {
+            let result = decode::decode_container(command, container, self.checksum, input);
+            text_bytes += match &result {
+                Ok(decoded) => decoded.count_text_bytes(),
+                Err(DecodeFailure::OtherCommand) => 0,
+                Err(DecodeFailure::Unsupported(reason) | DecodeFailure::Invalid(reason)) => reason.len(),
+            };
+            if text_bytes > MAX_TEXT_BYTES {
+                let reason = format!("the text of the commands that the packet matches exceeds {MAX_TEXT_BYTES} bytes");
+                return Decoding::Undecodable { reason };
+            }
+            match result {
                 Ok(decoded) => {
                     matches.push(decoded);
                     bases.extend(&command.bases);
@@ -255,6 +268,15 @@ impl Decoding {
 impl Command {
     fn create_error(&self, reason: String) -> XtceError {
         XtceError::InvalidCommand { command: self.name.clone(), reason }
+    }
+}
+
+impl DecodedCommand {
+    fn count_text_bytes(&self) -> usize {
+        let count_argument = |argument: &DecodedArgument| {
+            argument.name.len() + argument.text.len() + argument.unit.as_ref().map_or(0, String::len)
+        };
+        self.arguments.iter().map(count_argument).chain(self.warnings.iter().map(String::len)).sum()
     }
 }
 

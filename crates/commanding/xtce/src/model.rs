@@ -164,6 +164,7 @@ pub struct Scope<'a> {
     /// The integers to which a [`Size`] can refer, innermost last.
     pub integers: Vec<(&'a str, i128)>,
     field_count: usize,
+    text_bytes: usize,
 }
 
 impl Scope<'_> {
@@ -173,6 +174,15 @@ impl Scope<'_> {
         self.field_count += 1;
         if self.field_count > MAX_FIELD_COUNT {
             return Err(format!("the command has more than {MAX_FIELD_COUNT} fields"));
+        }
+        Ok(())
+    }
+
+    /// Bounds the memory for names, labels and units, which each use of a type copies.
+    pub fn count_text(&mut self, byte_count: usize) -> Result<(), String> {
+        self.text_bytes += byte_count;
+        if self.text_bytes > crate::MAX_TEXT_BYTES {
+            return Err(format!("the names, labels and units of the command exceed {} bytes", crate::MAX_TEXT_BYTES));
         }
         Ok(())
     }

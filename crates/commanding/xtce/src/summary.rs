@@ -7,6 +7,7 @@ use serde::Serialize;
 
 const MAX_LISTED_LABEL_COUNT: usize = 32;
 const MAX_DESCRIBED_TYPE_COUNT: usize = 256;
+const MAX_DESCRIPTION_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct CommandSummary {
@@ -65,12 +66,16 @@ impl DataType {
     }
 
     pub fn describe_values(&self) -> String {
-        self.describe_nested_values(&mut 0)
+        self.describe_nested_values(&mut 0, &mut 0)
     }
 
-    /// `type_count` bounds the output, because aggregates that share member types expand exponentially.
-    fn describe_nested_values(&self, type_count: &mut usize) -> String {
+    /// `type_count` and `byte_count` bound the output, because aggregates that share member types expand exponentially.
+    fn describe_nested_values(&self, type_count: &mut usize, byte_count: &mut usize) -> String {
         *type_count += 1;
+        if *byte_count > MAX_DESCRIPTION_BYTES {
+            return "...".into();
+        }
+        let start_byte_count = *byte_count;
         let kind = match &self.kind {
             _ if *type_count > MAX_DESCRIBED_TYPE_COUNT => "...".into(),
             TypeKind::Scalar(scalar) => scalar.describe_values(),
@@ -78,16 +83,20 @@ impl DataType {
             TypeKind::Binary(_) => "hexadecimal bytes".into(),
             TypeKind::Aggregate(members) => {
                 let describe_member = |member: &Field| {
-                    format!("{:?}: {}", member.name, member.data_type.describe_nested_values(type_count))
+                    format!("{:?}: {}", member.name, member.data_type.describe_nested_values(type_count, byte_count))
                 };
                 format!("{{{}}}", members.iter().map(describe_member).join("; "))
             }
-            TypeKind::Array { element, .. } => format!("[{}; ...]", element.describe_nested_values(type_count)),
+            TypeKind::Array { element, .. } => {
+                format!("[{}; ...]", element.describe_nested_values(type_count, byte_count))
+            }
             TypeKind::Unsupported(_) => "unsupported".into(),
         };
         let subject = if matches!(self.kind, TypeKind::Scalar(_)) { "" } else { "length " };
         let ranges = (!self.ranges.is_empty()).then(|| format!("{subject}{}", self.ranges.iter().join(", or ")));
-        [kind].into_iter().chain(ranges).chain(self.unit.iter().map(|unit| format!("in {unit}"))).join(", ")
+        let text = [kind].into_iter().chain(ranges).chain(self.unit.iter().map(|unit| format!("in {unit}"))).join(", ");
+        *byte_count = start_byte_count + text.len();
+        text
     }
 }
 

@@ -19,14 +19,27 @@ struct Restriction<'a> {
 }
 
 impl<'a> Definitions<'a> {
-    pub(super) fn build_command(&mut self, node: Node<'a>) -> Command {
+    /// Fails only if the dictionary exceeds [`MAX_EXPANDED_BYTES`], which includes the text of the command's summary.
+    pub(super) fn build_command(&mut self, node: Node<'a>) -> Result<Command, String> {
         let description = node.attribute("shortDescription").map(str::to_owned);
         let description = description.or_else(|| find_element(node, "LongDescription").map(get_text));
         let mut command = Command { name: get_qualified_name(node), description, ..Command::default() };
         if let Err(reason) = self.add_definition(&mut command, node) {
             command.entries.push((Location::default(), Entry::Unsupported(reason)));
         }
-        command
+        let base_bytes: usize = command.bases.iter().map(String::len).sum();
+        let reason_bytes = command.entries.last().map_or(0, |(_, entry)| match entry {
+            Entry::Unsupported(reason) => reason.len(),
+            _ => 0,
+        });
+        let warning_bytes = command.find_unsupported_construct().map_or(0, |reason| reason.len());
+        self.add_expanded_bytes(command.name.len() + base_bytes + reason_bytes + warning_bytes)?;
+        for Field { data_type, .. } in command.list_free_arguments() {
+            self.add_expanded_bytes(
+                data_type.describe_values().len() + data_type.unit.as_ref().map_or(0, String::len),
+            )?;
+        }
+        Ok(command)
     }
 
     fn add_definition(&mut self, command: &mut Command, node: Node<'a>) -> Result<(), String> {
@@ -187,7 +200,6 @@ impl<'a> Definitions<'a> {
         if !has_tag(array_type, "ArrayArgumentType") {
             return Err(format!("an entry has dimensions, but {:?} is not an array", get_qualified_name(array_type)));
         }
-        self.add_expanded_bytes(array_type.range().len())?;
         self.build_type(array_type, Namespace::ArgumentType, Some(entry), 1).map(Arc::new)
     }
 }

@@ -21,6 +21,8 @@ use std::sync::Arc;
 
 /// Bounds the nesting of elements, of types and of inheritance, and so ends circular definitions.
 const MAX_DEPTH: usize = 64;
+/// Each reference copies the names of its enclosing space systems.
+const MAX_SYSTEM_PATH_BYTES: usize = 4096;
 
 type Node<'a> = roxmltree::Node<'a, 'a>;
 
@@ -57,14 +59,13 @@ pub fn parse_dictionary(text: &str) -> Result<Dictionary, XtceError> {
     if nodes.is_empty() {
         return Err(XtceError::NoCommands);
     }
-    let commands = nodes.into_iter().map(|node| definitions.build_command(node)).collect_vec();
-    if definitions.expanded_bytes > MAX_EXPANDED_BYTES {
-        return Err(XtceError::TooLarge);
-    }
+    let commands = nodes.into_iter().map(|node| definitions.build_command(node));
+    let commands: Vec<_> = commands.try_collect().map_err(|_| XtceError::TooLarge)?;
     let checksum = definitions.settings.checksum.unwrap_or_default();
     check_checksum_position(&commands, checksum)?;
     let mut ignored_constructs = BTreeMap::new();
     for text in documents.iter().flat_map(|document| schema::list_ignored_constructs(document.root_element())) {
+        definitions.add_expanded_bytes(text.len()).map_err(|_| XtceError::TooLarge)?;
         *ignored_constructs.entry(text).or_default() += 1;
     }
     let include = documents.iter().flat_map(|document| document.descendants()).find(|node| has_tag(*node, "include"));
@@ -88,11 +89,22 @@ fn check_depth(depth: usize) -> Result<(), String> {
     if depth > MAX_DEPTH { Err(format!("a definition is circular or deeper than {MAX_DEPTH} levels")) } else { Ok(()) }
 }
 
+fn check_system_path(system: Node) -> Result<(), String> {
+    let byte_count: usize = list_system_names(system).iter().map(|name| name.len() + 1).sum();
+    if byte_count > MAX_SYSTEM_PATH_BYTES {
+        return Err(format!(
+            "the qualified name of a SpaceSystem has {byte_count} bytes; the limit is {MAX_SYSTEM_PATH_BYTES}"
+        ));
+    }
+    Ok(())
+}
+
 impl<'a> Definitions<'a> {
     fn add_space_system(&mut self, root: Node<'a>) -> Result<(), String> {
         if !has_tag(root, "SpaceSystem") {
             return Err(format!("the root element is {}, expected SpaceSystem", root.tag_name().name()));
         }
+        root.descendants().filter(|node| has_tag(*node, "SpaceSystem")).try_for_each(check_system_path)?;
         for node in root.descendants().skip(1).filter(Node::is_element) {
             if has_tag(node, "MetaCommand") {
                 get_attribute(node, "name")?;
@@ -110,7 +122,9 @@ impl<'a> Definitions<'a> {
                 }
                 _ => continue,
             };
-            let earlier = self.nodes.insert((namespace, get_qualified_name(node)), node);
+            let qualified_name = get_qualified_name(node);
+            self.add_expanded_bytes(qualified_name.len())?;
+            let earlier = self.nodes.insert((namespace, qualified_name), node);
             // The container of a MetaCommand is private to it, so its name may repeat.
             if earlier.is_some() && namespace != Namespace::Container {
                 return Err(format!("{namespace:?} {:?} is defined twice", get_qualified_name(node)));

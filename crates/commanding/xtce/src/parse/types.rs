@@ -3,6 +3,7 @@
 use super::encodings::*;
 use super::*;
 use crate::model::*;
+use serde_json::Value;
 use std::ops::Bound;
 
 /// A type's element, then those of its base types. The first that defines a property determines it.
@@ -17,31 +18,41 @@ impl<'a> Definitions<'a> {
         depth: usize,
     ) -> Result<Field, String> {
         schema::check_element(node)?;
-        let data_type = self.get_type(node, namespace, attribute, depth);
+        let data_type = self.get_type(node, namespace, attribute, depth)?;
         let default = node.attribute("initialValue").map(Into::into).or_else(|| data_type.default.clone());
-        self.add_expanded_bytes(data_type.default.as_ref().and_then(|value| value.as_str()).map_or(0, str::len))?;
-        Ok(Field { name: get_attribute(node, "name")?.into(), data_type, default })
+        let name = get_attribute(node, "name")?;
+        self.add_expanded_bytes(name.len() + default.as_ref().and_then(Value::as_str).map_or(0, str::len))?;
+        Ok(Field { name: name.into(), data_type, default })
     }
 
-    fn get_type(&mut self, referrer: Node<'a>, namespace: Namespace, attribute: &str, depth: usize) -> Arc<DataType> {
-        let create_unsupported = |reason| DataType {
-            kind: TypeKind::Unsupported(reason),
-            unit: None,
-            default: None,
-            ranges: Vec::new(),
-            height: 0,
-            type_range: None,
-            has_ambiguous_calibrator: false,
+    fn get_type(
+        &mut self,
+        referrer: Node<'a>,
+        namespace: Namespace,
+        attribute: &str,
+        depth: usize,
+    ) -> Result<Arc<DataType>, String> {
+        let create_unsupported = |definitions: &mut Self, reason: String| {
+            definitions.add_expanded_bytes(reason.len()).map(|()| DataType {
+                kind: TypeKind::Unsupported(reason),
+                unit: None,
+                default: None,
+                ranges: Vec::new(),
+                height: 0,
+                type_range: None,
+                has_ambiguous_calibrator: false,
+            })
         };
         let node = match check_depth(depth).and_then(|()| self.resolve_reference(namespace, referrer, attribute)) {
             Ok(node) => node,
-            Err(reason) => return Arc::new(create_unsupported(reason)),
+            Err(reason) => return create_unsupported(self, reason).map(Arc::new),
         };
         if !self.types.contains_key(&node) {
-            let data_type = self.build_type(node, namespace, None, depth + 1).unwrap_or_else(create_unsupported);
+            let data_type =
+                self.build_type(node, namespace, None, depth + 1).or_else(|reason| create_unsupported(self, reason))?;
             self.types.insert(node, Arc::new(data_type));
         }
-        self.types[&node].clone()
+        Ok(self.types[&node].clone())
     }
 
     /// `array_entry` is an entry that states the dimensions of the array `node`.
@@ -57,6 +68,7 @@ impl<'a> Definitions<'a> {
             check_depth(lineage.0.len())?;
             lineage.0.push(self.resolve_reference(namespace, derived, "baseType")?);
         }
+        self.add_expanded_bytes(lineage.0.iter().map(|node| node.range().len()).sum())?;
         lineage.0.iter().copied().try_for_each(schema::check_element)?;
         let direction = self.settings.calibrator_direction;
         let mut unit = lineage.format_unit();
@@ -90,7 +102,7 @@ impl<'a> Definitions<'a> {
                 TypeKind::Aggregate(members)
             }
             "Array" => {
-                let element = self.get_type(node, namespace, "arrayTypeRef", depth);
+                let element = self.get_type(node, namespace, "arrayTypeRef", depth)?;
                 element.check_support()?;
                 height = element.height + 1;
                 TypeKind::Array { element, length: parse_array_length(node, array_entry)? }

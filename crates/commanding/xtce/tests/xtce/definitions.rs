@@ -5,11 +5,11 @@ use super::*;
 const CALIBRATOR: &str = "<DefaultCalibrator><PolynomialCalibrator><Term coefficient='2' exponent='1'/>\
                           </PolynomialCalibrator></DefaultCalibrator>";
 
-fn add_types(text: &str, types: &str) -> String {
+pub fn add_types(text: &str, types: &str) -> String {
     text.replace("</ArgumentTypeSet>", &format!("{types}</ArgumentTypeSet>"))
 }
 
-fn add_commands(text: &str, commands: &str) -> String {
+pub fn add_commands(text: &str, commands: &str) -> String {
     text.replace("</MetaCommandSet>", &format!("{commands}</MetaCommandSet>"))
 }
 
@@ -113,7 +113,7 @@ fn reject_deep_member_path() {
 }
 
 /// Returns a command with the opcode `opcode_hex` and one argument of each of `types`, which is named as its type.
-fn create_command(name: &str, attributes: &str, opcode_hex: &str, types: &[&str]) -> String {
+pub fn create_command(name: &str, attributes: &str, opcode_hex: &str, types: &[&str]) -> String {
     let arguments =
         String::from_iter(types.iter().map(|name| format!("<Argument name='{name}' argumentTypeRef='{name}'/>")));
     let entries = String::from_iter(types.iter().map(|name| format!("<ArgumentRefEntry argumentRef='{name}'/>")));

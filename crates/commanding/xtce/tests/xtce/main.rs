@@ -1,6 +1,7 @@
 //! Encoding and decoding through the public API.
 
 mod definitions;
+mod long_names;
 mod round_trips;
 mod yamcs;
 
