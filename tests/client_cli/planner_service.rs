@@ -1,7 +1,7 @@
 //! `orbital planner` on real processes, with the stations of the link emulator.
 
-use super::{TestCluster, get_error, get_stdout};
-use orbital_cluster::wait_until;
+use super::{TestCluster, create_command, get_error, get_stdout};
+use orbital_cluster::{ChildProcess, wait_until};
 use orbital_config::{PlannerConfig, read_contact_plan, read_genesis, read_toml};
 use orbital_contact_plan::{ContactPlan, Pass, PassBooking, ScheduleId, ScheduleRequest, StationPass, UtcScale};
 use orbital_planner::check_added_passes;
@@ -265,4 +265,45 @@ fn stay_at_center_that_gives_receipts() {
     };
     // The heartbeat task and the planning cycle of an instance can each find the failure once.
     assert!([1, 2].map(count_failures).iter().all(|count| *count <= 2), "{:?}", [1, 2].map(count_failures));
+}
+
+#[test]
+fn keep_logged_plan_when_only_gateway_without_its_changes_answers() {
+    for is_restarted in [false, true] {
+        let cluster = TestCluster::create_with_planners();
+        get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1001,emulator,planner-1"));
+        cluster.write_file(
+            "added.ionrc",
+            "a contact +720600 +721080 1001 2 2000\na contact +720600 +721080 2 1001 2000\n",
+        );
+        cluster.wait_for_plan_status(|status| has_instances(status, 1));
+        cluster.run_json("plan update --add added.ionrc --as planner");
+        cluster.run_json("plan outage 1001 --from 396000 --duration 8h --as planner");
+        let is_expected = |passes: &[Pass]| !has_pass(passes, 1001, 110..118) && has_pass(passes, 1001, 200..201);
+        cluster.wait_for_plan(is_expected);
+        let read_updates = || {
+            orbital_emulator::read_schedule_updates(&cluster.directory.path().join("cluster/emulator/data")).unwrap()
+        };
+        let update_count = read_updates().len();
+
+        cluster.signal_node(&"gateway-1001".into(), Signal::KILL);
+        let start_node = |role: &str, name: &str| {
+            let arguments = format!("{role} --config cluster/{name}/node.toml");
+            ChildProcess::spawn_command(create_command(cluster.directory.path(), &arguments)).unwrap()
+        };
+        let _planner = is_restarted.then(|| {
+            cluster.signal_node(&"planner-1".into(), Signal::KILL);
+            start_node("planner", "planner-1")
+        });
+        let _gateway = start_node("gateway", "gateway-1002");
+        cluster.wait_for_plan(|passes| {
+            for update in &read_updates()[update_count..] {
+                let [booked, cancelled] = [&update.booked, &update.cancelled]
+                    .map(|bookings| Vec::from_iter(bookings.iter().map(|booking| booking.pass)));
+                assert!(!has_pass(&booked, 1001, 110..118), "the station has booked a pass in its outage");
+                assert!(!has_pass(&cancelled, 1001, 200..201), "the station has cancelled the operator's pass");
+            }
+            is_expected(passes)
+        });
+    }
 }

@@ -2,10 +2,11 @@
 
 use crate::{Client, ClientError};
 use futures::stream::{FuturesUnordered, StreamExt};
-use orbital_contact_plan::{ContactPlan, FleetPlan};
+use orbital_contact_plan::{ContactPlan, FleetPlan, Notice};
+use orbital_protocol::codec::Statement;
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,40 +22,71 @@ impl Client {
 
     /// Returns the plan that the session's head names, with the valid changes that any gateway holds.
     pub async fn get_fleet_plan(&self) -> Result<FleetPlan, ClientError> {
+        self.refresh_fleet_plan(None).await
+    }
+
+    /// Does what [`Self::get_fleet_plan`] does, but neither downloads nor verifies again what `previous` holds.
+    ///
+    /// The gateways that answer can lack a change, such as after a new disk or an outage. With a mission clock, each change of
+    /// `previous` therefore stays until it is expired, evicted or void.
+    pub async fn refresh_fleet_plan(&self, previous: Option<&FleetPlan>) -> Result<FleetPlan, ClientError> {
+        self.merge_fleet_plan(previous, Vec::new()).await
+    }
+
+    /// Like [`Self::refresh_fleet_plan`], with further unverified changes that the caller has read from the logs.
+    pub async fn merge_fleet_plan(
+        &self,
+        previous: Option<&FleetPlan>,
+        logged: Vec<Arc<SignedPlanChange>>,
+    ) -> Result<FleetPlan, ClientError> {
         let registry = &self.get_session().get_head().state.registry;
+        let digest = registry.contact_plan.digest;
+        let (base, mut changes) = match previous.filter(|previous| previous.get_base_digest() == digest) {
+            Some(previous) => (previous.get_base().clone(), previous.changes.clone()),
+            None => (self.fetch_base_plan(registry).await?, PlanChangeSet::default()),
+        };
+        let listed = self.collect_plan_changes().await?;
+        let listed_changes = BTreeSet::from_iter(listed.iter().map(|signed| signed.change.compute_hash()));
+        let is_listed = |change: &PlanChange| listed_changes.contains(&change.compute_hash());
+        let now = self.get_session().0.mission_clock.as_ref().map(|get_time| get_time());
+        let is_kept = |change: &PlanChange| now.is_some_and(|now| now < change.expires_at) || is_listed(change);
+        changes.set_registry(registry);
+        changes.retain_changes(is_kept);
+        for signed in logged.into_iter().filter(|signed| is_kept(&signed.change)).chain(listed) {
+            // A gateway may be behind or faulty.
+            let _obsolete_or_invalid =
+                changes.insert_change(self.get_session().get_context(), MissionTime::ZERO, signed);
+        }
+        let list_unlisted = |changes: &PlanChangeSet| {
+            let unlisted = changes.list_changes().filter(|(hash, _)| !listed_changes.contains(hash));
+            let is_heartbeat = |change| matches!(Notice::from_change(change), Some((Notice::Heartbeat(_), _)));
+            Vec::from_iter(
+                unlisted.filter(|(_, signed)| !is_heartbeat(&signed.change)).map(|(_, signed)| signed.clone()),
+            )
+        };
+        if !list_unlisted(&changes).is_empty() {
+            // A gateway discards a planner's changes as soon as the revocation is pending.
+            let pending = self.get_pending_state(None).await.registry;
+            let get_key =
+                |registry: &Registry, planner| registry.principals.get(&planner).map(|principal| principal.key);
+            changes.retain_changes(|change| {
+                get_key(&pending, change.planner) == get_key(registry, change.planner) || is_listed(change)
+            });
+        }
+        let unlisted_changes = list_unlisted(&changes);
+        let mut plan = FleetPlan::new(base, digest, changes);
+        plan.unlisted_changes = unlisted_changes;
+        Ok(plan)
+    }
+
+    async fn fetch_base_plan(&self, registry: &Registry) -> Result<ContactPlan, ClientError> {
         let decode_plan = |response| match response {
             GatewayResponse::Plan(bytes) if BlobId::from_bytes(&bytes) == Some(registry.contact_plan) => {
                 ContactPlan::decode(&bytes).ok()
             }
             _ => None,
         };
-        let base = self.query_gateways(GatewayRequest::GetPlan, 1, decode_plan).await?.swap_remove(0).1;
-        let changes = self.insert_plan_changes(PlanChangeSet::new(registry), self.collect_plan_changes().await?);
-        Ok(FleetPlan::new(base, registry.contact_plan.digest, changes))
-    }
-
-    /// Does what [`Self::get_fleet_plan`] does, but neither downloads nor verifies again what `previous` holds.
-    pub async fn refresh_fleet_plan(&self, previous: Option<&FleetPlan>) -> Result<FleetPlan, ClientError> {
-        let registry = &self.get_session().get_head().state.registry;
-        let digest = registry.contact_plan.digest;
-        let Some(previous) = previous.filter(|previous| previous.get_base_digest() == digest) else {
-            return self.get_fleet_plan().await;
-        };
-        let listed = self.collect_plan_changes().await?;
-        let listed_changes = BTreeMap::from_iter(listed.iter().map(|signed| (signed.change.sequence, &signed.change)));
-        let mut verified = previous.changes.clone();
-        verified.set_registry(registry);
-        verified.retain_changes(|change| listed_changes.get(&change.sequence) == Some(&change));
-        Ok(FleetPlan::new(previous.get_base().clone(), digest, self.insert_plan_changes(verified, listed)))
-    }
-
-    fn insert_plan_changes(&self, mut changes: PlanChangeSet, listed: Vec<Arc<SignedPlanChange>>) -> PlanChangeSet {
-        for signed in listed {
-            // A gateway may be behind or faulty.
-            let _obsolete_or_invalid =
-                changes.insert_change(self.get_session().get_context(), MissionTime::ZERO, signed);
-        }
-        changes
+        Ok(self.query_gateways(GatewayRequest::GetPlan, 1, decode_plan).await?.swap_remove(0).1)
     }
 
     /// Logs at `center` the changes that turn `plan` into `target` from `now` on, and waits until a gateway uses them.

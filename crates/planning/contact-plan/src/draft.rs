@@ -5,9 +5,10 @@ use crate::notice::is_notice;
 use crate::{
     Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, PlanDifference,
 };
-use orbital_protocol::{Hash, PlanChange, PlanChangeSet, PrincipalId, Registry};
+use orbital_protocol::{Hash, PlanChange, PlanChangeSet, PrincipalId, Registry, SignedPlanChange};
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// A change outlives its last contact by this long, because a deadline counts from a time in the past.
 const RETENTION_MS: u64 = 48 * 3_600_000;
@@ -20,6 +21,8 @@ pub struct FleetPlan {
     pub changes: PlanChangeSet,
     /// The base plan with the changes.
     pub current: ContactPlan,
+    /// Those of `changes` that no answering gateway has listed, apart from heartbeats.
+    pub unlisted_changes: Vec<Arc<SignedPlanChange>>,
 }
 
 /// The part of the planners' changes that another plan would revert. A pass that only shifts is not reverted.
@@ -46,7 +49,7 @@ pub enum DraftError {
 
 impl FleetPlan {
     pub fn new(base: ContactPlan, base_digest: Hash, changes: PlanChangeSet) -> Self {
-        Self { current: base.apply_changes(&changes), base: (base, base_digest), changes }
+        Self { current: base.apply_changes(&changes), base: (base, base_digest), changes, unlisted_changes: Vec::new() }
     }
 
     pub fn get_base(&self) -> &ContactPlan {
@@ -147,19 +150,17 @@ impl FleetPlan {
 
     /// Lists for each difference of `planner`, oldest first, the edits that `target` needs and that no later one repeats.
     /// Contacts that end by `min_end` are no longer needed.
+    ///
+    /// An edit that restores the base plan is needed too. The change that it has reverted can return after its eviction, from
+    /// a node that has kept it, whenever the share has room.
     fn list_needed_edits(&self, target: &ContactPlan, planner: PrincipalId, min_end: MissionTime) -> Vec<Edits> {
         let known = self.collect_known_contacts();
         let mut own_edits = Vec::new();
-        let mut foreign_contacts = BTreeSet::<Contact>::new();
-        for change in self.list_differences() {
+        for change in self.list_differences().filter(|change| change.planner == planner) {
             let difference = PlanDifference::decode(&change.difference).unwrap_or_default();
             let cleared = select_starts(&known, &difference.cleared_starts);
             let removed = ContactPlan::new([cleared, difference.removed.get_contacts()].concat());
-            if change.planner == planner {
-                own_edits.push(Edits { removed: removed.subtract_plan(&difference.added), added: difference.added });
-            } else {
-                foreign_contacts.extend(removed.get_contacts().iter().chain(difference.added.get_contacts()));
-            }
+            own_edits.push(Edits { removed: removed.subtract_plan(&difference.added), added: difference.added });
         }
         let is_in_plan = |plan: &ContactPlan, contact: &Contact| plan.get_contacts().binary_search(contact).is_ok();
         let mut later_contacts = BTreeSet::new();
@@ -169,7 +170,6 @@ impl FleetPlan {
                     contact.end > min_end
                         && later_contacts.insert(*contact)
                         && [&self.current, target].iter().all(|plan| is_in_plan(plan, contact) == is_addition)
-                        && (is_in_plan(&self.base.0, contact) != is_addition || foreign_contacts.contains(contact))
                 }));
             }
         }

@@ -491,3 +491,22 @@ fn keep_room_for_notices_in_a_smaller_share() {
         assert_eq!(evicted_count > 0, pass_count > 96, "pass_count is {pass_count}");
     }
 }
+
+#[test]
+fn keep_plan_when_evicted_change_returns() {
+    let mut fixture = Fixture::new(create_plan(8, 600, 0), 32);
+    let base = fixture.base.clone();
+    let edited = base.subtract_plan(&ContactPlan::new(create_pass(0, 1))).merge_plan(&create_plan(1, 0, 9000));
+    fixture.update_plan(&edited, PLANNERS[0], MissionTime::ZERO).unwrap();
+    let [reverted] = &fixture.changes.copy_changes()[..] else { panic!("expected one change") };
+    let period = NodePeriod { node: NodeId(1), start: MissionTime::ZERO, end: MissionTime(1) };
+    insert_notice(&mut fixture, Notice::Outage(period), 0);
+    for pass_count in 0..40 {
+        let target = base.merge_plan(&create_plan(pass_count, 600, 20_000));
+        fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+    let expected = fixture.get_plan().current;
+    fixture.changes.remove_expired_changes(period.end);
+    assert_eq!(fixture.insert_signed_change(reverted.change.clone(), PLANNERS[0]), Ok(true));
+    assert_eq!(fixture.get_plan().current, expected);
+}

@@ -3,8 +3,9 @@
 use futures::future::join_all;
 use orbital_client::{Client, CommandFollower, CommandReport, CommandStage, EntryLocation, LinkReports};
 use orbital_planner::OpenCommand;
-use orbital_protocol::{CommandClass, MissionTime, VoteProgress};
+use orbital_protocol::{CommandClass, MissionTime, SignedPlanChange, VoteProgress};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A dead center or gateway delays a cycle by this much. A longer read of a log continues in the background.
@@ -23,13 +24,19 @@ pub(crate) struct CommandWatcher {
 
 impl CommandWatcher {
     pub fn new(client: Client) -> Self {
-        Self { follower: client.follow_commands_with_limit(MAX_SHARE_BYTES), client, last_votes: BTreeMap::new() }
+        Self {
+            follower: client.follow_commands_with_limit(MAX_SHARE_BYTES).keep_plan_changes(),
+            client,
+            last_votes: BTreeMap::new(),
+        }
     }
 
-    pub async fn read_logs(&self) {
+    /// Returns the plan changes that were read since the last call.
+    pub async fn read_logs(&self) -> Vec<Arc<SignedPlanChange>> {
         for unread in self.follower.read_logs(READ_TIMEOUT).await {
             tracing::debug!(log = %unread.log, reason = unread.reason, "commands of this log may be missing");
         }
+        self.follower.take_plan_changes()
     }
 
     pub async fn list_open_commands(&mut self, now: MissionTime, reports: &LinkReports) -> Vec<OpenCommand> {

@@ -6,7 +6,7 @@ use futures::future::select_ok;
 use orbital_client::Client;
 use orbital_config::MissionClock;
 use orbital_contact_plan::FleetPlan;
-use orbital_protocol::{NodeId, PlanChange};
+use orbital_protocol::{Entry, NodeId, PlanChange, PlanChangeSet, SignedPlanChange};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,6 +23,8 @@ pub(crate) struct Ledger {
     /// The centers at which logging has failed since it last succeeded.
     failed_centers: Mutex<BTreeSet<NodeId>>,
     last_plan: Mutex<Option<Arc<FleetPlan>>>,
+    /// The changes in the logs. Without those that the gateways lack, stations would cancel accepted passes.
+    logged_changes: Mutex<PlanChangeSet>,
 }
 
 impl Ledger {
@@ -33,14 +35,42 @@ impl Ledger {
             preferred_center: Mutex::new(home_center),
             failed_centers: Mutex::default(),
             last_plan: Mutex::default(),
+            logged_changes: Mutex::default(),
+        }
+    }
+
+    pub fn add_logged_changes(&self, changes: Vec<Arc<SignedPlanChange>>) {
+        let session = self.client.get_session();
+        let now = self.clock.get_time();
+        let mut logged_changes = self.logged_changes.lock();
+        logged_changes.set_registry(&session.get_head().state.registry);
+        logged_changes.remove_expired_changes(now);
+        for signed in changes {
+            let _obsolete_or_invalid = logged_changes.insert_change(session.get_context(), now, signed);
         }
     }
 
     pub async fn read_plan(&self) -> anyhow::Result<Arc<FleetPlan>> {
         let previous = self.last_plan.lock().clone();
-        let plan = Arc::new(self.client.refresh_fleet_plan(previous.as_deref()).await.context("cannot read the plan")?);
+        let logged = self.logged_changes.lock().copy_changes();
+        let plan =
+            Arc::new(self.client.merge_fleet_plan(previous.as_deref(), logged).await.context("cannot read the plan")?);
         *self.last_plan.lock() = Some(plan.clone());
         Ok(plan)
+    }
+
+    /// Returns the center whose gateway took this instance's last change.
+    pub fn get_preferred_center(&self) -> NodeId {
+        *self.preferred_center.lock()
+    }
+
+    /// Logs a change of any planner once more.
+    pub async fn repeat_change(&self, center: NodeId, signed: &SignedPlanChange) -> anyhow::Result<()> {
+        let submitter = self.client.open_submitter(center);
+        let receipt = submitter.submit_entries(vec![Entry::PlanChange(Box::new(signed.clone()))]);
+        let timeout = self.client.get_session().get_timeouts().request;
+        tokio::time::timeout(timeout, receipt).await.with_context(|| format!("center {center} gave no receipt"))??;
+        Ok(())
     }
 
     /// After a failure it tries one other center. Nodes keep one copy of a change that two centers have logged.
@@ -70,7 +100,7 @@ impl Ledger {
         let open_centers = BTreeSet::from_iter(session.get_head().state.registry.list_active_centers().filter(is_open));
         ensure!(!open_centers.is_empty(), "no center has an open log");
         let failed_centers = self.failed_centers.lock().clone();
-        let preferred_center = *self.preferred_center.lock();
+        let preferred_center = self.get_preferred_center();
         let probe_center = |center| {
             let delay_count = if failed_centers.contains(&center) { 10 } else { u32::from(center != preferred_center) };
             let probe = async move {

@@ -12,6 +12,7 @@ mod requests;
 mod service;
 mod settlement;
 mod stations;
+mod unlisted_changes;
 
 pub use service::run_service;
 

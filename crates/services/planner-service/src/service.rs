@@ -7,12 +7,16 @@ use crate::ledger::Ledger;
 use crate::requests::RequestContext;
 use crate::settlement::PlanEdit;
 use crate::stations::{RequestScope, Stations};
+use crate::unlisted_changes::UnlistedChanges;
 use crate::{MAX_REPORT_TEXT_BYTES, truncate_text};
 use anyhow::ensure;
 use orbital_client::{Client, LinkReports};
 use orbital_config::{ClientProfile, PlannerConfig};
 use orbital_contact_plan::{ContactPlan, FleetPlan, InstanceReport, NoticeSummary, Pass, UtcScale};
-use orbital_planner::{BookingAction, BookingRules, Decision, OpenCommand, Planner, PlannerInput, PlannerOptions};
+use orbital_planner::{
+    BookingAction, BookingChange, BookingReason, BookingRules, Decision, OpenCommand, Planner, PlannerInput,
+    PlannerOptions,
+};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -43,6 +47,7 @@ struct Service {
     files: InputFiles,
     stations: Stations,
     commands: CommandWatcher,
+    unlisted_changes: UnlistedChanges,
 }
 
 /// Fails only at the start. It must run in a multi-threaded runtime, whose end stops its tasks.
@@ -64,6 +69,7 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
         files: InputFiles::new(config.clone(), utc, options.horizon_ms),
         stations: Stations::new(config.endpoints.clone(), utc)?,
         commands: CommandWatcher::new(client),
+        unlisted_changes: UnlistedChanges::default(),
     };
     tracing::info!(instance = config.instance, "started as a standby");
     service.run_cycle().await;
@@ -121,11 +127,15 @@ impl Service {
 
     async fn update_plan(&mut self) -> anyhow::Result<()> {
         // A standby reads the commands too, so that it has them when it takes over.
-        let (plan, ()) = tokio::join!(self.ledger.read_plan(), self.commands.read_logs());
-        let plan = plan?;
+        self.ledger.add_logged_changes(self.commands.read_logs().await);
+        let plan = self.ledger.read_plan().await?;
         self.record_progress(Duration::ZERO);
         block_in_place(|| self.refresh_inputs(&plan.current));
         let Some(term) = self.follow_lease() else { return Ok(()) };
+        if let Err(error) = self.unlisted_changes.repeat_changes(&self.ledger, &plan).await {
+            tracing::warn!("cannot log the plan changes that the gateways lack: {error:#}");
+        }
+        self.record_progress(Duration::ZERO);
         let reports = self.ledger.client.fetch_link_reports().await;
         let now = self.ledger.clock.get_time();
         let commands = self.commands.list_open_commands(now, &reports).await;
@@ -135,7 +145,10 @@ impl Service {
         let (target, decision) = block_in_place(|| self.decide_target(now, &plan, notices, &reports, &commands));
         self.record_progress(Duration::ZERO);
 
-        let mut edit = PlanEdit { current: &plan.current, target, slew_ms: self.options.rules.slew_ms };
+        let mut edit = PlanEdit::new(&plan.current, target, self.options.rules.slew_ms);
+        let is_optional =
+            |change: &&BookingChange| (change.action, change.reason) == (BookingAction::Book, BookingReason::Rebooking);
+        edit.optional_bookings.extend(decision.changes.iter().filter(is_optional).map(|change| change.pass));
         let now = self.ledger.clock.get_time();
         let first_start = now.add_ms(self.options.lead_ms);
         edit.revert_bookings(|pass| pass.start < first_start);

@@ -7,10 +7,18 @@ use std::collections::BTreeSet;
 pub(crate) struct PlanEdit<'a> {
     pub current: &'a ContactPlan,
     pub target: ContactPlan,
-    pub slew_ms: u64,
+    slew_ms: u64,
+    /// The passes of the target before anything was taken back.
+    decided: Vec<Pass>,
+    /// The bookings that only shorten waits, and that the budget has paid for with cancellations.
+    pub optional_bookings: BTreeSet<Pass>,
 }
 
-impl PlanEdit<'_> {
+impl<'a> PlanEdit<'a> {
+    pub fn new(current: &'a ContactPlan, target: ContactPlan, slew_ms: u64) -> Self {
+        Self { current, decided: target.list_passes(), target, slew_ms, optional_bookings: BTreeSet::new() }
+    }
+
     pub fn list_bookings(&self) -> Vec<Pass> {
         self.target.subtract_plan(self.current).list_passes()
     }
@@ -35,6 +43,7 @@ impl PlanEdit<'_> {
         self.remove_passes(&conflicting);
         self.target =
             self.target.merge_plan(&self.current.filter_contacts(|contact| restored.contains(&contact.into())));
+        self.remove_excess_bookings();
     }
 
     /// Adds the passes that stations do not cancel, whenever they left the plan, and frees their radios from `first_start` on.
@@ -45,6 +54,32 @@ impl PlanEdit<'_> {
         };
         let remaining = self.target.filter_contacts(|contact| !is_displaced(&contact.into()));
         self.target = remaining.merge_plan(&ContactPlan::from_bookings(retained.iter().copied()));
+        self.remove_excess_bookings();
+    }
+
+    /// Removes optional bookings until no time has more earlier passes than both the current plan and the decision give it.
+    /// The budget limits that count, for ground passes and for crosslinks.
+    fn remove_excess_bookings(&mut self) {
+        let plans = [&self.target.list_passes(), &self.current.list_passes(), &self.decided];
+        let mut removed = BTreeSet::new();
+        for is_crosslink in [false, true] {
+            let [target, current, decided] =
+                plans.map(|passes| Vec::from_iter(passes.iter().filter(|pass| pass.is_crosslink() == is_crosslink)));
+            let mut candidates = Vec::<Pass>::new();
+            let mut kept_count = 0;
+            for pass in target {
+                kept_count += 1;
+                candidates.extend(self.optional_bookings.get(pass));
+                let count_started = |passes: &[&Pass]| passes.partition_point(|other| other.start <= pass.start);
+                if kept_count > count_started(&current).max(count_started(&decided))
+                    && let Some(booking) = candidates.pop()
+                {
+                    removed.insert(booking);
+                    kept_count -= 1;
+                }
+            }
+        }
+        self.remove_passes(&removed);
     }
 
     pub fn remove_passes(&mut self, passes: &BTreeSet<Pass>) {
@@ -67,11 +102,28 @@ mod tests {
     }
 
     #[test]
+    fn take_back_booking_that_late_or_refused_cancellation_has_paid_for() {
+        let current = &create_plan(&[(0, 1, 1001), (5000, 2, 1001)]);
+        let target = create_plan(&[(1000, 3, 1002), (9000, 4, 1002), (20_000, 1, 1002)]);
+        let expected = create_plan(&[(0, 1, 1001), (9000, 4, 1002), (20_000, 1, 1002)]);
+        for is_refused in [false, true] {
+            let mut edit = PlanEdit::new(current, target.clone(), 60_000);
+            edit.optional_bookings.extend(target.list_passes());
+            if is_refused {
+                edit.insert_retained_passes(&[current.list_bookings()[0]].into(), MissionTime::ZERO);
+            } else {
+                edit.revert_cancellations(|pass| pass.start == MissionTime::ZERO);
+            }
+            assert_eq!(edit.target, expected);
+        }
+    }
+
+    #[test]
     fn never_leave_two_passes_on_one_radio_after_partial_refusal() {
         let current = &create_plan(&[(0, 1, 1001), (5000, 2, 1001)]);
         let target = create_plan(&[(100, 1, 1002), (9000, 2, 1003)]);
         let expected = create_plan(&[(0, 1, 1001), (9000, 2, 1003)]);
-        let mut edit = PlanEdit { current, target: target.clone(), slew_ms: 60_000 };
+        let mut edit = PlanEdit::new(current, target.clone(), 60_000);
         edit.revert_bookings(|pass| pass.peer == NodeId(1002));
         assert_eq!(edit.target, expected);
         edit.target = target;

@@ -254,7 +254,7 @@ mod tests {
         tokio::spawn(axum::serve(listener, router).into_future());
         let mut stations = Stations::new([(ScheduleId::Station(NodeId(1001)), endpoint)].into(), UTC).unwrap();
         let current = &ContactPlan::from_bookings(plan.iter().copied());
-        let mut edit = PlanEdit { current, target: current.clone(), slew_ms: 60_000 };
+        let mut edit = PlanEdit::new(current, current.clone(), 60_000);
         let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 2)).genesis.registry;
         stations.negotiate_edit(&mut edit, SCOPE, &registry).await.unwrap();
         assert_eq!(stations.list_errors(), []);

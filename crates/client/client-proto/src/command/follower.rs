@@ -33,6 +33,8 @@ pub struct CommandFollower {
     /// It stays locked while signatures are verified, so waiting for it must not block a thread of the runtime.
     catalog: Arc<futures::lock::Mutex<CommandCatalog>>,
     logs: Arc<Mutex<BTreeMap<LogId, LogProgress>>>,
+    /// The plan changes that were read and not taken yet, if the caller has asked for them.
+    plan_changes: Option<Arc<Mutex<Vec<Arc<SignedPlanChange>>>>>,
 }
 
 #[derive(Default)]
@@ -53,7 +55,7 @@ struct LogProgress {
 impl Client {
     /// Creates a follower that has read nothing yet.
     pub fn follow_commands(&self) -> CommandFollower {
-        CommandFollower { client: self.clone(), catalog: Arc::default(), logs: Arc::default() }
+        CommandFollower { client: self.clone(), catalog: Arc::default(), logs: Arc::default(), plan_changes: None }
     }
 
     /// Like [`Self::follow_commands`], for a long-running process: see [`CommandCatalog::with_share_limit`].
@@ -76,6 +78,16 @@ impl Client {
 }
 
 impl CommandFollower {
+    /// Makes the follower keep each plan change that it reads until [`Self::take_plan_changes`].
+    pub fn keep_plan_changes(self) -> Self {
+        Self { plan_changes: Some(Arc::default()), ..self }
+    }
+
+    /// Their planners' signatures are not verified.
+    pub fn take_plan_changes(&self) -> Vec<Arc<SignedPlanChange>> {
+        self.plan_changes.as_ref().map(|changes| std::mem::take(&mut *changes.lock())).unwrap_or_default()
+    }
+
     /// Reads every log of the session's head to its end, and returns those for which that failed or took longer than
     /// `timeout`. A read that takes longer continues in the background.
     pub async fn read_logs(&self, timeout: Duration) -> Vec<UnreadLog> {
@@ -168,6 +180,9 @@ impl CommandFollower {
                     progress.final_index = location.index + 1;
                 }
                 progress.next_index = location.index + 1;
+                if let (Some(changes), Entry::PlanChange(signed)) = (&self.plan_changes, &proven.entry.leaf.entry) {
+                    changes.lock().push(Arc::new(SignedPlanChange::clone(signed)));
+                }
                 catalog.add_entry(proven.entry.into());
             }
             start = end;
