@@ -62,10 +62,10 @@ pub struct IssueArguments {
     /// How long after --execute-at the command may still start; later it ends as missed [default: 60s].
     #[arg(long, requires = "execute_at", value_name = "DURATION", value_parser = orbital_contact_plan::parse_duration)]
     tolerance: Option<Duration>,
-    /// Execute only after this command has been executed.
+    /// Execute only after this command has been executed or forwarded.
     #[arg(long, value_name = "ID", value_parser = parse_hash)]
     after: Option<CommandId>,
-    /// Wait for the satellite's signed outcome, and exit nonzero unless the command was executed.
+    /// Wait for the satellite's signed outcome, and exit nonzero unless the command was executed or forwarded.
     #[arg(long)]
     wait: bool,
 }
