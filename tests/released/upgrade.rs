@@ -158,3 +158,17 @@ fn upgrade_flying_fleet_to_witness_votes() {
     }
     println!("burn_count {}, entry_count {}", burns.len(), 4_000 * receipts.len());
 }
+
+/// The documented order has the centers first; see `journal/bug-client-before-center.md`.
+#[test]
+#[ignore = "needs ORBITAL_RELEASED_BINARY"]
+#[should_panic(expected = "the released center has logged nothing")]
+fn log_entry_of_current_client_at_released_center() {
+    let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: false.into() };
+    fleet.run_client("cluster init --satellite-count 4 --center-count 1");
+    let mut nodes = BTreeMap::new();
+    fleet.restart_nodes(&mut nodes, "validator", &get_released_binary());
+    fleet.run_json("submit action released");
+    let result = fleet.data.try_orbital("submit action current --as operator-2");
+    assert!(result.is_ok(), "the released center has logged nothing: {result:?}");
+}

@@ -151,6 +151,27 @@ fn book_passes_within_allowance_for_command_that_would_be_late() {
     }
 }
 
+/// The ledger does not say why a pass was booked; see `journal/bug-takeover-resets-urgent-allowance.md`.
+#[test]
+#[should_panic(expected = "the successor has spent the allowance again")]
+fn keep_allowance_of_urgent_passes_through_takeover() {
+    let (opportunities, baseline) = create_problem(1);
+    let kept = Vec::from_iter(baseline.list_passes().into_iter().step_by(4));
+    let plan = baseline.filter_contacts(|contact| kept.contains(&contact.into()));
+    let options = PlannerOptions { urgent_passes_per_day: 12, ..Default::default() };
+    let mut fleet = IdealFleet::new(&plan, &opportunities, options);
+    for _ in 0..3 {
+        let bookable = opportunities.filter_contacts(|contact| contact.start >= fleet.now.add_ms(15 * MINUTE_MS));
+        let deadline = compute_arrivals(&bookable, fleet.now, NodeId(3))[1].unwrap().add_ms(2 * HOUR_MS);
+        fleet.commands = vec![create_command(NodeId(3), fleet.now, deadline)];
+        fleet.run_until(deadline);
+        fleet.planner = Planner::new(options);
+    }
+    let urgent = list_bookings(&fleet, BookingReason::Deadline);
+    let pass_count = count_passes(&fleet.plan, |pass| urgent.contains(pass) && is_in_hours(pass, 0..24));
+    assert!(pass_count <= 12, "the successor has spent the allowance again: pass_count is {pass_count}");
+}
+
 #[test]
 fn spend_no_allowance_on_unreachable_deadline() {
     let mut fleet = create_fleet(1);

@@ -1,0 +1,15 @@
+# A current client logs nothing at a center of 10e8ad4
+
+**Found by** a review of the documented limits. **It is open.** Centers of 59c83e23 are not affected.
+
+**Symptom.** `orbital submit` fails after its timeout with "the peer closed the connection". Reads work. Nothing is confirmed, so nothing is lost, and a durable submitter keeps its entries.
+
+**Cause.** Each submission names a [stream](shared-keys.md). A validator of 10e8ad4 cannot decode that, and closes the connection.
+
+| Option, none built | Assessment |
+|---|---|
+| Omit the stream once validators close the connection | That release reports no version, and a restart looks the same. A wrong guess silently gives up the order and the distinction of processes that share a key |
+| Omit it until governance says that all centers are upgraded | Every existing fleet of 59c83e23 would lose those two guarantees until it acts |
+| Only the client's own center decides | An upgraded center's mirror on 10e8ad4 cannot decode the entries either, so the [order of the upgrade](../docs/upgrade.md) is needed anyway |
+
+**Test.** `log_entry_of_current_client_at_released_center` is expected to fail. It needs the binary of 10e8ad4.
