@@ -135,6 +135,9 @@ impl History {
             self.has_had_false_time = true;
             self.last_known_time = None;
         }
+        if self.boot.suspects_clock() {
+            self.last_known_time = None;
+        }
         self.boot.has_second_copy = inbox.contains(&BundleName::SecondCopy);
         let has_copy = |signer| inbox.contains(&BundleName::Cancellation(signer));
         self.is_burn_lost |= self.is_approver_revoked && !self.boot.has_second_copy;
@@ -203,14 +206,9 @@ impl History {
         self.is_burn_cancelled |= inbox.contains(&BundleName::Cancellation(Signer::Approver)) && may_approver_cancel;
         self.known_clock_error_ms = self.boot.find_known_clock_error_ms();
         if !self.boot.knows_time() {
-            // The gate cannot tell this dispute from a wrong clock, so a restart does not end it.
-            if self.boot.has_heard_hacked_gateway {
-                self.last_known_time = None;
-            }
             return Ok(());
         }
-        // A clock that is corrected while the gate is off reads like the wrong one after another downtime.
-        self.last_known_time = [0, YEAR_MS].contains(&self.boot.clock_offset_ms).then_some(now);
+        self.last_known_time = (!self.boot.suspects_clock()).then_some(now);
         self.is_burn_scheduled |=
             inbox.contains(&BundleName::Confirmation { boot_number }) && !self.is_approver_revoked;
         let window = Order::Burn.get_window();
@@ -254,6 +252,12 @@ impl BootHistory {
         // Only the gateway shows whether a step that the neighbor shares begins an error or ends it.
         let has_shared_error = self.has_heard_shared_error && (self.clock_offset_ms != 0 || !has_honest_gateway);
         self.has_had_wrong_clock && (has_hacked_support || has_recorded_support || has_shared_error)
+    }
+
+    /// A restart ends neither case. The gate cannot tell a hacked gateway's dispute from a wrong clock, and a clock that is
+    /// corrected while the gate is off reads like the wrong one after another downtime.
+    fn suspects_clock(&self) -> bool {
+        (self.has_heard_hacked_gateway && !self.knows_time()) || ![0, YEAR_MS].contains(&self.clock_offset_ms)
     }
 
     /// Returns the error of a clock that has stepped while the gate knew the time, or that only honest peers have judged.
