@@ -1,6 +1,6 @@
 //! A center whose archive directories hang, fail or are unmounted.
 
-use super::{audit::*, center::*, epochs::TestGateway, load::create_digests, maintenance::*};
+use super::{archives::run_store, audit::*, center::*, epochs::TestGateway, load::create_digests, maintenance::*};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_net::ledger::{ClientMessage, Refusal, Request};
 use orbital_protocol::*;
@@ -170,4 +170,27 @@ async fn mark_no_empty_mount_point_in_place_of_an_archive_without_a_marker() {
     archived.check_outage(|location| fs::create_dir(location).unwrap()).await;
     assert_eq!(fs::read_dir(archived.mount_path.with_extension("replacement").join("1")).unwrap().count(), 0);
     archived.check_archive_catches_up().await;
+}
+
+/// The location is the mount point itself at validator 1, and a directory below it at validator 2.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn mark_no_empty_mount_point_at_the_first_start_after_a_restore() {
+    let mut archived = ArchivedCenter::start().await;
+    let location = |number: u8| archived.mount_path.join(number.to_string());
+    for number in [1, 2] {
+        archived.center.kill_process(number);
+        archived.center.cluster.wipe_data(get_process_id(number)).unwrap();
+        run_store(&archived.center, number, "restore", location(number).to_str().unwrap()).unwrap();
+        fs::rename(location(number), location(number).with_extension("hidden")).unwrap();
+    }
+    fs::create_dir(location(1)).unwrap();
+    for number in [1, 2] {
+        archived.center.start_process(number);
+        let log_path = archived.center.cluster.get_log_path(get_process_id(number));
+        let has_failed = || fs::read_to_string(&log_path).unwrap().contains("cannot archive the log");
+        let has_objects = || fs::read_dir(location(number)).is_ok_and(|mut entries| entries.next().is_some());
+        wait_until("the validator has tried to archive", async || has_failed() || has_objects()).await;
+        assert!(!has_objects(), "validator {number} archives below the mount point");
+    }
+    archived.center.wait_until_ready([1, 2]).await;
 }

@@ -2,7 +2,7 @@
 
 use crate::mirror::get_mirror_directory_name;
 use orbital_config::ArchiveConfig;
-use orbital_protocol::LogId;
+use orbital_protocol::{LogId, NodeId};
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::bounded_store::BoundedStore;
 use orbital_storage::object_stores::{RetryPolicy, open_directory_store, open_object_store, open_with_retry_policy};
@@ -36,11 +36,11 @@ pub(crate) struct LogArchives {
 }
 
 impl Archive {
-    /// Touches the archive only if it is a directory that this validator has not used yet, which must exist.
+    /// Touches the archive only if it is a directory that this validator cannot have used yet, which must exist.
     pub fn open(config: Option<&ArchiveConfig>, data_directory: &Directory) -> anyhow::Result<Option<Self>> {
-        // A validator that has run without this state may have an archive without a marker.
+        // A data directory that was restored, or used by an earlier release, lacks this state and may have an archive.
         if matches!(StateStore::read_state(data_directory, MARKED_PATH_NAME)?, StoredState::Empty)
-            && (config.is_none() || !crate::has_write_ahead_log(data_directory.get_path()).unwrap_or(false))
+            && (config.is_none() || !has_earlier_state(data_directory.get_path()).unwrap_or(false))
             && let Err(error) = write_marked_path(data_directory, &[])
         {
             tracing::warn!(%error, "cannot record that no archive directory is in use");
@@ -95,7 +95,11 @@ impl MarkedDirectory {
         };
         let location = &location.to_string_lossy();
         Ok(Self {
-            objects: if is_marked { open_directory_store(location) } else { open_object_store(location)? },
+            objects: if is_marked || expects_objects {
+                open_directory_store(location)
+            } else {
+                open_object_store(location)?
+            },
             data_directory: data_directory.clone(),
             unmarked_path: Mutex::new((!is_marked).then_some(path)),
             expects_objects,
@@ -157,6 +161,16 @@ impl ObjectStore for MarkedDirectory {
         self.objects.write_object(name, bytes)?;
         self.check_marker()
     }
+}
+
+/// Returns whether a validator or a restore has filled `data_directory`.
+fn has_earlier_state(data_directory: &Path) -> io::Result<bool> {
+    // The path of a head depends on the epoch only.
+    let has_head = |epoch| {
+        !matches!(crate::read_stored_head(data_directory, LogId { center: NodeId::FIRST_CENTER, epoch }), Ok(None))
+    };
+    Ok(crate::has_write_ahead_log(data_directory)?
+        || crate::list_stored_epochs(data_directory)?.into_iter().any(has_head))
 }
 
 fn write_marked_path(data_directory: &Directory, path: &[u8]) -> Result<(), StorageError> {
