@@ -5,10 +5,11 @@ use super::{
     center::*,
     load::*,
     maintenance::{commit_records, read_log_records, read_stored_records},
+    mirrors::MIRROR_CENTER,
 };
-use orbital_client::{ClientError, EntryLocation, Refusal};
+use orbital_client::{ClientError, EntryLocation, Refusal, Session, SessionOptions};
 use orbital_cluster::ProcessId;
-use orbital_config::{ConfigFile, ValidatorConfig};
+use orbital_config::{ConfigFile, ValidatorAddress, ValidatorConfig};
 use orbital_net::{Connection, Endpoint, bind_listener};
 use orbital_protocol::*;
 use tokio::sync::{mpsc, watch};
@@ -24,9 +25,12 @@ pub struct TestGateway {
 
 impl TestGateway {
     pub fn start(center: &TestCenter) -> Self {
-        let endpoint =
-            Endpoint::new(&center.get_secret_keys(KeyOwner::Gateway(CENTER)), center.fleet.context.genesis_hash);
-        let listener = bind_listener(center.cluster.get_address(ProcessId::Gateway(CENTER)).unwrap()).unwrap();
+        Self::start_at(center, CENTER)
+    }
+
+    fn start_at(center: &TestCenter, id: NodeId) -> Self {
+        let endpoint = Endpoint::new(&center.get_secret_keys(KeyOwner::Gateway(id)), center.fleet.context.genesis_hash);
+        let listener = bind_listener(center.cluster.get_address(ProcessId::Gateway(id)).unwrap()).unwrap();
         let (heads, head_receiver) = watch::channel(center.head.clone());
         let (witnessed_anchors, witnessed_receiver) = watch::channel(Vec::new());
         let (addresses, address_receiver) = watch::channel(Vec::new());
@@ -349,31 +353,98 @@ async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
     gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
     gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
 
-    // The new validator reaches no peer.
-    let mut ports = orbital_cluster::PortReservation::default();
-    let mut config = center.read_config(1);
-    config.listen.set_port(ports.allocate_port().unwrap());
-    config.validators.iter_mut().for_each(|peer| peer.address.set_port(ports.allocate_port().unwrap()));
-    let directory = center.cluster.get_directory().join("new-validator");
-    std::fs::create_dir(&directory).unwrap();
-    config.node.key = directory.join("secret.key");
-    config.node.data_directory = directory.join("data");
-    let seed = center.fleet.fleet.derive_seed(KeyOwner::Validator(next_log, ValidatorId(1)));
-    orbital_config::write_key_file(&config.node.key, &seed).unwrap();
-    gateway.addresses.send_replace(vec![(CENTER, ValidatorId(1), config.listen)]);
-    let log_path = orbital_validator::get_log_directory(&config.node.data_directory, LOG);
-    let data = orbital_storage::Directory::open(&config.node.data_directory).unwrap();
-    let (stop_signal, stopped) = tokio::sync::oneshot::channel::<()>();
-    let thread = std::thread::spawn(move || {
-        orbital_validator::run_validator_until(config, data, async { stopped.await.or(Ok(())) })
-    });
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    let log_path = orbital_validator::get_log_directory(&moved.config.node.data_directory, LOG);
     wait_until("the new validator has stored the closed epoch", async || {
         read_log_records(&log_path)
             .is_some_and(|records| records.len() == 4 && Some(records) == read_stored_records(&center, 2))
     })
     .await;
-    drop(stop_signal);
-    thread.join().unwrap().unwrap();
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_the_log_of_a_removed_center_from_replaced_mirrors() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let mut gateway = TestGateway::start(&center);
+    let mirrors = [1, 2, 3].map(|number| ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(number) });
+    commit_records(&center, 3, 100).await;
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+    let validators = center.fleet.fleet.create_validator_set(LogId { epoch: 1, ..LOG }, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    let read_mirror = |data_directory: &std::path::Path| {
+        let mirror_directory = orbital_validator::get_mirror_directory(data_directory, CENTER);
+        read_log_records(&orbital_validator::get_log_directory(&mirror_directory, LOG))
+            .filter(|records| records.len() == 4)
+    };
+    let gateway = TestGateway::start_at(&center, MIRROR_CENTER);
+    for mirror in mirrors {
+        ValidatorConfig::update_file(&center.cluster.get_config_path(mirror), |config| {
+            config.mirror.min_free_bytes = 0
+        })
+        .unwrap();
+        center.supervisor.start_process(mirror).unwrap();
+        let data_directory = center.cluster.get_data_directory(mirror);
+        wait_until("the mirror has the log", async || read_mirror(&data_directory).is_some()).await;
+    }
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let next_log = LogId { center: MIRROR_CENTER, epoch: 1 };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: MIRROR_CENTER, validators });
+
+    mirrors.iter().for_each(|mirror| center.supervisor.pause_process(*mirror).unwrap());
+    let moved = MovedValidator::start(&center, &gateway, mirrors[0], next_log);
+    let validators =
+        vec![ValidatorAddress { center: MIRROR_CENTER, number: ValidatorId(1), address: moved.config.listen }];
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+    let is_incomplete = async || {
+        let statuses = client.get_validator_statuses(MIRROR_CENTER, TIMEOUT).await.ok()?;
+        let status = statuses.into_iter().find_map(|(_, status)| status.ok())?;
+        (status.log == next_log).then(|| status.has_incomplete_epoch())
+    };
+    wait_until("the status shows the missing log", async || is_incomplete().await == Some(true)).await;
+    mirrors.iter().for_each(|mirror| center.supervisor.resume_process(*mirror).unwrap());
+    wait_until("the status shows a complete log", async || is_incomplete().await == Some(false)).await;
+    wait_until("the log is stored", async || read_mirror(&moved.config.node.data_directory).is_some()).await;
+    moved.stop_thread();
+}
+
+/// Validator 1 of a new epoch, on a machine from which it reaches no peer.
+struct MovedValidator {
+    config: ValidatorConfig,
+    _ports: orbital_cluster::PortReservation,
+    stop_signal: tokio::sync::oneshot::Sender<()>,
+    thread: std::thread::JoinHandle<anyhow::Result<()>>,
+}
+
+impl MovedValidator {
+    fn start(center: &TestCenter, gateway: &TestGateway, predecessor: ProcessId, log: LogId) -> Self {
+        let mut ports = orbital_cluster::PortReservation::default();
+        let mut config = ValidatorConfig::read_file(&center.cluster.get_config_path(predecessor)).unwrap();
+        config.listen.set_port(ports.allocate_port().unwrap());
+        config.validators.iter_mut().for_each(|peer| peer.address.set_port(ports.allocate_port().unwrap()));
+        let directory = center.cluster.get_directory().join("new-validator");
+        std::fs::create_dir(&directory).unwrap();
+        config.node.key = directory.join("secret.key");
+        config.node.data_directory = directory.join("data");
+        let seed = center.fleet.fleet.derive_seed(KeyOwner::Validator(log, ValidatorId(1)));
+        orbital_config::write_key_file(&config.node.key, &seed).unwrap();
+        gateway.addresses.send_replace(vec![(log.center, ValidatorId(1), config.listen)]);
+        let data = orbital_storage::Directory::open(&config.node.data_directory).unwrap();
+        let (stop_signal, stopped) = tokio::sync::oneshot::channel::<()>();
+        let thread_config = config.clone();
+        let thread = std::thread::spawn(move || {
+            orbital_validator::run_validator_until(thread_config, data, async { stopped.await.or(Ok(())) })
+        });
+        Self { config, _ports: ports, stop_signal, thread }
+    }
+
+    fn stop_thread(self) {
+        drop(self.stop_signal);
+        self.thread.join().unwrap().unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

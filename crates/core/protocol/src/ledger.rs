@@ -220,9 +220,12 @@ pub struct ValidatorStatus {
 }
 
 impl ValidatorStatus {
-    /// Returns whether it lacks root-final entries of an epoch of its center before `log`.
+    /// Returns whether it lacks root-final entries of an epoch of its center before `log`, or of a closed log that it mirrors.
     pub fn has_incomplete_epoch(&self) -> bool {
-        self.mirrors.iter().any(|copy| copy.log.center == self.log.center && copy.log != self.log)
+        let is_stored = |log: LogId| {
+            log.center == self.log.center || self.mirrors.iter().any(|copy| copy.log == log && copy.is_full_copy())
+        };
+        self.mirrors.iter().any(|copy| !copy.is_full_copy() && is_stored(copy.log))
     }
 }
 
@@ -230,7 +233,8 @@ impl ValidatorStatus {
 ///
 /// For the validator's own log it describes the mirror instead: the size that it has confirmed, and for how long it has
 /// lacked an anchor that is due. For an earlier epoch of its own center whose anchor it lacks, it has no `lag_ms`, and `size` is
-/// the number of root-final entries that the validator holds.
+/// the number of root-final entries that the validator holds. The full copy of a closed log that lacks its anchor has such a
+/// status as its second one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct MirrorStatus {
     pub log: LogId,

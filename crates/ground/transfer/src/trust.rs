@@ -50,14 +50,13 @@ impl CopyTally {
             let senders = validators.members.iter().filter(|keys| self.copy_hashes.get(&keys.ed25519) == Some(&hash));
             senders.count() > validators.members.len() - validators.get_quorum_size()
         };
-        // A retired center can be the last holder of a log that takes no more entries.
+        // A retired center, or the replaced machines of any center, can be the last holder of a log that takes no more entries.
         let is_superseded = registry.get_current_log(log.center) != Some(log) || registry.is_center_retired(log.center);
-        let centers = registry.centers.values().filter(|center| is_superseded || !center.is_retired());
-        let newest_sets = centers.filter_map(|center| center.epochs.last());
-        // So can any later set of the log's own center, once that has moved to other machines.
-        let own_sets =
-            registry.centers.get(&log.center).into_iter().flat_map(|center| &center.epochs).skip(log.epoch as usize);
-        Ok(match (newest_sets.chain(own_sets).any(has_honest_sender), is_signed) {
+        let is_confirmed = registry.centers.values().any(|center| match is_superseded {
+            true => center.epochs.iter().any(has_honest_sender),
+            false => !center.is_retired() && center.epochs.last().is_some_and(has_honest_sender),
+        });
+        Ok(match (is_confirmed, is_signed) {
             (true, _) => CopyVerdict::Confirmed,
             (false, true) => CopyVerdict::Signed,
             (false, false) => CopyVerdict::Unconfirmed,

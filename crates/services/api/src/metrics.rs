@@ -207,9 +207,11 @@ const CHAIN_METRICS: &[Metric<ChainStatus>] = &[
 const VALIDATOR_METRICS: &[Metric<ValidatorStatus>] = &[
     ("validator_entries", "Entries that the validator has committed", |status| Some(status.size)),
     ("validator_forked", "1 if the validator knows of a fork in its log", |status| Some(status.is_forked.into())),
-    ("validator_incomplete", "1 if the validator lacks root-final entries of an earlier epoch", |status| {
-        Some(status.has_incomplete_epoch().into())
-    }),
+    (
+        "validator_incomplete",
+        "1 if the validator lacks root-final entries of an earlier epoch or a mirrored closed log",
+        |status| Some(status.has_incomplete_epoch().into()),
+    ),
     ("validator_available_disk_bytes", "Free space for the validator's data", |status| status.available_disk_bytes),
     ("validator_scrub_errors", "Corrupt ranges that the scrubber has found", |status| Some(status.scrub_error_count)),
     ("validator_view", "Ground consensus view", |status| Some(status.view)),

@@ -13,19 +13,22 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
     let prover = &epoch.prover;
     let root_log = epoch.get_root_log();
     let full_copies = view.copies.values().filter(|copy| copy.log.center != view.config.center);
-    let control_copies = view.control_stores.iter().map(|(&log, store)| MirrorStatus {
-        log,
-        size: store.get_complete_size(),
-        lag_ms: None,
-    });
+    let control_copies = view
+        .control_stores
+        .iter()
+        .filter(|(log, _)| !view.copies.contains_key(log))
+        .map(|(&log, store)| MirrorStatus { log, size: store.get_complete_size(), lag_ms: None });
     let own_mirror = epoch.mirror_progress.map(|progress| MirrorStatus {
         log: epoch.log,
         size: progress.confirmed_size,
         lag_ms: Some(progress.unconfirmed_since.map_or(0, |since| measure_elapsed_ms(since, clocks))),
     });
-    let incomplete_epochs = view
-        .list_epochs()
-        .filter(|other| other.log < epoch.log && other.get_matching_size() < other.get_root_log().get_size())
+    let has_ended = |other: &EpochView<Reader>| match other.log.center == view.config.center {
+        true => other.log < epoch.log,
+        false => !other.get_root_log().status.is_active(),
+    };
+    let incomplete_epochs = (view.copies.values())
+        .filter(|other| has_ended(other) && other.get_matching_size() < other.get_root_log().get_size())
         .map(|other| MirrorStatus { log: other.log, size: other.get_matching_size(), lag_ms: None });
     ValidatorStatus {
         log: epoch.log,

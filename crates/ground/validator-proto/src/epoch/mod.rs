@@ -353,10 +353,10 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         view.mirror_progress = output.mirror_progress;
     }
 
-    pub fn add_predecessors(&mut self) {
+    pub fn add_predecessors(&mut self, last_log: LogId) {
         if !self.has_predecessors {
             self.has_predecessors = true;
-            self.transfer.push_input(Origin::Local, TransferInput::AddPredecessors);
+            self.transfer.push_input(Origin::Local, TransferInput::AddPredecessors(last_log));
         }
     }
 

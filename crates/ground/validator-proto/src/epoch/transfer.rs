@@ -21,8 +21,8 @@ pub(crate) enum TransferInput<Log> {
     Writer(Log),
     Reply(SourceId, Option<SourceReply>),
     StartMirrorSurvey,
-    /// The replaced validators offer the log from other addresses.
-    AddPredecessors,
+    /// The replaced validators of this log of the own center offer their copies from other addresses.
+    AddPredecessors(LogId),
     /// Fetch the records that extend `start` to `end`. It replaces an unfinished repair.
     Damage {
         start: CompactRange,
@@ -262,8 +262,10 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             match input {
                 TransferInput::Writer(writer) => self.writer = Some(writer),
                 TransferInput::Reply(source, reply) => self.machine.handle_reply(now, &self.reader, source, reply),
-                TransferInput::AddPredecessors => {
-                    let validators = epoch.get_head().state.registry.get_validators(epoch.log);
+                TransferInput::AddPredecessors(last_log) => {
+                    // The head of a mirror can be older than `last_log`.
+                    let registry = &epoch.get_head().state.registry;
+                    let validators = registry.get_validators(last_log).or(registry.get_validators(epoch.log));
                     self.machine.handle_sources(list_validators(SourceId::PREDECESSOR_CENTER, validators));
                 }
                 TransferInput::StartMirrorSurvey => self.machine.start_mirror_survey(now),
