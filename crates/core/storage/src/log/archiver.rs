@@ -181,15 +181,26 @@ impl Archiver {
             return Ok(ArchiveProgress::Finished);
         }
         if self.verified_offset >= segment_end {
-            self.reader.pin_segment(manifest.released_offset / branch.format.segment_bytes)?;
+            let is_disk_full = |result| match result {
+                Err(StorageError::DiskFull { .. }) => Ok(true),
+                result => result.map(|()| false),
+            };
+            if is_disk_full(self.reader.pin_segment(manifest.released_offset / branch.format.segment_bytes))? {
+                branch.report_pinned_damage(manifest.released_offset);
+            }
             let durable = &mut *shared.durable.lock();
             if !is_active(durable) {
                 return Ok(ArchiveProgress::MissingAnchor);
             }
             let manifest = super::Manifest { released_offset: segment_end, ..durable.manifest.clone() };
-            shared.guard_write(|| durable.write_manifest(manifest))?;
+            let mut write_manifest = || shared.guard_write(|| durable.write_manifest(manifest.clone()));
+            // On a full disk the deletion comes first. After a crash in between, the segment is released again.
+            let is_manifest_old = is_disk_full(write_manifest())?;
             branch.cold_records.released_offset.store(segment_end, Ordering::Release);
             branch.get_stream(StreamKind::Records).remove_released_segment()?;
+            if is_manifest_old {
+                write_manifest()?;
+            }
             return Ok(ArchiveProgress::Unfinished);
         }
 

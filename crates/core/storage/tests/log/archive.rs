@@ -410,6 +410,28 @@ fn refill_emptied_archive_from_the_log_and_from_a_peer() {
     assert!(*store.objects.lock() == expected);
 }
 
+#[test]
+fn release_segments_on_full_disk() {
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(1, 10_000);
+    let store = Arc::default();
+    let log = create_log(&disk, &model);
+    let segment_count = count_segments(&disk);
+    disk.set_free_bytes(Some(0));
+    let mut archiver = open_archiver(&log, &store);
+    run_steps(|| archiver.upload_records(&create_snapshot(&model, 9000))).unwrap();
+    run_steps(|| archiver.release_segment(&log.get_syncer(), 0)).unwrap();
+    assert!(count_segments(&disk) < segment_count / 2);
+
+    disk.set_free_bytes(None);
+    run_steps(|| archiver.restore_pinned_pages()).unwrap();
+    assert!(disk.read_files().contains_key(std::path::Path::new("/log/pinned-000000")));
+    disk.cycle_power();
+    let log = open_log(&disk);
+    open_archiver(&log, &store);
+    model.assert_matches(&log.get_reader());
+}
+
 /// A known bug: only the active branch is scrubbed.
 #[test]
 #[should_panic(expected = "the scrubber skipped the losing branch")]
