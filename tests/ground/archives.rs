@@ -195,3 +195,28 @@ async fn leave_old_segments_in_own_archive_during_restore() {
     let report = audit_source(&center, &[&data_path, &"--archive", &location]).unwrap();
     assert_eq!(report["root_final_count"], 4 * record_count);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_log_that_exceeds_the_disk_into_new_archive() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    center.kill_process(7);
+    let submitter = center.create_client(CLIENTS[0], 1..=6).open_submitter(CENTER);
+    for _ in 0..320 {
+        submitter.submit_entries(vec![Entry::OperatorAction { bytes: vec![7; 64_000] }; 4]).await.unwrap();
+    }
+    gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 1280).await;
+
+    // The log has 82 MB, and the write-ahead log takes 20 MiB of the disk.
+    let disk = orbital_faulty_disk::FaultyDisk::new(0);
+    let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
+    let mut log = EntryLog::open(&disk.open_directory("/data/epoch-0/log"), LOG, options).unwrap();
+    log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
+    log.get_syncer().sync_log().unwrap();
+    disk.set_free_bytes(Some(70 << 20));
+    let archive = ArchiveConfig { location: create_location(&center).into(), retained_bytes: 0 };
+    ValidatorConfig::update_file(&get_config_path(&center, 7), |config| config.archive = Some(archive)).unwrap();
+    center.start_thread(7, &disk);
+    center.wait_until_ready([7]).await;
+    wait_for_status(&center, 7, 0, None, Ok(EntryStatus::RootFinal)).await;
+}

@@ -24,12 +24,22 @@ pub enum ArchiveProgress {
     MissingAnchor,
 }
 
+/// Root-final entries at the start of the log, with the offsets of the record that holds the last one.
+#[derive(Clone, Copy)]
+struct FinalPrefix {
+    size: u64,
+    last_record_offset: u64,
+    end_offset: u64,
+}
+
 /// Each call does a few megabytes of work. After an error the same call may be repeated.
 pub struct Archiver {
     reader: LogReader,
     archive: LogArchive,
     head: Option<ArchiveHead>,
     tail: Option<ArchiveTail>,
+    /// What [`Self::upload_prefix`] has uploaded.
+    prefix: Option<FinalPrefix>,
     /// The archive holds this branch's record bytes below this offset.
     uploaded_offset: u64,
     /// The archive's copy of the spans below this record offset has been rehashed.
@@ -68,6 +78,7 @@ impl Archiver {
             archive,
             head,
             tail,
+            prefix: None,
             uploaded_offset,
             verified_offset,
             has_tail_object,
@@ -121,6 +132,38 @@ impl Archiver {
         Ok(ArchiveProgress::Finished)
     }
 
+    /// Uploads the next part of the first `prefix.size` entries, which must be proven to be a prefix of a root anchor.
+    /// No head covers them, but they can be released while the log still lacks that anchor.
+    pub fn upload_prefix(&mut self, prefix: &Checkpoint) -> Result<ArchiveProgress, StorageError> {
+        if !self.reader.holds_checkpoint(prefix)? {
+            return Ok(ArchiveProgress::MissingAnchor);
+        }
+        let (last_record_offset, end_offset) = self.locate_last_record(prefix)?;
+        self.uploaded_offset = self.uploaded_offset.max(self.reader.get_released_offset());
+        if self.uploaded_offset < end_offset {
+            self.uploaded_offset = self.upload_part(self.uploaded_offset..end_offset)?;
+            return Ok(ArchiveProgress::Unfinished);
+        }
+        self.prefix = Some(FinalPrefix { size: prefix.size, last_record_offset, end_offset });
+        Ok(ArchiveProgress::Finished)
+    }
+
+    /// Returns whether the local records exceed `retained_bytes` by a segment.
+    pub fn has_excess_segment(&self, retained_bytes: u64) -> bool {
+        let local_bytes = self.reader.get_record_stream_length().saturating_sub(self.reader.get_released_offset());
+        local_bytes > retained_bytes.saturating_add(self.reader.branch.format.segment_bytes)
+    }
+
+    /// Returns the longest root-final prefix that has been uploaded.
+    fn find_final_prefix(&self) -> Option<FinalPrefix> {
+        let anchored = self.head.as_ref().map(|head| FinalPrefix {
+            size: head.get_anchor().map_or(0, |anchor| anchor.size),
+            last_record_offset: head.last_record_offset,
+            end_offset: head.end_offset,
+        });
+        anchored.into_iter().chain(self.prefix).max_by_key(|prefix| prefix.size)
+    }
+
     /// Uploads the next part of the records that `receipt`, which must be verified, certifies, and last the tail.
     pub fn upload_tail(&mut self, receipt: &Receipt) -> Result<ArchiveProgress, StorageError> {
         let Some(anchor) = self.head.as_ref().and_then(ArchiveHead::get_anchor) else {
@@ -159,7 +202,7 @@ impl Archiver {
     ) -> Result<ArchiveProgress, StorageError> {
         let shared = &syncer.0;
         let branch = &self.reader.branch.clone();
-        let Some(head) = &self.head else { return Ok(ArchiveProgress::Finished) };
+        let Some(prefix) = self.find_final_prefix() else { return Ok(ArchiveProgress::Finished) };
         let is_active = |durable: &DurableLog| Arc::ptr_eq(&durable.active_branch, branch);
         let manifest = match &*shared.durable.lock() {
             durable if is_active(durable) => durable.manifest.clone(),
@@ -172,11 +215,11 @@ impl Archiver {
         let limit = fork_offsets
             .fold(durable.position.get_length(StreamKind::Records).saturating_sub(retained_bytes), u64::min);
         let segment_end = manifest.released_offset + branch.format.segment_bytes;
-        if segment_end > limit.min(head.last_record_offset) {
+        if segment_end > limit.min(prefix.last_record_offset) {
             return Ok(ArchiveProgress::Finished);
         }
         // The page at the end of the anchor stays whole, because each start reads it.
-        let anchored_size = head.get_anchor().map_or(0, |anchor| anchor.size).min(durable.position.get_size());
+        let anchored_size = prefix.size.min(durable.position.get_size());
         if branch.locate_page(anchored_size.saturating_sub(1))?.record_range.start < segment_end {
             return Ok(ArchiveProgress::Finished);
         }
@@ -206,7 +249,7 @@ impl Archiver {
 
         let span = branch.find_span(StreamKind::Records, self.verified_offset, durable)?;
         let range = span.get_range(StreamKind::Records);
-        if range.end > head.end_offset {
+        if range.end > prefix.end_offset {
             return Ok(ArchiveProgress::Finished);
         }
         span.check_size()?;

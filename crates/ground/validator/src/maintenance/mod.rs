@@ -1,6 +1,7 @@
 //! Keeps one epoch's stored log intact and within its disk, on two background threads.
 //! `docs/storage.md` describes scrubbing, repair and retention.
 
+mod final_prefix;
 mod retention;
 mod scrubbing;
 

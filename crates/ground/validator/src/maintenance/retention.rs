@@ -1,7 +1,8 @@
 //! Runs the archiver, if the configuration names an archive. Its thread holds no lock while it waits for the archive.
 
+use super::final_prefix::PrefixProver;
 use crate::{epoch::Epoch, node::Node};
-use orbital_protocol::Receipt;
+use orbital_protocol::{Checkpoint, Receipt};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver};
 use orbital_storage::{LogReader, LogSyncer, StorageError};
@@ -14,6 +15,8 @@ const IDLE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Each upload of ground-final records writes the last part again, which has up to 4 MiB.
 const TAIL_INTERVAL: Duration = Duration::from_secs(30);
+/// The time between two uploads of a log that is being fetched. Segments are released in between.
+const PREFIX_INTERVAL: Duration = Duration::from_secs(5);
 /// A pause after this many steps limits the rate to about 80 MB/s.
 const MAX_STEPS_PER_CALL: usize = 4;
 /// The time per span, which takes one or two small reads, unless the archive is being repaired.
@@ -33,6 +36,9 @@ pub(crate) fn spawn_archiver(
         retained_bytes: node.config.archive.as_ref().map_or(u64::MAX, |config| config.retained_bytes),
         archiver: None,
         orphaned_branch_count: 0,
+        prefix_prover: PrefixProver::new(epoch.log),
+        prefix: None,
+        next_prefix_at: Instant::now(),
         tail_receipt: None,
         next_tail_at: Instant::now(),
         uploaded_operation_count: 0,
@@ -62,6 +68,10 @@ struct RetentionTask {
     archiver: Option<Archiver>,
     /// Identifies the branch of `archiver`.
     orphaned_branch_count: usize,
+    prefix_prover: PrefixProver,
+    /// The root-final tree that is being uploaded while the log lacks the anchor, and when to prove a larger one.
+    prefix: Option<Checkpoint>,
+    next_prefix_at: Instant,
     /// The receipt whose records are being uploaded, and when to take a newer one.
     tail_receipt: Option<Arc<Receipt>>,
     next_tail_at: Instant,
@@ -137,6 +147,26 @@ impl RetentionTask {
         let archived_head = epoch.get_older_head().unwrap_or(snapshot);
         if archiver.upload_records(archived_head)? == ArchiveProgress::Unfinished {
             return Ok(true);
+        }
+        // A log that is being fetched may exceed the disk before it reaches the anchor.
+        let anchor = epoch.get_root_log().get_checkpoint(epoch.log);
+        let reader = &epoch.active_branch.reader;
+        let size = reader.get_size();
+        if self.prefix.is_none()
+            && size < anchor.size
+            && self.next_prefix_at <= Instant::now()
+            && archiver.has_excess_segment(retained_bytes)
+        {
+            let prefix = Checkpoint::read(reader, epoch.log, size)?;
+            self.prefix = self.prefix_prover.prove_prefix(&self.node, prefix, anchor).then_some(prefix);
+            self.next_prefix_at = Instant::now() + PREFIX_INTERVAL;
+        }
+        if let Some(prefix) = self.prefix.take() {
+            self.next_prefix_at = Instant::now() + PREFIX_INTERVAL;
+            if archiver.upload_prefix(&prefix)? == ArchiveProgress::Unfinished {
+                self.prefix = Some(prefix);
+                return Ok(true);
+            }
         }
         self.node.operations.scan_logs(&self.node);
         let operations = self.node.operations.list_operations(self.uploaded_operation_count);

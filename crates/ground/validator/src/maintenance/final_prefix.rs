@@ -1,0 +1,56 @@
+//! Proves that a log which is still being fetched is a prefix of the root's anchor, so that its segments can be released.
+
+use crate::{node::Node, transfer::SourceLinks};
+use orbital_protocol::{Checkpoint, LogId, MAX_VALIDATOR_COUNT, ValidatorId};
+use orbital_transfer::{LogRequest, LogResponse, SourceId};
+use std::sync::Arc;
+use tokio::task::JoinSet;
+
+pub(super) struct PrefixProver {
+    links: Arc<SourceLinks>,
+    /// The source that has supplied the last proof.
+    source: Option<SourceId>,
+}
+
+impl PrefixProver {
+    pub fn new(log: LogId) -> Self {
+        Self { links: Arc::new(SourceLinks::new(log)), source: None }
+    }
+
+    /// Returns whether some validator has proven that `anchor` extends `prefix`. Without a known source, all are asked.
+    pub fn prove_prefix(&mut self, node: &Arc<Node>, prefix: Checkpoint, anchor: Checkpoint) -> bool {
+        let mut requests = JoinSet::new();
+        for source in self.source.map_or_else(|| list_sources(node), |source| vec![source]) {
+            let links = self.links.clone();
+            let task_node = node.clone();
+            let request = LogRequest::Prefix { prefix_size: prefix.size, tree_size: anchor.size };
+            let request_proof = async move {
+                let LogResponse::Prefix(proof) = links.send_request(&task_node, source, request).await?.response else {
+                    return None;
+                };
+                (proof.compute_prefix_root(prefix.size, anchor.size, anchor.root) == Ok(prefix.root)).then_some(source)
+            };
+            requests.spawn_on(request_proof, &node.runtime);
+        }
+        let find_source = async {
+            loop {
+                if let Ok(Some(source)) = requests.join_next().await? {
+                    return Some(source);
+                }
+            }
+        };
+        self.source = node.runtime.block_on(node.stop_signal.run_until_cancelled(find_source)).flatten();
+        self.source.is_some()
+    }
+}
+
+fn list_sources(node: &Node) -> Vec<SourceId> {
+    let registry = &node.get_snapshot().state.registry;
+    let centers = registry.centers.iter().filter(|(id, _)| registry.parameters.has_wan || **id == node.config.center);
+    let validator_counts = centers.filter_map(|(id, center)| Some((*id, center.epochs.last()?.members.len())));
+    let mut sources = Vec::new();
+    for (center, validator_count) in validator_counts.chain([(SourceId::PREDECESSOR_CENTER, MAX_VALIDATOR_COUNT)]) {
+        sources.extend((0..validator_count).map(|index| SourceId { center, number: ValidatorId::from_index(index) }));
+    }
+    sources
+}
