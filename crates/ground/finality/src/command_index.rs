@@ -107,6 +107,10 @@ impl CommandIndex {
         }
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.slots.is_damaged() || self.operations.is_damaged() || self.operation_hashes.is_damaged()
+    }
+
     /// Returns `None` if no entry concerns `command`.
     pub fn get_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>> {
         let mut groups = BTreeMap::<_, Vec<u64>>::new();

@@ -105,6 +105,10 @@ impl CommandTracker {
         Self { deferred: SpillSet::new(storage), ..Self::default() }
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.deferred.is_damaged() || self.deferred_cancellations.is_damaged()
+    }
+
     pub(crate) fn get_first_awaiting_index(&self) -> Option<u64> {
         self.first_awaiting_index
     }

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Either, Itertools};
 use orbital_protocol::{Hash, codec};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{collections::BTreeSet, io, sync::Arc};
 
 const MAX_BUFFERED_ITEM_COUNT: usize = 16_384;
@@ -65,6 +66,11 @@ impl<T: Copy + Ord + BorshSerialize + BorshDeserialize> SpillSet<T> {
         self.read_items_from(start).next().transpose()
     }
 
+    /// Returns whether a read of some file has failed. Only a new set repairs that.
+    pub fn is_damaged(&self) -> bool {
+        self.runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed))
+    }
+
     fn spill_buffer(&mut self) -> io::Result<()> {
         let Some(storage) = &self.storage else { return Ok(()) };
         self.runs.push(Run::write_items(storage.create_file()?, self.buffer.iter().copied().map(Ok))?);
@@ -96,11 +102,12 @@ struct Run<T> {
     /// The first item of each page whose index is a multiple of `fence_stride`.
     fences: Vec<T>,
     fence_stride: usize,
+    is_damaged: AtomicBool,
 }
 
 impl<T: Copy + Ord + BorshSerialize + BorshDeserialize> Run<T> {
     fn write_items(file: Box<dyn SpillFile>, items: impl Iterator<Item = io::Result<T>>) -> io::Result<Self> {
-        let mut run = Self { file, page_count: 0, fences: Vec::new(), fence_stride: 1 };
+        let mut run = Self { file, page_count: 0, fences: Vec::new(), fence_stride: 1, is_damaged: false.into() };
         for chunk in &items.chunks(PAGE_ITEM_COUNT) {
             let items = chunk.collect::<io::Result<Vec<T>>>()?;
             let mut body = codec::encode(&items);
@@ -143,6 +150,10 @@ impl<T: Copy + Ord + BorshSerialize + BorshDeserialize> Run<T> {
     }
 
     fn read_page(&self, page_index: usize) -> io::Result<Vec<T>> {
+        self.decode_page(page_index).inspect_err(|_| self.is_damaged.store(true, Ordering::Relaxed))
+    }
+
+    fn decode_page(&self, page_index: usize) -> io::Result<Vec<T>> {
         let mut page = [0; PAGE_BYTES];
         self.file.read_exact_at(&mut page, page_index as u64 * PAGE_BYTES as u64)?;
         let (checksum, mut body) = page.split_at(CHECKSUM_BYTES);

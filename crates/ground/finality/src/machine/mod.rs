@@ -183,6 +183,37 @@ impl Finality {
         self.command_index.list_governance_indexes(skip_count, max_count)
     }
 
+    /// Returns whether a read of a file in the spill storage has failed, so that [`Self::rebuild_indexes`] is due.
+    pub fn has_damaged_index(&self) -> bool {
+        self.command_index.is_damaged() || self.commands.is_damaged()
+    }
+
+    /// Indexes the reported entries again, and sends the open commands again, as a start does. `read_leaves` returns
+    /// some of the control leaves from an index on, and none at the end. Its error leaves the old indexes in place.
+    pub fn rebuild_indexes(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        storage: Arc<dyn SpillStorage>,
+        mut read_leaves: impl FnMut(u64) -> Result<Vec<(u64, Leaf)>, MerkleError>,
+    ) -> Result<(), FinalityError> {
+        let mut commands = CommandTracker::new(storage.clone());
+        let mut command_index = CommandIndex::new(storage);
+        let registry = &self.prover.knowledge.snapshot.state.registry;
+        let mut from_index = 0;
+        while from_index < self.size {
+            let leaves = read_leaves(from_index)?;
+            from_index = leaves.last().map_or(self.size, |(index, _)| index + 1);
+            for (index, leaf) in leaves.iter().filter(|(index, _)| *index < self.size) {
+                command_index.add_leaf(&self.verifier, registry, *index, leaf);
+                commands.add_entry(&self.verifier, registry, now, *index, leaf);
+            }
+        }
+        self.commands = commands;
+        self.command_index = command_index;
+        self.release_commands(view, now)
+    }
+
     /// Reports that the log now has `size` entries, the last ordered at `last_entry_time`.
     /// `control_leaves` are the new leaves for which [`Entry::is_control`] holds, with their indexes.
     pub fn handle_commit(

@@ -13,7 +13,7 @@ use std::{
 #[derive(Clone, Default)]
 pub struct MemoryStorage {
     is_full: Arc<AtomicBool>,
-    is_corrupt: Arc<AtomicBool>,
+    pub is_corrupt: Arc<AtomicBool>,
     stored_bytes: Arc<AtomicUsize>,
 }
 

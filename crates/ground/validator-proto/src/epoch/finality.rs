@@ -17,6 +17,8 @@ const MAX_QUEUED_LEAF_COUNT: usize = 128;
 const CONTROL_PAGE_LEAF_COUNT: usize = 1024;
 /// The delay after a failed read of the log, during which the scrubber can repair it.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two rebuilds of the command indexes, since a bad disk may damage each new one.
+const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) enum FinalityInput {
     Peer(ValidatorId, orbital_finality::PeerMessage),
@@ -93,6 +95,7 @@ pub(crate) struct FinalityStage<Reader> {
     reported_size: u64,
     /// The progress that a read error has kept from `machine`.
     unreported: Progress<Reader>,
+    rebuild_allowed_at: Duration,
     output: FinalityOutput,
 }
 
@@ -112,6 +115,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             reader,
             reported_size: 0,
             unreported: Progress::default(),
+            rebuild_allowed_at: Duration::ZERO,
             output: FinalityOutput::default(),
         }
     }
@@ -215,6 +219,17 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         result.map_err(describe_storage_failure)
     }
 
+    fn repair_indexes(&mut self, clocks: Clocks) -> Result<(), FinalityError> {
+        let Some(storage) = self.config.spill_storage.clone() else { return Ok(()) };
+        if !self.machine.has_damaged_index() || clocks.monotonic_time < self.rebuild_allowed_at {
+            return Ok(());
+        }
+        self.rebuild_allowed_at = clocks.monotonic_time + REBUILD_INTERVAL;
+        tracing::warn!(log = %self.log, "rebuilding the damaged command index");
+        let read_leaves = |from_index| Ok(self.reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?);
+        self.machine.rebuild_indexes(&self.reader, clocks.mission_time, storage, read_leaves)
+    }
+
     fn is_mirror(&self) -> bool {
         self.log.center != self.config.center
     }
@@ -279,6 +294,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
         for input in inputs {
             results.push(self.handle_input(now, input));
         }
+        results.push(self.repair_indexes(clocks));
         for error in results.into_iter().filter_map(Result::err) {
             if matches!(error, FinalityError::Storage(_)) {
                 tracing::warn!(log = %self.log, %error, "cannot read the log for anchoring");
