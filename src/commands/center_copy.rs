@@ -140,6 +140,20 @@ impl CenterCopy {
         Self { operations: self.operations.clone(), is_mirror: true, ..Self::create_empty(center) }
     }
 
+    /// Opens the orphaned branches of a log in a data directory that have a receipt, each with its largest one.
+    pub fn open_orphaned_branches(&self, active: &LogReader) -> Result<Vec<(LogReader, Receipt)>, StorageError> {
+        let log = active.get_log_id();
+        let Some(data_directory) = &self.data_directory else { return Ok(Vec::new()) };
+        let add_receipt = |reader: LogReader| {
+            let receipts = self.unmatched_receipts.iter().map(|(_, receipt)| receipt);
+            let held = receipts.filter(|receipt| reader.holds_checkpoint(&receipt.checkpoint).unwrap_or(false));
+            let receipt = held.max_by_key(|receipt| receipt.checkpoint.size)?.clone();
+            Some((reader, receipt))
+        };
+        let readers = active.open_orphaned_branches(&Directory::open(get_log_directory(data_directory, log))?)?;
+        Ok(readers.into_iter().filter_map(add_receipt).collect())
+    }
+
     /// Returns the directory of the control copies, whose proofs only their readers verify.
     pub fn find_control_directory(&self) -> Option<PathBuf> {
         self.data_directory.as_deref().map(get_control_directory).filter(|path| path.is_dir())

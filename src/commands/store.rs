@@ -4,10 +4,10 @@ use super::center_copy::{CenterCopy, open_object_store};
 use anyhow::{Context, bail, ensure};
 use orbital_audit::{Cause, LogCopy, LogReport};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
-use orbital_protocol::{Genesis, LogId, NodeId, RootSnapshot, RootVerifier, StandardScheme};
+use orbital_protocol::{Genesis, LogId, NodeId, Receipt, RootSnapshot, RootVerifier, StandardScheme};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::durable_file::replace_file;
-use orbital_storage::log::{ArchiveProgress, Archiver};
+use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogRecord, StorageError};
 use orbital_validator::{
     get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
@@ -179,6 +179,11 @@ fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: 
         if let Some(receipt) = copy.receipts.get(&log) {
             run_steps(|| archiver.upload_tail(receipt))?;
         }
+        for (branch, receipt) in copy.open_orphaned_branches(reader)? {
+            let anchored_size = archive.read_head()?.and_then(|head| head.get_anchor()).map_or(0, |anchor| anchor.size);
+            let mut upload = BranchUpload::start_upload(archive.clone(), reader, anchored_size, branch, receipt)?;
+            run_steps(|| upload.upload_chunk())?;
+        }
     }
     Ok(())
 }
@@ -267,6 +272,33 @@ impl RestoredLog {
     }
 }
 
+/// Adds the losing branches of `archive` to `writer`, and returns their receipts. Describes each failure in `omissions`.
+fn restore_branches(
+    writer: &mut EntryLog,
+    archive: &LogArchive,
+    verifier: &RootVerifier,
+    head: &RootSnapshot,
+    omissions: &mut Vec<String>,
+) -> Vec<Receipt> {
+    let log = writer.get_reader().get_log_id();
+    let mut record_failure =
+        |error: anyhow::Error| omissions.push(format!("a losing branch of {log} is lost: {error:#}"));
+    let mut receipts = Vec::new();
+    for branch in archive.read_branches().map_err(|error| record_failure(error.into())).unwrap_or_default() {
+        let mut restore_branch = || {
+            ensure!(branch.receipt.checkpoint.log == log, "its receipt is of {}", branch.receipt.checkpoint.log);
+            let validators = head.state.registry.get_validators(log).context("the root head lacks the log")?;
+            branch.receipt.verify(verifier.get_context(), validators)?;
+            Ok(writer.restore_branch(archive, &branch)?)
+        };
+        match restore_branch() {
+            Ok(()) => receipts.push(branch.receipt),
+            Err(error) => record_failure(error),
+        }
+    }
+    receipts
+}
+
 fn create_verifier(genesis: &Genesis) -> RootVerifier {
     RootVerifier::new(genesis, Arc::new(StandardScheme::default()))
 }
@@ -321,13 +353,36 @@ fn restore_logs(
         let _best_effort = fs::remove_dir_all(&staging_directory);
         bail!("nothing was restored: {report}");
     }
+    let mut omissions = Vec::new();
+    let mut has_branches = false;
     for report in &reports {
-        write_stored_state(&staging_directory, report.log, head.clone(), copy.receipts.get(&report.log))?;
+        let mut receipts = Vec::new();
+        if let Some(source @ LogCopy::Archive { archive, .. }) = copy.logs.get(&report.log.epoch) {
+            let mut restored = match restored_logs.remove(&report.log) {
+                Some(restored) => restored,
+                None => RestoredLog::open_log(&staging_directory, source, own_archive, &genesis)?,
+            };
+            receipts =
+                restore_branches(&mut restored.writer, archive, &create_verifier(&genesis), &head, &mut omissions);
+            has_branches |= !receipts.is_empty();
+        }
+        write_stored_state(
+            &staging_directory,
+            report.log,
+            head.clone(),
+            receipts.iter().chain(copy.receipts.get(&report.log)),
+        )?;
         if let Some(matching_head) = find_matching_head(report, &copy) {
             write_matching_head(&staging_directory, report.log, matching_head)?;
         }
     }
     write_restored_operations(&Directory::open(&staging_directory)?, &copy.operations)?;
+    // The trees do not cover the signatures of the losing branches.
+    if has_branches {
+        let staged = CenterCopy::open_location(&staging_directory.to_string_lossy(), own_archive.and(Some(location)))?;
+        require_unaltered(&staged, &genesis).context("nothing was restored")?;
+    }
+    copy.omissions.extend(omissions);
     install_staged_files(data_directory)?;
     reports.iter().for_each(|report| println!("{}", describe_extent(report)));
     copy.check_omissions().context("everything else was restored")?;

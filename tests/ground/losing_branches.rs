@@ -1,10 +1,12 @@
 //! What remains of a branch that has lost a fork.
 
-use super::{center::*, epochs::*, maintenance::*};
+use super::{archives::run_store, audit::*, center::*, epochs::*, maintenance::*};
 use orbital_client::CommandStage;
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
-use orbital_storage::LogRecord;
+use orbital_storage::{LogRecord, archive::LogArchive, object_stores::open_object_store};
+use std::{fs, os::unix::fs::FileExt};
 
 fn sign_command_submission(center: &TestCenter, sequence: u64, nonce: u64) -> (CommandId, SignedSubmission) {
     let client = FleetSpec::FIRST_OPERATOR;
@@ -71,4 +73,58 @@ async fn find_a_command_of_a_losing_branch_through_another_center() {
     client.get_session().accept_head(center.head.clone()).unwrap();
     let report = client.get_command_report(NodeId(CENTER.0 + 1), id).await.unwrap();
     assert_eq!(report.stage, CommandStage::Orphaned);
+}
+
+/// The losing branch is the longer one, so only it has an entry 1.
+async fn wait_for_losing_branch(center: &TestCenter, number: u8) {
+    wait_for_status(center, number, 1, None, Ok(EntryStatus::Orphaned)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keep_a_losing_branch_through_new_disks_and_damage() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    roll_back_commands(&mut center, &gateway).await;
+    for number in NUMBERS {
+        center.kill_process(number);
+        center.cluster.wipe_data(get_process_id(number)).unwrap();
+        center.start_process(number);
+        wait_for_losing_branch(&center, number).await;
+    }
+    let path = get_log_path(&center, 4).join("records-1000-000000");
+    let expected = fs::read(&path).unwrap()[50];
+    fs::OpenOptions::new().write(true).open(&path).unwrap().write_all_at(&[!expected], 50).unwrap();
+    wait_until("the byte is repaired", async || fs::read(&path).unwrap()[50] == expected).await;
+    run_audit(&center, &[&get_data_path(&center, 4)]).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_a_losing_branch_from_an_archive_and_from_a_backup() {
+    let mut center = TestCenter::create();
+    let [archive_path, backup_path] = ["archive", "backup"].map(|name| center.cluster.get_directory().join(name));
+    fs::create_dir(&archive_path).unwrap();
+    let archive = ArchiveConfig { location: archive_path.clone(), retained_bytes: 0 };
+    let config_path = center.cluster.get_config_path(get_process_id(2));
+    ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
+    NUMBERS.for_each(|number| center.start_process(number));
+    center.wait_until_ready(NUMBERS).await;
+    let gateway = TestGateway::start(&center);
+    roll_back_commands(&mut center, &gateway).await;
+    let has_branch = |path: &std::path::Path| {
+        let archive = LogArchive::new(open_object_store(path.to_str().unwrap()).unwrap(), 0);
+        let has_anchor = archive.read_head().unwrap().is_some_and(|head| head.get_anchor().unwrap().size == 1);
+        has_anchor && archive.read_branches().unwrap().iter().any(|branch| branch.receipt.checkpoint.size == 2)
+    };
+    wait_until("the branch is archived", async || has_branch(&archive_path)).await;
+    let back_up_logs = || run_store(&center, 3, "backup", backup_path.to_str().unwrap()).is_ok();
+    wait_until("the branch is backed up", async || back_up_logs() && has_branch(&backup_path)).await;
+
+    NUMBERS.for_each(|number| center.kill_process(number));
+    for (number, path) in [(2, archive_path), (3, backup_path)] {
+        center.cluster.wipe_data(get_process_id(number)).unwrap();
+        run_store(&center, number, "restore", path.to_str().unwrap()).unwrap();
+        center.start_process(number);
+        wait_for_losing_branch(&center, number).await;
+        center.kill_process(number);
+    }
 }

@@ -4,9 +4,10 @@
 //! the parts that it covers, and holds the root head whose anchor they reach. `epoch-E/tail` does the same for the
 //! later, ground-final records and their receipt. `epoch-E/owner` is written first, and names the genesis and the log.
 //! `epoch-E/governance` holds operations that other centers logged, which name the keys of this log's authors.
+//! `epoch-E/branches` lists the losing branches, whose records are in `epoch-E/branch-ROOT-N`.
 
 use crate::checksum::{append_checksum, strip_checksum};
-use crate::{FORMAT_VERSION, StorageError};
+use crate::{FORMAT_VERSION, LogRecord, StorageError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Checkpoint, Hash, LogId, LoggedOperation, Receipt, RootSnapshot, RootVerifier, codec};
 use std::io;
@@ -49,6 +50,14 @@ impl ArchiveHead {
 pub struct ArchiveTail {
     pub receipt: Receipt,
     pub end_offset: u64,
+}
+
+/// A losing branch whose records, from a point at which it equals the anchored one, are in `chunk_count` objects.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchivedBranch {
+    /// It is not verified.
+    pub receipt: Receipt,
+    pub chunk_count: u32,
 }
 
 /// The objects of one epoch.
@@ -101,6 +110,29 @@ impl LogArchive {
 
     fn has_object(&self, name: &str) -> Result<bool, StorageError> {
         Ok(self.read_object(name, None)?.is_some())
+    }
+
+    pub fn read_branches(&self) -> Result<Vec<ArchivedBranch>, StorageError> {
+        Ok(self.read_value("branches")?.unwrap_or_default())
+    }
+
+    pub(crate) fn write_branches(&self, branches: &[ArchivedBranch]) -> Result<(), StorageError> {
+        self.write_value("branches", &branches)
+    }
+
+    /// Returns unverified records. An absent object counts as corrupt.
+    pub(crate) fn read_branch_chunk(&self, tree: &Checkpoint, number: u32) -> Result<Vec<LogRecord>, StorageError> {
+        let name = get_branch_chunk_name(tree, number);
+        self.read_value(&name)?.ok_or_else(|| StorageError::Corrupt { path: self.get_path(&name), offset: 0 })
+    }
+
+    pub(crate) fn write_branch_chunk(
+        &self,
+        tree: &Checkpoint,
+        number: u32,
+        records: &[LogRecord],
+    ) -> Result<(), StorageError> {
+        self.write_value(&get_branch_chunk_name(tree, number), &records)
     }
 
     /// Returns unverified operations.
@@ -267,6 +299,10 @@ pub(crate) fn discard_corrupt<T>(result: Result<Option<T>, StorageError>) -> Res
         Err(StorageError::Corrupt { .. }) => Ok(None),
         result => result,
     }
+}
+
+fn get_branch_chunk_name(tree: &Checkpoint, number: u32) -> String {
+    format!("branch-{}-{number:08}", tree.root)
 }
 
 pub(crate) fn get_part_name(part_number: u64) -> String {

@@ -30,6 +30,7 @@ pub use message::{
     ControlPage, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, SourceId, SourceReply, serve_tree_request,
 };
 pub use replicator::{
-    LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, STRIPE_DURATION, SURVEY_TIMEOUT,
+    BranchView, LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, STRIPE_DURATION,
+    SURVEY_TIMEOUT,
 };
 pub use trust::{CopyTally, CopyVerdict};

@@ -3,7 +3,7 @@
 use crate::{CertifiedChunk, ChunkRequest, RecordChunk, RecordSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{Hash, PrefixProof};
-use orbital_protocol::{Ed25519PublicKey, EntryProof, NodeId, Receipt, RootSnapshot, ValidatorId};
+use orbital_protocol::{Checkpoint, Ed25519PublicKey, EntryProof, NodeId, Receipt, RootSnapshot, ValidatorId};
 use std::{fmt, sync::Arc};
 
 const MAX_RESPONSE_NODE_COUNT: u16 = 256;
@@ -67,6 +67,13 @@ pub enum LogRequest {
     CertifiedRecords {
         from_index: u64,
     },
+    /// The newest receipt of each of the source's branches.
+    Branches,
+    /// A request for nodes or records, to be answered from any branch that holds `tree`.
+    OnBranch {
+        tree: Checkpoint,
+        request: Box<LogRequest>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,6 +88,7 @@ pub enum LogResponse {
     /// The source lacks the data, or its copy is corrupt.
     Unavailable,
     CertifiedRecords(Box<CertifiedChunk>),
+    Branches(Vec<Arc<Receipt>>),
 }
 
 /// What a source claims to hold. Only the receipt can be verified.

@@ -74,6 +74,10 @@ impl<Reader: BranchReader> EpochView<Reader> {
                 );
                 chunk.map(Box::new).map(LogResponse::CertifiedRecords)
             }
+            LogRequest::Branches => Some(LogResponse::Branches(self.list_branch_receipts().cloned().collect())),
+            LogRequest::OnBranch { tree, request } => {
+                Some(serve_tree_request(&self.find_branch(tree)?.reader, request))
+            }
             _ => Some(serve_tree_request(&branch.reader, request)),
         }
     }

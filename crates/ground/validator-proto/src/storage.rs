@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_finality::{CommandHistory, RootKnowledge};
 use orbital_ledger::{LedgerLog, WalRecord};
-use orbital_merkle::SourceError;
+use orbital_merkle::{CompactRange, SourceError};
 use orbital_protocol::*;
-use orbital_transfer::IndexedLog;
+use orbital_transfer::{IndexedLog, LogRecord};
 use std::{io, sync::Arc};
 
 use crate::Branch;
@@ -21,7 +21,7 @@ pub trait EpochLog: LedgerLog {
 
     fn get_reader(&self) -> Self::Reader;
 
-    /// Lists the branches that were set aside, oldest first.
+    /// Lists the branches that were set aside or copied.
     fn list_orphaned_readers(&self) -> Vec<Self::Reader>;
 
     /// Reads the write-ahead log after consensus has ended. A log that never ran consensus here has no records.
@@ -32,6 +32,13 @@ pub trait EpochLog: LedgerLog {
 
     /// Durably keeps the active branch as an orphaned one, and continues with its submissions before `fork_index`.
     fn detach_branch(&mut self, fork_index: u64) -> Result<(), SourceError>;
+
+    /// Begins a copy of a losing branch that has the first `common_size` entries of the active one, in place of an
+    /// unfinished copy. Returns the tree, of at most that size, that its first record continues.
+    fn start_branch_copy(&mut self, common_size: u64) -> Result<CompactRange, SourceError>;
+
+    /// Appends to that copy. With `is_last`, it durably becomes an orphaned branch. An error ends the copy.
+    fn extend_branch_copy(&mut self, records: &[LogRecord], is_last: bool) -> Result<(), SourceError>;
 
     /// Makes the log durable, and then [`crate::EpochView::get_state`] of the newest published view.
     fn sync_epoch(&mut self) -> Result<(), SourceError>;

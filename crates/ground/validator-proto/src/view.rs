@@ -1,5 +1,6 @@
 //! The immutable state that a validator publishes to its readers.
 
+use crate::storage::holds_checkpoint;
 use crate::{BranchReader, ControlStore, EpochState, NodeConfig, clients::TreeCache, control_listing::ListingCache};
 use orbital_finality::Prover;
 use orbital_protocol::*;
@@ -44,7 +45,7 @@ pub struct EpochView<Reader> {
     /// `None` if none of this validator's keys is in the log's validator set.
     pub own_id: Option<ValidatorId>,
     pub active_branch: Branch<Reader>,
-    /// The branches that lost a fork, oldest first.
+    /// The branches that lost a fork, whether this validator was on them or has copied them.
     pub orphaned_branches: Vec<Branch<Reader>>,
     pub prover: Arc<Prover>,
     /// The prover of the newest root head whose anchor the log holds. Normally that is the newest head. If the end of
@@ -75,6 +76,21 @@ impl<Reader: BranchReader> EpochView<Reader> {
         let branches = self.orphaned_branches.iter().chain([&self.active_branch]);
         let receipts = branches.filter_map(|branch| branch.receipt.clone()).collect();
         EpochState { knowledge: self.prover.get_knowledge().clone(), receipts }
+    }
+
+    /// Lists the active branch first.
+    pub fn list_branches(&self) -> impl Iterator<Item = &Branch<Reader>> {
+        std::iter::once(&self.active_branch).chain(&self.orphaned_branches)
+    }
+
+    /// Returns the newest receipt of each branch that is served.
+    pub fn list_branch_receipts(&self) -> impl Iterator<Item = &Arc<Receipt>> {
+        self.list_branches().filter_map(|branch| branch.receipt.as_ref()).take(ledger::MAX_BRANCH_COUNT)
+    }
+
+    /// It may wait for the disk.
+    pub fn find_branch(&self, tree: &Checkpoint) -> Option<&Branch<Reader>> {
+        self.list_branches().find(|branch| holds_checkpoint(&branch.reader, tree))
     }
 
     pub fn get_head(&self) -> &Arc<RootSnapshot> {

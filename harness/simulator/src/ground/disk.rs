@@ -90,6 +90,7 @@ impl LogFiles {
 pub(crate) struct LogWriter {
     files: Arc<Mutex<LogFiles>>,
     branch: SharedLog,
+    branch_copy: Option<MemoryLog>,
 }
 
 impl LogWriter {
@@ -99,7 +100,7 @@ impl LogWriter {
         files: &Arc<Mutex<LogFiles>>,
     ) -> anyhow::Result<OpenedLog<Self>> {
         let stored = files.lock();
-        let writer = Self { files: files.clone(), branch: stored.get_active_branch().clone() };
+        let writer = Self { files: files.clone(), branch: stored.get_active_branch().clone(), branch_copy: None };
         let view = stored.synced_view.clone();
         drop(stored);
         let older_head = view.as_ref().and_then(|view| view.get_older_head().cloned());
@@ -133,6 +134,23 @@ impl EpochLog for LogWriter {
         files.synced_size = prefix.get_size();
         self.branch = SharedLog::new(prefix);
         files.branches.push(self.branch.clone());
+        Ok(())
+    }
+
+    fn start_branch_copy(&mut self, common_size: u64) -> Result<CompactRange, SourceError> {
+        let prefix = self.branch_copy.insert(self.branch.lock_log().copy_prefix(common_size.saturating_sub(1)));
+        CompactRange::read(prefix, 0, prefix.get_size()).map_err(|error| SourceError(error.to_string()))
+    }
+
+    fn extend_branch_copy(&mut self, records: &[LogRecord], is_last: bool) -> Result<(), SourceError> {
+        let copy = self.branch_copy.as_mut().expect("start_branch_copy precedes the records");
+        copy.append_records(records)?.expect("the records continue the copy");
+        if let Some(copy) = self.branch_copy.take_if(|_| is_last) {
+            let mut files = self.files.lock();
+            let active_index = files.branches.len() - 1;
+            files.branches.insert(active_index, SharedLog::new(copy));
+            files.synced_size = self.branch.get_size();
+        }
         Ok(())
     }
 

@@ -424,7 +424,7 @@ impl LogReader {
 
     /// Record bytes below this offset are in the archive only.
     pub fn get_released_offset(&self) -> u64 {
-        self.branch.cold_records.get_released_offset()
+        self.branch.get_released_offset()
     }
 
     pub fn get_record_stream_length(&self) -> u64 {

@@ -3,7 +3,7 @@
 use super::LogOptions;
 use super::encoder::{Increment, LogFormat, LogState, Position};
 use super::format::{LOCATION_ITEM_BYTES, Location, LogRecord, StreamKind, decode_item, decode_records};
-use super::manifest::Manifest;
+use super::manifest::BranchLayout;
 use super::page::PageCache;
 use super::stream::{ColdPrefix, Extent, Stream, StreamLayout};
 use super::tip::Tip;
@@ -34,15 +34,13 @@ impl Branch {
     /// Reads one page per stream, whatever the length of the log.
     pub fn open(
         directory: &Directory,
-        manifest: &Manifest,
-        branch_number: usize,
+        BranchLayout { format, chain, max_released_offset }: BranchLayout,
         options: &LogOptions,
         cold_records: &Arc<ColdPrefix>,
     ) -> Result<Self, StorageError> {
-        let format = manifest.format;
-        let record = &manifest.branches[branch_number];
+        let (_, record) = chain.last().expect("a chain has at least one branch");
         let open_stream = |kind: StreamKind| {
-            let extents = manifest.branches[..=branch_number].iter().zip(0..).map(|(branch, branch_number)| Extent {
+            let extents = chain.iter().map(|&(branch_number, branch)| Extent {
                 branch_number,
                 start_offset: branch.start_offsets[kind as usize],
             });
@@ -54,7 +52,15 @@ impl Branch {
             let name = kind.get_name();
             let segment_bytes = format.segment_bytes;
             let extents = extents.collect();
-            let layout = StreamLayout { cold_prefix, name, caching, segment_bytes, retained_bytes, extents };
+            let layout = StreamLayout {
+                cold_prefix,
+                max_released_offset,
+                name,
+                caching,
+                segment_bytes,
+                retained_bytes,
+                extents,
+            };
             Stream::open(directory, layout, record.state.position.get_length(kind))
         };
         Ok(Self {
@@ -71,6 +77,11 @@ impl Branch {
 
     pub fn get_stream(&self, kind: StreamKind) -> &Stream {
         &self.streams[kind as usize]
+    }
+
+    /// Record bytes below this offset are in the archive only.
+    pub fn get_released_offset(&self) -> u64 {
+        self.get_stream(StreamKind::Records).get_released_offset()
     }
 
     /// The tip advances last, so that a reader never sees a size whose bytes are missing.

@@ -2,10 +2,8 @@
 
 use super::LogReader;
 use super::format::{StreamKind, decode_records};
-use super::{LogOptions, MANIFEST_NAME, decode_manifest, open_branches};
-use crate::{Directory, StateStore, StorageError};
+use crate::{Directory, StorageError};
 use std::ops::Range;
-use std::sync::Arc;
 
 /// What [`inspect_log`] found.
 #[derive(Default)]
@@ -18,17 +16,13 @@ pub struct LogInspection {
 
 /// Encodes each span of each branch again, as the scrubber does. `reader` is of the same log, and supplies its archive.
 pub fn inspect_log(directory: &Directory, reader: &LogReader) -> Result<LogInspection, StorageError> {
-    let directory = &directory.to_read_only();
-    let Some(manifest) = decode_manifest(directory, StateStore::read_state(directory, MANIFEST_NAME)?)? else {
-        return Ok(LogInspection::default());
-    };
-    let (active, orphaned) = open_branches(directory, &manifest, &LogOptions::default(), &reader.branch.cold_records)?;
-    let orphaned_branches: Vec<_> = orphaned.into_iter().map(|branch| branch.reader).collect();
-    let branches: Vec<_> = orphaned_branches.iter().map(|reader| Arc::clone(&reader.branch)).chain([active]).collect();
-    for (branch, record) in branches.iter().zip(&manifest.branches) {
+    let readers = reader.open_all_branches(directory)?;
+    let orphaned_branches = readers[..readers.len().saturating_sub(1)].to_vec();
+    for LogReader { branch } in &readers {
+        let state = branch.tip.read().copy_state();
         let mut next_span_count = Some(0);
         while let Some(span_count) = next_span_count {
-            let span = branch.load_span(span_count, &record.state)?;
+            let span = branch.load_span(span_count, &state)?;
             span.check_size()?;
             let read_stream = |kind| branch.get_stream(kind).read_stored_bytes(span.get_range(kind));
             let records =

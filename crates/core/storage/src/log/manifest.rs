@@ -2,7 +2,7 @@
 //! tail to find, and every checksum failure below those lengths is corruption.
 
 use super::encoder::{LogFormat, LogState};
-use super::format::STREAM_COUNT;
+use super::format::{STREAM_COUNT, StreamKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,26 @@ pub(super) struct BranchRecord {
     pub marker: Vec<u8>,
 }
 
+/// Where the bytes of one branch are.
+pub(super) struct BranchLayout<'a> {
+    pub format: LogFormat,
+    /// The branches whose files it shares, and then itself, each after the number in its file names.
+    pub chain: Vec<(u32, &'a BranchRecord)>,
+    pub max_released_offset: u64,
+}
+
 impl Manifest {
+    pub fn get_layout(&self, branch_number: usize) -> BranchLayout<'_> {
+        let chain = (0..).zip(&self.branches[..=branch_number]).collect();
+        BranchLayout { format: self.format, chain, max_released_offset: u64::MAX }
+    }
+
+    /// Returns the record offset below which the active branch has the files of `branch_number`.
+    pub fn get_shared_offset(&self, branch_number: usize) -> u64 {
+        let successors = self.branches[branch_number + 1..].iter();
+        successors.map(|successor| successor.start_offsets[StreamKind::Records as usize]).fold(u64::MAX, u64::min)
+    }
+
     pub fn get_active_branch(&self) -> &BranchRecord {
         self.branches.last().expect("a manifest has at least one branch")
     }

@@ -2,7 +2,7 @@
 //!
 //! | Handle | Thread | Does |
 //! |---|---|---|
-//! | [`EntryLog`] | one appender | hashes and buffers committed batches; detaches a losing branch |
+//! | [`EntryLog`] | one appender | hashes and buffers committed batches; detaches or copies a losing branch |
 //! | [`LogSyncer`] | background | writes and syncs the buffers, then commits the manifest |
 //! | [`LogReader`] | any | entries, tree nodes and lookups |
 //! | [`Scrubber`] | background | rehashes stored entries and repairs damage |
@@ -12,6 +12,8 @@
 
 mod archiver;
 mod branch;
+mod branch_archive;
+mod copy;
 mod encoder;
 mod format;
 mod inspection;
@@ -27,6 +29,8 @@ mod syncer;
 mod tip;
 
 pub use archiver::{ArchiveProgress, Archiver};
+pub use branch_archive::BranchUpload;
+pub use copy::BranchCopy;
 pub use format::{LogRecord, decode_records, get_record_bytes, read_record_size};
 pub use inspection::{LogInspection, inspect_log};
 pub use prepared::PreparedBatch;
@@ -38,6 +42,7 @@ use crate::disk::PAGE_BYTES;
 use crate::error::PoisonFlag;
 use crate::{Directory, RecordError, StateStore, StorageError, StoredState};
 use branch::Branch;
+use copy::{COPIES_NAME, CopyRecord, decode_copies};
 use encoder::{Increment, LogFormat, LogState};
 use format::StreamKind;
 use manifest::{BranchRecord, Manifest};
@@ -98,6 +103,8 @@ pub struct OrphanedBranch {
     /// Index of the first entry that differs from the branch that replaced it.
     pub fork_index: u64,
     pub reader: LogReader,
+    /// Its record bytes below this offset are in the files of the active branch.
+    shared_offset: u64,
 }
 
 /// The single writer of a log.
@@ -123,11 +130,20 @@ impl EntryLog {
             let path = directory.get_path().into();
             return Err(StorageError::WrongLog { path, log: manifest.format.log, expected_log: log });
         }
-        let (branch, orphaned_branches) = open_branches(directory, &manifest, &options, &Arc::default())?;
+        let (copy_store, stored_copies) = StateStore::open(directory, COPIES_NAME)?;
+        let copies = decode_copies(&manifest, stored_copies);
+        let (branch, orphaned_branches) = open_branches(directory, &manifest, &copies, &options, &Arc::default())?;
         // A crash may have come between the release of a segment and its deletion.
         branch.get_stream(StreamKind::Records).remove_released_segment()?;
         let state = manifest.get_active_branch().state.clone();
-        let durable = Mutex::new(DurableLog { store, manifest, active_branch: branch.clone() });
+        let durable = Mutex::new(DurableLog {
+            store,
+            manifest,
+            active_branch: branch.clone(),
+            copy_store,
+            copies,
+            orphaned_branches: orphaned_branches.clone(),
+        });
         let shared = Arc::new(SharedLog { directory: directory.clone(), poison: PoisonFlag::default(), durable });
         Ok(Self { shared, options, branch, state, orphaned_branches })
     }
@@ -141,7 +157,7 @@ impl EntryLog {
         LogSyncer(self.shared.clone())
     }
 
-    /// The branches that were detached, oldest first.
+    /// The branches that were detached, oldest first, and then those that were copied.
     pub fn get_orphaned_branches(&self) -> &[OrphanedBranch] {
         &self.orphaned_branches
     }
@@ -239,10 +255,16 @@ impl EntryLog {
             return Err(StorageError::ForkBelowArchive { fork_index });
         }
         manifest.branches.push(BranchRecord { fork_index, start_offsets, state: state.clone(), marker: Vec::new() });
-        let (branch, orphaned_branches) =
-            open_branches(&self.shared.directory, &manifest, &self.options, &self.branch.cold_records)?;
+        let (branch, orphaned_branches) = open_branches(
+            &self.shared.directory,
+            &manifest,
+            &durable.copies,
+            &self.options,
+            &self.branch.cold_records,
+        )?;
         self.shared.guard_write(|| durable.write_manifest(manifest))?;
         durable.active_branch = branch.clone();
+        durable.orphaned_branches = orphaned_branches.clone();
         self.branch = branch;
         self.state = state;
         self.orphaned_branches = orphaned_branches;
@@ -293,7 +315,26 @@ impl LogReader {
         let directory = &directory.to_read_only();
         let Some(manifest) = read_manifest(directory)? else { return Ok(None) };
         let cold_records = Arc::new(ColdPrefix { has_other_writer: true, ..ColdPrefix::default() });
-        Ok(Some(Self { branch: open_branches(directory, &manifest, &LogOptions::default(), &cold_records)?.0 }))
+        Ok(Some(Self { branch: open_branches(directory, &manifest, &[], &LogOptions::default(), &cold_records)?.0 }))
+    }
+
+    /// Opens the orphaned branches of the log that [`Self::open_read_only`] has opened in `directory`.
+    pub fn open_orphaned_branches(&self, directory: &Directory) -> Result<Vec<Self>, StorageError> {
+        let mut readers = self.open_all_branches(directory)?;
+        readers.pop();
+        Ok(readers)
+    }
+
+    /// Returns the branches at their last synced state, the active one last. They use the archive of this reader.
+    fn open_all_branches(&self, directory: &Directory) -> Result<Vec<Self>, StorageError> {
+        let directory = &directory.to_read_only();
+        // The manifest is read last, so that it has the parent of each copy.
+        let stored_copies = StateStore::read_state(directory, COPIES_NAME)?;
+        let Some(manifest) = read_manifest(directory)? else { return Ok(Vec::new()) };
+        let copies = decode_copies(&manifest, stored_copies);
+        let (branch, orphaned) =
+            open_branches(directory, &manifest, &copies, &LogOptions::default(), &self.branch.cold_records)?;
+        Ok(orphaned.into_iter().map(|branch| branch.reader).chain([Self { branch }]).collect())
     }
 }
 
@@ -319,17 +360,25 @@ fn decode_manifest(directory: &Directory, stored: StoredState) -> Result<Option<
 fn open_branches(
     directory: &Directory,
     manifest: &Manifest,
+    copies: &[CopyRecord],
     options: &LogOptions,
     cold_records: &Arc<ColdPrefix>,
 ) -> Result<(Arc<Branch>, Vec<OrphanedBranch>), StorageError> {
     cold_records.released_offset.store(manifest.released_offset, std::sync::atomic::Ordering::Release);
-    let open_branch =
-        |branch_number| Branch::open(directory, manifest, branch_number, options, cold_records).map(Arc::new);
-    let orphaned_branches = manifest.branches.iter().skip(1).enumerate().map(|(branch_number, successor)| {
+    let open_branch = |branch_number| {
+        Branch::open(directory, manifest.get_layout(branch_number), options, cold_records).map(Arc::new)
+    };
+    let detached_branches = manifest.branches.iter().skip(1).enumerate().map(|(branch_number, successor)| {
         Ok(OrphanedBranch {
             fork_index: successor.fork_index,
             reader: LogReader { branch: open_branch(branch_number)? },
+            shared_offset: manifest.get_shared_offset(branch_number),
         })
     });
+    let copied_branches = copies
+        .iter()
+        .enumerate()
+        .map(|(copy_index, copy)| copy.open_copy(directory, manifest, copy_index, cold_records));
+    let orphaned_branches = detached_branches.chain(copied_branches);
     Ok((open_branch(manifest.branches.len() - 1)?, orphaned_branches.collect::<Result<_, StorageError>>()?))
 }

@@ -141,7 +141,7 @@ impl Branch {
     pub fn load_pinned_page(&self, location: &PageLocation) -> Result<Option<Page>, StorageError> {
         let record_offset = location.record_range.start;
         let has_end_hashes = location.expected.is_some() || location.end_index.is_multiple_of(GROUP_LEAF_COUNT);
-        if record_offset >= self.cold_records.get_released_offset() || !has_end_hashes {
+        if record_offset >= self.get_released_offset() || !has_end_hashes {
             return Ok(None);
         }
         let leaves = location.get_leaves();

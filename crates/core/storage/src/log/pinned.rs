@@ -70,7 +70,7 @@ impl Branch {
     /// Returns the first index of a submission, if a released segment that overlaps `record_range` has pinned it.
     pub fn find_pinned_submission(&self, record_range: Range<u64>, client: PrincipalId, sequence: u64) -> Option<u64> {
         let segment_bytes = self.format.segment_bytes;
-        let end_offset = record_range.end.min(self.cold_records.get_released_offset());
+        let end_offset = record_range.end.min(self.get_released_offset());
         (record_range.start / segment_bytes..end_offset.div_ceil(segment_bytes)).find_map(|segment_number| {
             let (last_sequence, first_index) =
                 *self.load_pinned_segment(segment_number)?.last_submissions.get(&client)?;

@@ -1,4 +1,4 @@
-//! Finds and repairs corruption in the durable part of a branch, one span at a time.
+//! Finds and repairs corruption in the durable part of each branch, one span at a time.
 //!
 //! A span is checked by encoding its stored records again from the snapshot before it. That rehashes every entry. The
 //! result must have the frontier of the snapshot after it, and must equal the stored bytes of every stream. One pass
@@ -6,7 +6,7 @@
 
 use super::LogSyncer;
 use super::branch::Branch;
-use super::encoder::Increment;
+use super::encoder::{Increment, LogState};
 use super::format::{LogRecord, StreamKind, decode_records};
 use super::span::Span;
 use super::syncer::SharedLog;
@@ -28,105 +28,144 @@ pub enum ScrubOutcome {
 
 /// A span whose records are corrupt.
 #[derive(Debug)]
-pub struct Damage(Span);
+pub struct Damage {
+    /// As in the [`Scrubber`] that has found it.
+    branch_index: usize,
+    span: Span,
+}
 
 impl Damage {
     /// The entries to fetch. Both ends are record boundaries.
     pub fn get_indexes(&self) -> Range<u64> {
-        self.0.get_indexes()
+        self.span.get_indexes()
+    }
+
+    pub fn has_same_start(&self, other: &Self) -> bool {
+        self.branch_index == other.branch_index && self.get_indexes().start == other.get_indexes().start
     }
 
     /// The tree before the span and the tree after it, against which a peer's records are verified.
     pub fn get_frontiers(&self) -> [&CompactRange; 2] {
-        self.0.get_frontiers()
+        self.span.get_frontiers()
     }
 }
 
-/// Scrubs the branch that was active when it was created.
+/// Scrubs the branches that the log had when it was created: the active one, and then each orphaned one from its fork.
 pub struct Scrubber {
     shared: Arc<SharedLog>,
-    branch: Arc<Branch>,
-    branch_number: usize,
-    /// The next span starts after this many.
+    /// Each with the record offset at which its pass starts.
+    branches: Vec<(Arc<Branch>, u64)>,
+    /// The number of the first of `branches` in the manifest.
+    active_number: usize,
+    /// The next span is of this branch, and starts after `span_count` spans.
+    branch_index: usize,
     span_count: u64,
     pass_count: u64,
 }
 
 impl LogSyncer {
-    /// Creates a scrubber whose first pass skips `start_fraction` (0 to 1) of the log.
+    /// Creates a scrubber whose first pass skips `start_fraction` (0 to 1) of the active branch.
     pub fn create_scrubber(&self, start_fraction: f64) -> Scrubber {
         let durable = self.0.durable.lock();
-        let branch = durable.active_branch.clone();
-        let branch_number = durable.manifest.branches.len() - 1;
+        let orphaned =
+            durable.orphaned_branches.iter().map(|branch| (branch.reader.branch.clone(), branch.shared_offset));
+        let branches = [(durable.active_branch.clone(), 0)].into_iter().chain(orphaned).collect();
+        let active_number = durable.manifest.branches.len() - 1;
         let snapshot_count = durable.manifest.get_active_branch().state.position.get_snapshot_count();
         let span_count = (snapshot_count as f64 * start_fraction) as u64;
-        Scrubber { shared: self.0.clone(), branch, branch_number, span_count, pass_count: 0 }
+        Scrubber { shared: self.0.clone(), branches, active_number, branch_index: 0, span_count, pass_count: 0 }
     }
 }
 
 impl Scrubber {
-    /// How often the scrubber has reached the end of the durable log and returned to its start.
+    /// How often the scrubber has reached the end of the last branch and returned to the start of the log.
     pub fn get_pass_count(&self) -> u64 {
         self.pass_count
     }
 
     /// Calls `listener`, which must not block, whenever a reader meets corruption.
-    pub fn set_suspect_listener(&self, listener: impl Fn() + Send + 'static) {
-        *self.branch.suspect_listener.lock() = Some(Box::new(listener));
+    pub fn set_suspect_listener(&self, listener: impl Fn() + Clone + Send + 'static) {
+        for (branch, _) in &self.branches {
+            *branch.suspect_listener.lock() = Some(Box::new(listener.clone()));
+        }
     }
 
     /// Whether a reader has met corruption that [`Self::scrub_span`] has not visited yet.
     pub fn has_suspects(&self) -> bool {
-        !self.branch.suspects.lock().is_empty()
+        self.branches.iter().any(|(branch, _)| !branch.suspects.lock().is_empty())
     }
 
     /// Checks a span in which a reader met corruption, or else the next span. The scrubber advances also on an error.
     pub fn scrub_span(&mut self) -> Result<ScrubOutcome, StorageError> {
-        let durable = self.shared.durable.lock().manifest.branches[self.branch_number].state.clone();
-        let suspect = self.branch.suspects.lock().pop_first();
-        let span = match suspect {
-            Some((kind, offset)) => self.branch.find_span(kind, offset, &durable)?,
-            None => {
-                let mut span = self.branch.load_span(self.span_count, &durable)?;
-                // Rereading archived records on every pass would cost more than the object store's own checks.
-                let released_offset = self.branch.cold_records.get_released_offset();
-                if span.get_range(StreamKind::Records).end < released_offset {
-                    span = self.branch.find_span(StreamKind::Records, released_offset, &durable)?;
-                }
-                self.span_count = span.end_span_count.unwrap_or(0);
-                if span.end_span_count.is_none() {
-                    self.pass_count += 1;
-                    self.shared.guard_write(|| self.shared.durable.lock().store.scrub_copies())?;
-                }
-                if span.get_range(StreamKind::Records).start < released_offset {
-                    return Ok(ScrubOutcome::Intact { byte_count: 0 });
-                }
-                span
+        for (branch_index, (branch, _)) in self.branches.iter().enumerate() {
+            let suspect = branch.suspects.lock().pop_first();
+            if let Some((kind, offset)) = suspect {
+                let span = branch.find_span(kind, offset, &self.copy_durable_state(branch_index))?;
+                return self.check_span(branch_index, span);
             }
-        };
-        let outcome = self.check_span(span);
-        if let Ok(ScrubOutcome::Damaged(damage)) = &outcome {
-            self.forget_suspects(&damage.0);
         }
-        outcome
+        let branch_index = self.branch_index;
+        let (branch, shared_offset) = &self.branches[branch_index];
+        let durable = self.copy_durable_state(branch_index);
+        let mut span = branch.load_span(self.span_count, &durable)?;
+        // Rereading archived records on every pass would cost more than the object store's own checks.
+        let released_offset = branch.get_released_offset();
+        let start_offset = released_offset.max(*shared_offset);
+        if span.get_range(StreamKind::Records).end < start_offset {
+            span = branch.find_span(StreamKind::Records, start_offset, &durable)?;
+        }
+        self.span_count = span.end_span_count.unwrap_or(0);
+        if span.end_span_count.is_none() {
+            self.finish_branch()?;
+        }
+        if span.get_range(StreamKind::Records).start < released_offset {
+            return Ok(ScrubOutcome::Intact { byte_count: 0 });
+        }
+        self.check_span(branch_index, span)
     }
 
     /// Overwrites a damaged span with `records`, durably, if they lead to the frontier stored after the span.
     /// The tree does not cover signatures; the caller vouches for them. A crash leaves the span no worse than before.
     pub fn repair_damage(&self, damage: &Damage, records: &[LogRecord]) -> Result<(), StorageError> {
-        let increment = damage.0.encode_records(&self.branch.format, records)?;
-        self.rewrite_span(&damage.0, &increment).map(drop)
+        let (branch, _) = &self.branches[damage.branch_index];
+        let increment = damage.span.encode_records(&branch.format, records)?;
+        self.rewrite_span(branch, &damage.span, &increment).map(drop)
     }
 
-    fn check_span(&self, span: Span) -> Result<ScrubOutcome, StorageError> {
+    fn copy_durable_state(&self, branch_index: usize) -> LogState {
+        match branch_index {
+            0 => self.shared.durable.lock().manifest.branches[self.active_number].state.clone(),
+            _ => self.branches[branch_index].0.tip.read().copy_state(),
+        }
+    }
+
+    fn finish_branch(&mut self) -> Result<(), StorageError> {
+        self.branch_index = (self.branch_index + 1) % self.branches.len();
+        if self.branch_index > 0 {
+            return Ok(());
+        }
+        self.pass_count += 1;
+        self.shared.guard_write(|| {
+            let durable = &mut *self.shared.durable.lock();
+            durable.store.scrub_copies()?;
+            if !durable.copies.is_empty() {
+                durable.copy_store.scrub_copies()?;
+            }
+            Ok(())
+        })
+    }
+
+    fn check_span(&self, branch_index: usize, span: Span) -> Result<ScrubOutcome, StorageError> {
+        let (branch, _) = &self.branches[branch_index];
         let range = span.get_range(StreamKind::Records);
-        span.check_size().inspect_err(|_| self.forget_suspects(&span))?;
+        span.check_size().inspect_err(|_| forget_suspects(branch, &span))?;
         let byte_count = range.end - range.start;
-        let stored = self.branch.get_stream(StreamKind::Records).read_stored_bytes(range.clone())?;
-        let Ok(increment) = span.encode_records(&self.branch.format, &decode_records(&stored, range.start).0) else {
-            return Ok(ScrubOutcome::Damaged(Box::new(Damage(span))));
+        let stored = branch.get_stream(StreamKind::Records).read_stored_bytes(range.clone())?;
+        let Ok(increment) = span.encode_records(&branch.format, &decode_records(&stored, range.start).0) else {
+            forget_suspects(branch, &span);
+            return Ok(ScrubOutcome::Damaged(Box::new(Damage { branch_index, span })));
         };
-        Ok(if self.rewrite_span(&span, &increment)? {
+        Ok(if self.rewrite_span(branch, &span, &increment)? {
             ScrubOutcome::Repaired
         } else {
             ScrubOutcome::Intact { byte_count }
@@ -134,10 +173,10 @@ impl Scrubber {
     }
 
     /// Writes the streams whose bytes differ from `increment`, on disk or in memory. Returns whether any did.
-    fn rewrite_span(&self, span: &Span, increment: &Increment) -> Result<bool, StorageError> {
+    fn rewrite_span(&self, branch: &Branch, span: &Span, increment: &Increment) -> Result<bool, StorageError> {
         let mut was_damaged = false;
         for (kind, expected) in StreamKind::ALL.into_iter().zip(&increment.streams) {
-            let stream = self.branch.get_stream(kind);
+            let stream = branch.get_stream(kind);
             let range = span.get_range(kind);
             if stream.holds_bytes(range.start, expected)? {
                 continue;
@@ -152,11 +191,11 @@ impl Scrubber {
                 self.shared.directory.sync_names()
             })?;
         }
-        self.forget_suspects(span);
+        forget_suspects(branch, span);
         Ok(was_damaged)
     }
+}
 
-    fn forget_suspects(&self, span: &Span) {
-        self.branch.suspects.lock().retain(|(kind, offset)| !span.get_range(*kind).contains(offset));
-    }
+fn forget_suspects(branch: &Branch, span: &Span) {
+    branch.suspects.lock().retain(|(kind, offset)| !span.get_range(*kind).contains(offset));
 }

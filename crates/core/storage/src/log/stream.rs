@@ -45,6 +45,8 @@ impl ColdPrefix {
 
 pub(super) struct StreamLayout {
     pub cold_prefix: Arc<ColdPrefix>,
+    /// The bytes from this offset on stay in local files, whatever `cold_prefix` states.
+    pub max_released_offset: u64,
     pub name: &'static str,
     pub caching: Caching,
     pub segment_bytes: u64,
@@ -131,6 +133,10 @@ impl Stream {
         }
     }
 
+    pub fn get_released_offset(&self) -> u64 {
+        self.layout.cold_prefix.get_released_offset().min(self.layout.max_released_offset)
+    }
+
     pub fn get_unwritten_bytes(&self) -> u64 {
         let tail = self.tail.read();
         tail.end_offset - tail.written_offset
@@ -213,7 +219,7 @@ impl Stream {
     /// Replaces those of `bytes` that are in the archive only.
     pub fn overwrite_released_bytes(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
         let Some(archive) = self.find_archive(offset)? else { return Ok(()) };
-        let released_bytes = self.layout.cold_prefix.get_released_offset() - offset;
+        let released_bytes = self.get_released_offset() - offset;
         archive.overwrite_record_bytes(offset, &bytes[..bytes.len().min(released_bytes as usize)])
     }
 
@@ -223,7 +229,7 @@ impl Stream {
         let range = offset..offset + bytes.len() as u64;
         for (name, part) in self.split_by_file(range.clone()) {
             let replacement = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
-            if part.start < self.layout.cold_prefix.get_released_offset() {
+            if part.start < self.get_released_offset() {
                 continue;
             }
             // A cached handle may refer to a file that has been deleted.
@@ -299,7 +305,7 @@ impl Stream {
 
     /// Returns the archive if the segment at `offset` has been released.
     fn find_archive(&self, offset: u64) -> Result<Option<&LogArchive>, StorageError> {
-        if offset >= self.layout.cold_prefix.get_released_offset() {
+        if offset >= self.get_released_offset() {
             return Ok(None);
         }
         let create_error =
@@ -330,6 +336,6 @@ impl Stream {
     }
 }
 
-fn align_down(offset: u64) -> u64 {
+pub(super) fn align_down(offset: u64) -> u64 {
     offset - offset % PAGE_BYTES as u64
 }

@@ -1,6 +1,8 @@
 //! Makes appended records durable, on a thread other than the appender's.
 
+use super::OrphanedBranch;
 use super::branch::Branch;
+use super::copy::CopyRecord;
 use super::format::StreamKind;
 use super::manifest::Manifest;
 use crate::error::PoisonFlag;
@@ -34,6 +36,9 @@ pub(super) struct DurableLog {
     pub store: StateStore,
     pub manifest: Manifest,
     pub active_branch: Arc<Branch>,
+    pub copy_store: StateStore,
+    pub copies: Vec<CopyRecord>,
+    pub orphaned_branches: Vec<OrphanedBranch>,
 }
 
 impl LogSyncer {

@@ -7,7 +7,7 @@ use orbital_merkle::{prove_inclusion, verify_inclusion};
 use orbital_protocol::*;
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::disk::Disk;
-use orbital_storage::log::{ArchiveProgress, Archiver, decode_records};
+use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload, decode_records};
 use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -432,15 +432,93 @@ fn release_segments_on_full_disk() {
     model.assert_matches(&log.get_reader());
 }
 
-/// A known bug: only the active branch is scrubbed.
 #[test]
-#[should_panic(expected = "the scrubber skipped the losing branch")]
 fn find_damage_in_losing_branch() {
     let disk = FaultyDisk::new(0);
-    let mut log = create_log(&disk, &Model::create_with_size(7, 8000));
+    let loser = Model::create_with_size(7, 8000);
+    let mut log = create_log(&disk, &loser);
     log.detach_branch(1).unwrap();
     disk.flip_bit("/log/records-0-000001".as_ref(), 5);
-    let mut scrubber = open_log(&disk).get_syncer().create_scrubber(0.0);
-    let is_intact = |_| matches!(scrubber.scrub_span().unwrap(), orbital_storage::log::ScrubOutcome::Intact { .. });
-    assert!(!(0..1000).all(is_intact), "the scrubber skipped the losing branch");
+    let log = open_log(&disk);
+    assert_eq!(scrub_log(&log, &mut create_peer(&loser)).unwrap(), 1, "the scrubber skipped the losing branch");
+    loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+}
+
+fn copy_branch(log: &mut EntryLog, loser: &Model, fork_index: u64) -> Result<(), StorageError> {
+    let mut copy = log.start_branch_copy(fork_index)?;
+    let start_index = copy.get_frontier().get_end();
+    let records = Vec::from_iter(loser.records.iter().filter(|record| record.first_index >= start_index).cloned());
+    records.chunks(20).try_for_each(|chunk| log.extend_branch_copy(&mut copy, chunk))?;
+    log.finish_branch_copy(copy)
+}
+
+#[test]
+fn keep_and_repair_copied_branch_that_forks_in_released_segments() {
+    for (seed, fork_index) in [0, 1, 255, 256, 3000, 7999].into_iter().enumerate() {
+        let disk = FaultyDisk::new(0);
+        let winner = Model::create_with_size(seed as u64, 8000);
+        let loser = create_fork(&winner, fork_index, fork_index + 2000);
+        let store = Arc::<MemoryStore>::default();
+        let mut log = create_log(&disk, &winner);
+        archive_log(&log, &store, &create_snapshot(&winner, 8000)).unwrap();
+        copy_branch(&mut log, &loser, fork_index).unwrap();
+        loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+
+        disk.cycle_power();
+        let is_copy = |path: &std::path::PathBuf| path.to_string_lossy().contains("records-1000-");
+        let (path, content) = disk.read_files().into_iter().rfind(|(path, _)| is_copy(path)).unwrap();
+        disk.flip_bit(&path, 8 * content.iter().rposition(|byte| *byte != 0).unwrap() as u64);
+        // The archive is attached only after the start.
+        let log = open_log(&disk);
+        open_archiver(&log, &store);
+        assert_eq!(scrub_log(&log, &mut create_peer(&loser)).unwrap(), 1, "{fork_index}");
+        winner.assert_matches(&log.get_reader());
+        loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+    }
+}
+
+#[test]
+fn keep_whole_copy_of_branch_or_none_through_power_loss_at_every_step() {
+    let winner = Model::create_with_size(3, 1500);
+    let loser = create_fork(&winner, 1000, 2000);
+    for operation_count in 0.. {
+        let disk = FaultyDisk::new(operation_count);
+        let mut log = create_log(&disk, &winner);
+        disk.schedule_power_loss(operation_count);
+        let is_finished = copy_branch(&mut log, &loser, 1000).is_ok();
+        disk.cycle_power();
+        let mut log = open_log(&disk);
+        if !is_finished && log.get_orphaned_branches().is_empty() {
+            copy_branch(&mut log, &loser, 1000).unwrap();
+        }
+        winner.assert_matches(&log.get_reader());
+        loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn restore_archived_branch_unless_it_is_damaged() {
+    let winner = Model::create_with_size(4, 3000);
+    let loser = create_fork(&winner, 1500, 4000);
+    let mut log = create_log(&FaultyDisk::new(0), &winner);
+    copy_branch(&mut log, &loser, 1500).unwrap();
+    let store = Arc::<MemoryStore>::default();
+    let archive = LogArchive::new(store.clone(), 0);
+    let upload_branch = || {
+        let receipt = Receipt { checkpoint: loser.compute_checkpoint(loser.get_size()), signatures: Vec::new() };
+        let reader = log.get_orphaned_branches()[0].reader.clone();
+        let mut upload = BranchUpload::start_upload(archive.clone(), &log.get_reader(), 3000, reader, receipt).unwrap();
+        run_steps(|| upload.upload_chunk()).unwrap();
+    };
+    upload_branch();
+    store.objects.lock().values_mut().next().unwrap()[100] ^= 1;
+    let mut restored = create_log(&FaultyDisk::new(0), &winner);
+    let [archived] = &archive.read_branches().unwrap()[..] else { panic!("one branch is listed") };
+    assert!(matches!(restored.restore_branch(&archive, archived), Err(StorageError::Corrupt { .. })));
+    upload_branch();
+    restored.restore_branch(&archive, archived).unwrap();
+    loser.assert_matches(&restored.get_orphaned_branches()[0].reader);
 }

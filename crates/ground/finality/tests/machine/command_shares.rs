@@ -115,7 +115,7 @@ fn rebuild_damaged_indexes_and_resume_deferred_commands() {
     assert!(!branch.nodes[0].machine.has_damaged_index());
 
     storage.is_corrupt.store(true, std::sync::atomic::Ordering::Relaxed);
-    assert_eq!(commit_leaves(&mut branch, [create_outcome_leaf(&fleet, 0)]), []);
+    assert!(commit_leaves(&mut branch, [create_outcome_leaf(&fleet, 0)]).is_empty());
     let command = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 5u64.into()).compute_id();
     let machine = &mut branch.nodes[0].machine;
     assert!(machine.has_damaged_index() && machine.get_command_history(&command).is_err());

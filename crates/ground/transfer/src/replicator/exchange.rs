@@ -155,8 +155,7 @@ impl Replicator {
     /// Returns whether a log of `size` entries may grow toward any tree that its center has certified. After a fork,
     /// such a tree could be on the branch that has lost.
     fn may_follow_peers(&self, size: u64) -> bool {
-        let has_forked =
-            self.config.has_orphaned_branch || matches!(self.get_log_state().status, EpochStatus::Forked { .. });
+        let has_forked = self.config.has_orphaned_branch || self.has_forked();
         let may_grow = match self.holds_anchor() {
             true => self.may_have_tail(),
             false => !has_forked && size < self.get_anchor().size,

@@ -36,6 +36,10 @@ pub(super) enum FetchGoal {
     CatchUp,
     /// The end of a damaged span, with the records that have been fetched.
     Repair(Vec<LogRecord>),
+    /// The index at which a losing branch leaves the local log.
+    BranchSearch,
+    /// The end of that branch, which is stored beside the log.
+    Branch,
 }
 
 #[derive(Clone)]
@@ -160,7 +164,7 @@ pub(super) struct Fetch {
 impl Fetch {
     pub fn new(goal: FetchGoal, frontier: CompactRange, target: FetchTarget) -> Self {
         let search = match goal {
-            FetchGoal::Anchor => ForkSearch::start_search(frontier.get_end(), target.tree),
+            FetchGoal::Anchor | FetchGoal::BranchSearch => ForkSearch::start_search(frontier.get_end(), target.tree),
             _ => None,
         };
         assert!(
@@ -303,6 +307,11 @@ impl Fetch {
             self.attempts.clear();
             let SearchStep::Finished(fork_index) = step else { return Ok((None, None)) };
             self.search = None;
+            if self.goal == FetchGoal::BranchSearch {
+                self.is_finished = true;
+                let common_size = fork_index.unwrap_or(self.frontier.get_end());
+                return Ok((None, Some(LogWrite::StartBranch { common_size })));
+            }
             self.is_finished = fork_index.is_some() || self.frontier.get_end() >= self.get_last_target().tree.size;
             return Ok((None, fork_index.map(|fork_index| LogWrite::DetachBranch { fork_index })));
         }
@@ -408,6 +417,9 @@ impl Fetch {
             FetchGoal::Repair(span_records) => span_records,
             FetchGoal::CatchUp => return Some(LogWrite::CatchUp(chunk.records)),
             FetchGoal::Anchor | FetchGoal::Receipts => return Some(LogWrite::Append(chunk.records)),
+            FetchGoal::Branch | FetchGoal::BranchSearch => {
+                return Some(LogWrite::ExtendBranch { records: chunk.records, is_last: self.is_finished });
+            }
         };
         span_records.extend(chunk.records);
         if self.is_finished { Some(LogWrite::Repair(std::mem::take(span_records))) } else { None }

@@ -5,7 +5,8 @@
 //! 1. the end of a damaged span;
 //! 2. the root's anchor, after setting a losing branch aside;
 //! 3. the anchor of an older root head, if the newest one is lost;
-//! 4. the largest receipt, and each larger one that appears meanwhile.
+//! 4. the largest receipt, and each larger one that appears meanwhile;
+//! 5. once the root has recorded a fork, each losing branch, which is stored beside the log.
 //!
 //! A log that consensus writes gets only the first, and the tree to which its ledger catches up. Its validator must not
 //! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork. For such a
@@ -20,6 +21,7 @@
 //! effects before the next call. Answer every request with [`Replicator::handle_reply`], after a timeout too.
 //! Call [`Replicator::set_shared_time`] whenever the time has advanced.
 
+mod branches;
 mod exchange;
 mod fetch;
 mod mirror_monitor;
@@ -28,10 +30,12 @@ mod requests;
 mod sources;
 mod stripes;
 
+pub use branches::BranchView;
 pub use mirror_monitor::{MirrorProgress, SURVEY_TIMEOUT};
 pub use stripes::STRIPE_DURATION;
 
 use crate::{rotation::SourceRotation, window::TransferWindow, *};
+use branches::BranchCopies;
 use exchange::PeerExchange;
 use fetch::{Fetch, FetchGoal};
 use mirror_monitor::MirrorMonitor;
@@ -70,6 +74,15 @@ pub enum LogWrite {
     },
     /// The records of the span of [`Replicator::handle_damage`].
     Repair(Vec<LogRecord>),
+    /// Begin a copy of a losing branch, in place of an unfinished one, and call [`Replicator::handle_branch_start`].
+    StartBranch {
+        common_size: u64,
+    },
+    /// The next records of that copy. After the last ones, it is an orphaned branch of the log.
+    ExtendBranch {
+        records: Vec<LogRecord>,
+        is_last: bool,
+    },
 }
 
 #[derive(Default)]
@@ -82,6 +95,8 @@ pub struct ReplicatorEffects {
     pub extension: Option<TreeExtension>,
     /// A verified receipt for a prefix of the log.
     pub receipt: Option<Arc<Receipt>>,
+    /// Verified receipts for prefixes of orphaned branches.
+    pub orphaned_receipts: Vec<Arc<Receipt>>,
     /// A verified older root head whose anchor the log holds.
     pub matching_head: Option<Arc<RootSnapshot>>,
     /// Verified receipts that may contradict the log, or that a mirror holds beyond its end.
@@ -115,6 +130,7 @@ pub struct Replicator {
     /// The [`Fetch::stride`] at the end of the log.
     stride: Option<u64>,
     exchange: PeerExchange,
+    branches: BranchCopies,
     fetch: Option<Fetch>,
     /// When the fetch needs a step although no reply has arrived.
     step_at: Option<Duration>,
@@ -148,6 +164,7 @@ impl Replicator {
             window: TransferWindow::new(),
             stride: None,
             exchange: PeerExchange::default(),
+            branches: BranchCopies::default(),
             fetch: None,
             step_at: None,
             resume_at: Some(Duration::ZERO),
@@ -234,10 +251,13 @@ impl Replicator {
         let result = match request {
             LogRequest::Summary => {
                 self.rotation.record_poll(id, now - sent_at);
+                let had_summary = self.sources.find_source(id).is_some_and(|source| source.summary.is_some());
                 let result = self.handle_summary(view, id, reply);
                 self.record_mirror_reply(now, view, id);
+                self.request_branch_list(now, id, had_summary);
                 result.map_err(TransferError::from)
             }
+            LogRequest::Branches => self.handle_branch_list(id, reply).map_err(TransferError::from),
             LogRequest::MatchingHead => self.handle_older_head(reply).map_err(TransferError::from),
             LogRequest::CertifiedRecords { .. } => self.handle_peer_chunk(now, view, id, reply),
             _ => self.handle_fetch_reply(now, view, id, reply, duration),
@@ -250,6 +270,7 @@ impl Replicator {
     }
 
     pub fn handle_write_failure(&mut self, now: Duration) {
+        self.branches.set_frontier(None);
         self.abandon_fetch(now + RETRY_DELAY);
     }
 
@@ -313,6 +334,9 @@ impl Replicator {
     /// Returns whether no quorum of the own center can hold more of the log than `view`: as many peers as a quorum leaves
     /// out have stated that they do not. It is false while consensus writes an open log.
     pub fn has_caught_up_with_peers(&self, view: &dyn LogView) -> bool {
+        if self.has_forked() && self.holds_anchor() {
+            return self.branches.has_caught_up_with_peers;
+        }
         if !self.is_following() && !self.is_comparing_closing_log() {
             return !self.is_written_by_consensus() || self.has_whole_closing_log;
         }
@@ -370,9 +394,13 @@ impl Replicator {
 
     /// Returns whether a single branch of ground-final entries may exist above the anchor.
     fn may_have_tail(&self) -> bool {
-        let LogState { status, certificate, .. } = self.get_log_state();
+        let certificate = &self.get_log_state().certificate;
         let has_closing_entry = certificate.as_ref().is_some_and(|certificate| certificate.statement.is_closing);
-        !has_closing_entry && !matches!(status, EpochStatus::Forked { .. })
+        !has_closing_entry && !self.has_forked()
+    }
+
+    fn has_forked(&self) -> bool {
+        matches!(self.get_log_state().status, EpochStatus::Forked { .. })
     }
 
     /// Returns whether the replicator writes the log, and sources may have more of it.
@@ -389,6 +417,7 @@ impl Replicator {
         self.damage.is_some()
             || self.catch_up_target.is_some()
             || self.is_following()
+            || self.has_forked()
             || self.is_comparing_closing_log()
     }
 
@@ -484,7 +513,11 @@ impl Replicator {
                 self.certified_size = 0;
                 self.damage.take_if(|(_, end)| end.size > fork_index);
             }
-            Some(LogWrite::Append(_) | LogWrite::CatchUp(_)) | None => {}
+            Some(LogWrite::ExtendBranch { is_last, .. }) => {
+                let frontier = self.fetch.as_ref().map(|fetch| fetch.frontier.clone());
+                self.branches.set_frontier(if is_last { None } else { frontier });
+            }
+            Some(LogWrite::Append(_) | LogWrite::CatchUp(_) | LogWrite::StartBranch { .. }) | None => {}
         }
         self.effects.write = write;
         let Some(fetch) = &mut self.fetch else { return };

@@ -15,7 +15,7 @@ impl Replicator {
     pub(super) fn advance_replication(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
         // A repair reads nothing from `view`, whose damage could otherwise block it.
         let is_repairing = self.fetch.as_ref().is_some_and(|fetch| matches!(fetch.goal, FetchGoal::Repair(_)));
-        match self.damage.clone().filter(|(_, end)| self.is_offered(end)) {
+        match self.damage.clone().filter(|(_, end)| self.is_offered(&FetchGoal::Repair(Vec::new()), end)) {
             _ if is_repairing => {}
             Some((start, end)) if self.fetch.is_none() && !self.defers_repair => {
                 self.fetch = Some(Fetch::new(FetchGoal::Repair(Vec::new()), start, FetchTarget::from_tree(now, end)));
@@ -33,8 +33,26 @@ impl Replicator {
         Ok(())
     }
 
-    fn is_offered(&self, target: &Checkpoint) -> bool {
-        self.sources.list.iter().any(|source| source.get_size() >= target.size)
+    pub(super) fn is_offered(&self, goal: &FetchGoal, target: &Checkpoint) -> bool {
+        self.sources.list.iter().any(|source| self.is_holder(source, goal, target))
+    }
+
+    /// Returns whether `source` may have `tree`, by its own claims.
+    pub(super) fn is_holder(&self, source: &Source, goal: &FetchGoal, tree: &Checkpoint) -> bool {
+        let mut branch_trees = source.list_branch_receipts().map(|receipt| receipt.checkpoint);
+        match goal {
+            FetchGoal::BranchSearch | FetchGoal::Branch => branch_trees.any(|branch_tree| branch_tree == *tree),
+            _ if source.get_size() >= tree.size => true,
+            _ => self.may_target_orphaned_branch(goal) && branch_trees.any(|branch_tree| branch_tree.size >= tree.size),
+        }
+    }
+
+    pub(super) fn may_target_orphaned_branch(&self, goal: &FetchGoal) -> bool {
+        match goal {
+            FetchGoal::BranchSearch | FetchGoal::Branch => true,
+            FetchGoal::Repair(_) => self.branches.has_stored_branch(),
+            FetchGoal::Anchor | FetchGoal::Receipts | FetchGoal::CatchUp => false,
+        }
     }
 
     fn plan_fetch(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
@@ -46,11 +64,13 @@ impl Replicator {
             self.is_settled = true;
             // Consensus may append at any time, so the size is read once.
             let size = view.get_size();
-            if let Some(target) = self
-                .catch_up_target
-                .filter(|target| self.fetch.is_none() && size < target.size && self.is_offered(target))
-            {
+            if let Some(target) = self.catch_up_target.filter(|target| {
+                self.fetch.is_none() && size < target.size && self.is_offered(&FetchGoal::CatchUp, target)
+            }) {
                 self.start_fetch(view, size, FetchGoal::CatchUp, FetchTarget::from_tree(now, target))?;
+            }
+            if self.has_forked() && self.fetch.is_none() {
+                self.plan_branch_fetch(now, view)?;
             }
         } else if let Some(mut fetch) = self.fetch.take() {
             // Without further receipts the fetch ends, so that a repair or an anchor gets its turn.
@@ -74,7 +94,7 @@ impl Replicator {
     }
 
     /// Starts to append to the first `size` entries of `view`.
-    fn start_fetch(
+    pub(super) fn start_fetch(
         &mut self,
         view: &dyn LogView,
         size: u64,
@@ -126,7 +146,7 @@ impl Replicator {
             return None;
         }
         let mut anchors = [self.get_anchor()].into_iter().chain(self.get_older_anchor());
-        let anchor = anchors.find(|anchor| self.is_offered(anchor))?;
+        let anchor = anchors.find(|anchor| self.is_offered(&FetchGoal::Anchor, anchor))?;
         Some(match &self.get_log_state().certificate {
             Some(certificate) if certificate.statement.checkpoint == anchor => {
                 FetchTarget::from_certificate(now, CheckpointCertificate::Anchor(certificate.clone()))

@@ -5,8 +5,8 @@ use super::{
     fetch::{Attempt, ChunkSize, Fetch, FetchGoal, RequestLimit},
     sources::Source,
 };
-use crate::{LogResponse, SourceFault, SourceId, SourceReply, TransferError};
-use orbital_protocol::{LogView, codec};
+use crate::{LogRequest, LogResponse, SourceFault, SourceId, SourceReply, TransferError};
+use orbital_protocol::{Checkpoint, LogView, codec};
 use std::time::Duration;
 
 /// How long the request for a new receipt's records waits for a holder that is not suspended.
@@ -120,9 +120,10 @@ impl Replicator {
     }
 
     fn assign_attempt(&self, now: Duration, attempt: &Attempt) -> Assignment {
-        let target_size = attempt.target.tree.size;
-        let is_holder =
-            |source: &&Source| source.get_size() >= target_size && !attempt.asked_sources.contains(&source.id);
+        let goal = &self.get_fetch().goal;
+        let is_holder = |source: &&Source| {
+            self.is_holder(source, goal, &attempt.target.tree) && !attempt.asked_sources.contains(&source.id)
+        };
         let mut holders: Vec<_> = self.sources.list.iter().filter(is_holder).collect();
         if holders.is_empty() {
             return Assignment::Exhausted;
@@ -163,7 +164,11 @@ impl Replicator {
         attempt.unanswered_sources.iter().for_each(|(late_source, _)| self.rotation.end_turn(*late_source));
         attempt.asked_sources.insert(source);
         attempt.unanswered_sources.push((source, now));
-        let request = attempt.request.clone();
+        let mut request = attempt.request.clone();
+        let tree = attempt.target.tree;
+        if self.may_target_orphaned_branch(&self.get_fetch().goal) {
+            request = LogRequest::OnBranch { tree, request: Box::new(request) };
+        }
         self.rotation.start_request(now, source);
         self.send_request(now, source, request);
         if let Assignment::Hedge(time) = self.assign_attempt(now, &self.get_fetch().attempts[index]) {
@@ -173,8 +178,8 @@ impl Replicator {
 
     /// Decides on the next chunk once every holder has been asked for it.
     fn end_attempt(&mut self, now: Duration, index: usize) {
-        let target_size = self.get_fetch().attempts[index].target.tree.size;
-        let is_last_copy = !self.get_log_state().status.is_active() && self.is_missing_at_quorum(target_size);
+        let tree = self.get_fetch().attempts[index].target.tree;
+        let is_last_copy = !self.get_log_state().status.is_active() && self.is_missing_at_quorum(&tree);
         let fetch = self.fetch.as_mut().expect("a fetch runs");
         let attempt = &fetch.attempts[index];
         let is_answered = attempt.unanswered_sources.is_empty();
@@ -206,15 +211,17 @@ impl Replicator {
     }
 
     /// Returns whether a quorum of every center that could hold a copy, this validator included, has stated that it lacks
-    /// a tree of `size` entries. Validators that are only unreachable may still have the original signatures, except
+    /// `tree`. Validators that are only unreachable may still have the original signatures, except
     /// those of a retired center and replaced ones, which may be gone for good.
-    fn is_missing_at_quorum(&self, size: u64) -> bool {
+    fn is_missing_at_quorum(&self, tree: &Checkpoint) -> bool {
+        let goal = &self.get_fetch().goal;
         let own_center = self.config.own_center;
         self.sources.list.iter().map(|source| source.id.center).chain([own_center]).all(|center| {
             let is_retired = !self.head.state.registry.is_center_active(center);
             let lacks_tree = |source: &&Source| {
                 let has_answered = source.summary.is_some() || (is_retired && source.has_failed());
-                source.id.center == center && has_answered && source.get_size() < size
+                let is_unlisted = self.may_target_orphaned_branch(goal) && source.branch_receipts.is_none();
+                source.id.center == center && has_answered && !is_unlisted && !self.is_holder(source, goal, tree)
             };
             let lacking_count = usize::from(center == own_center) + self.sources.list.iter().filter(lacks_tree).count();
             let registry = &self.head.state.registry;

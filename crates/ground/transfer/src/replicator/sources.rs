@@ -2,7 +2,7 @@
 
 use crate::{LogRequest, LogSummary, SourceId};
 use orbital_protocol::{NodeId, Receipt, compute_quorum_size};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// One validator of a growing log is polled per interval, in turn. Two that withhold receipts add two intervals of lag.
 const ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,6 +31,8 @@ pub(super) struct Source {
     pub id: SourceId,
     /// `None` before the first answer, and after a failed request. Its receipt is verified.
     pub summary: Option<LogSummary>,
+    /// The verified receipts of its branches. `None` until it has listed them or failed.
+    pub branch_receipts: Option<Vec<Arc<Receipt>>>,
     /// It is not polled and has no `summary`. See [`Sources::update_fallback`].
     is_standby: bool,
     /// The unanswered request and the time at which it was sent.
@@ -55,6 +57,10 @@ impl Source {
     /// Returns whether its last poll has failed, or a fault has followed it.
     pub fn has_failed(&self) -> bool {
         self.polled_at.is_some() && self.summary.is_none()
+    }
+
+    pub fn list_branch_receipts(&self) -> impl Iterator<Item = &Arc<Receipt>> {
+        self.branch_receipts.iter().flatten()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -90,6 +96,7 @@ impl Source {
     /// Forgets the source's claims, and polls it again after a delay that grows until it supplies data.
     pub fn record_fault(&mut self, now: Duration) {
         self.summary = None;
+        self.branch_receipts = Some(Vec::new());
         self.unmatched_claim = None;
         self.fault_backoff.extend_delay(now);
         self.poll_backoff.end = now;
@@ -121,6 +128,7 @@ impl Sources {
             self.list.push(Source {
                 id,
                 summary: None,
+                branch_receipts: None,
                 is_standby: false,
                 request: None,
                 polled_at: None,
@@ -148,6 +156,7 @@ impl Sources {
             source.is_standby = !needs_fallback;
             if source.is_standby {
                 source.summary = None;
+                source.branch_receipts = None;
                 source.polled_at = None;
                 source.poll_backoff = Backoff::default();
             }
@@ -188,6 +197,10 @@ impl Sources {
         let is_finished =
             |source: &Source| source.polled_at >= Some(self.survey_started_at) || now < source.fault_backoff.end;
         self.list.iter().all(|source| source.is_standby || is_finished(source))
+    }
+
+    pub fn has_all_branch_lists(&self) -> bool {
+        self.list.iter().all(|source| source.is_standby || source.branch_receipts.is_some())
     }
 
     /// Returns whether a quorum of the sources at `center` has stated what it holds.

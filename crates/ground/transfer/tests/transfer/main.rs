@@ -1,5 +1,6 @@
 //! The replicator and the control follower against honest and faulty sources, on virtual time.
 
+mod branches;
 mod control;
 mod holders;
 mod mirror_progress;

@@ -2,6 +2,7 @@
 
 use orbital_fixtures::{MemoryLog, TestFleet};
 use orbital_ledger::{LedgerLog, SharedSubmission};
+use orbital_merkle::CompactRange;
 use orbital_protocol::*;
 use orbital_transfer::*;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -47,6 +48,10 @@ pub struct Network {
     pub filter: ResponseFilter,
     pub receipt: Option<Arc<Receipt>>,
     pub fork_indexes: Vec<u64>,
+    /// The losing branches that the replicator has copied, and the unfinished copy.
+    pub copied_branches: Vec<MemoryLog>,
+    branch_copy: MemoryLog,
+    pub orphaned_receipts: Vec<Arc<Receipt>>,
     pub repairs: Vec<Vec<LogRecord>>,
     pub conflicting_receipts: Vec<Arc<Receipt>>,
     pub faults: Vec<(u8, SourceFault)>,
@@ -87,6 +92,9 @@ impl Network {
             is_other_center_reachable: false,
             receipt: None,
             fork_indexes: Vec::new(),
+            copied_branches: Vec::new(),
+            branch_copy: MemoryLog::default(),
+            orphaned_receipts: Vec::new(),
             repairs: Vec::new(),
             conflicting_receipts: Vec::new(),
             faults: Vec::new(),
@@ -178,8 +186,22 @@ impl Network {
                 self.local.log = self.local.log.copy_prefix(fork_index.saturating_sub(1));
             }
             Some(LogWrite::Repair(records)) => self.repairs.push(records),
+            Some(LogWrite::StartBranch { common_size }) => {
+                self.branch_copy = self.local.log.copy_prefix(common_size.saturating_sub(1));
+                let frontier = CompactRange::read(&self.branch_copy, 0, self.branch_copy.get_size());
+                self.replicator.handle_branch_start(frontier.unwrap());
+            }
+            Some(LogWrite::ExtendBranch { records, is_last }) => {
+                self.branch_copy.append_records(&records).unwrap().unwrap();
+                if is_last {
+                    self.copied_branches.push(self.branch_copy.clone());
+                    let views = self.copied_branches.iter().map(|log| Box::new(log.clone()) as BranchView);
+                    self.replicator.handle_orphaned_branches(views.collect());
+                }
+            }
             None => {}
         }
+        self.orphaned_receipts.extend(effects.orphaned_receipts);
         self.receipt = effects.receipt.or(self.receipt.take());
         self.local.matching_head = effects.matching_head.or(self.local.matching_head.take());
         self.conflicting_receipts.extend(effects.conflicting_receipts);
@@ -216,6 +238,13 @@ impl Network {
             }),
             LogRequest::MatchingHead => {
                 matching_head.clone().map_or(LogResponse::Unavailable, LogResponse::MatchingHead)
+            }
+            LogRequest::Branches => {
+                let receipt = Arc::new(self.fleet.sign_receipt(compute_checkpoint(log), 1..=5));
+                LogResponse::Branches(Vec::from_iter((log.get_size() > 0).then_some(receipt)))
+            }
+            LogRequest::OnBranch { tree, request } if Checkpoint::read(log, LOG, tree.size) == Ok(*tree) => {
+                serve_tree_request(log, request)
             }
             _ => serve_tree_request(log, request),
         }

@@ -1,19 +1,14 @@
 //! Serves every branch that a log has here, whatever the root has made of it.
 
 use super::{Plan, answer_in_job, batches::read_leaves, tree::describe_storage_failure};
-use crate::storage::holds_checkpoint;
 use crate::{BranchReader, EpochView};
 use orbital_merkle::RangeProof;
-use orbital_protocol::ledger::{
-    MAX_BATCH_BYTES, MAX_BRANCH_COUNT, MAX_LOCATION_COUNT, OrderPage, Refusal, Response, SubmissionRange,
-};
+use orbital_protocol::ledger::{MAX_BATCH_BYTES, MAX_LOCATION_COUNT, OrderPage, Refusal, Response, SubmissionRange};
 use orbital_protocol::{Checkpoint, Entry};
 use std::sync::Arc;
 
-pub(super) fn list_receipts<Reader>(epoch: &EpochView<Reader>) -> Plan {
-    let branches = std::iter::once(&epoch.active_branch).chain(&epoch.orphaned_branches);
-    let receipts = branches.filter_map(|branch| branch.receipt.as_deref().cloned());
-    Ok(Response::Branches(receipts.take(MAX_BRANCH_COUNT).collect()))
+pub(super) fn list_receipts(epoch: &EpochView<impl BranchReader>) -> Plan {
+    Ok(Response::Branches(epoch.list_branch_receipts().map(|receipt| (**receipt).clone()).collect()))
 }
 
 pub(super) fn read_branch_entries(
@@ -64,9 +59,5 @@ fn answer_from_branch<Reader: BranchReader>(
     if start_index >= tree.size {
         return Err(Refusal::Invalid(format!("start_index {start_index} is not below size {}", tree.size)).into());
     }
-    answer_in_job(move || {
-        let mut branches = std::iter::once(&epoch.active_branch).chain(&epoch.orphaned_branches);
-        let branch = branches.find(|branch| holds_checkpoint(&branch.reader, &tree)).ok_or(Refusal::NotFound)?;
-        read_branch(&branch.reader)
-    })
+    answer_in_job(move || read_branch(&epoch.find_branch(&tree).ok_or(Refusal::NotFound)?.reader))
 }

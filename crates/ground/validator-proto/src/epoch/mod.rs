@@ -324,6 +324,10 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                     view.extension = None;
                     self.report_orphaned_branches();
                 }
+                TransferEvent::OrphanedBranches(orphaned) => {
+                    self.edit_view().orphaned_branches = orphaned;
+                    effects.log_effects.push((log, LogEffect::SyncLog));
+                }
                 TransferEvent::Extension(extension) => self.edit_view().extension = Some(extension),
                 TransferEvent::Receipt(receipt) => self.record_receipt(receipt, Duration::ZERO),
                 TransferEvent::ConflictingReceipt(receipt) => self.report_conflict(Arc::unwrap_or_clone(receipt)),

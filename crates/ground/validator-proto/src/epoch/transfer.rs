@@ -49,6 +49,8 @@ pub(crate) enum TransferEvent<Reader> {
         orphaned: Vec<Branch<Reader>>,
         end: (u64, MissionTime),
     },
+    /// A losing branch was copied, or has got a larger receipt.
+    OrphanedBranches(Vec<Branch<Reader>>),
     Extension(Arc<TreeExtension>),
     Receipt(Arc<Receipt>),
     ConflictingReceipt(Arc<Receipt>),
@@ -80,6 +82,8 @@ pub(crate) struct TransferStage<Log: EpochLog> {
     /// When to report that the log lacks the anchor of its closed epoch.
     alert_at: Option<Duration>,
     has_write_failed: bool,
+    /// The newest receipt of each orphaned branch. The view follows after the job.
+    orphaned_receipts: Vec<Arc<Receipt>>,
     events: Vec<TransferEvent<Log::Reader>>,
 }
 
@@ -94,7 +98,7 @@ impl<Log: EpochLog> TransferStage<Log> {
             mirror_stall_timeout: config.get_mirror_stall_timeout(),
             verifier: config.verifier.clone(),
         };
-        Self {
+        let mut stage = Self {
             config,
             machine: Replicator::new(replicator_config, epoch.get_head().clone()),
             writer: None,
@@ -105,8 +109,26 @@ impl<Log: EpochLog> TransferStage<Log> {
             is_wal_replayed: !epoch.orphaned_branches.is_empty(),
             alert_at: None,
             has_write_failed: false,
+            orphaned_receipts: Vec::new(),
             events: Vec::new(),
-        }
+        };
+        stage.set_orphaned_branches(&epoch.orphaned_branches);
+        stage
+    }
+
+    fn set_orphaned_branches(&mut self, branches: &[Branch<Log::Reader>]) {
+        self.orphaned_receipts = branches.iter().filter_map(|branch| branch.receipt.clone()).collect();
+        let views = branches.iter().map(|branch| Box::new(branch.reader.clone()) as BranchView);
+        self.machine.handle_orphaned_branches(views.collect());
+    }
+
+    /// Lists the writer's branches again, after a change. Returns the active and the orphaned ones.
+    fn reload_branches(&mut self, epoch: &EpochView<Log::Reader>) -> (Branch<Log::Reader>, Vec<Branch<Log::Reader>>) {
+        let writer = self.writer.as_ref().expect("consensus has ended before a branch changes");
+        let receipts = [&epoch.get_state().receipts[..], &self.orphaned_receipts].concat();
+        let (active, orphaned) = list_branches(writer, &receipts);
+        self.set_orphaned_branches(&orphaned);
+        (active, orphaned)
     }
 
     /// Any center may hold a copy, also a retired one. The replicator decides which of them it asks.
@@ -154,6 +176,11 @@ impl<Log: EpochLog> TransferStage<Log> {
         }
         // The receipt is for the branch before the write.
         self.events.extend(effects.receipt.map(TransferEvent::Receipt));
+        if !effects.orphaned_receipts.is_empty() {
+            self.orphaned_receipts.extend(effects.orphaned_receipts);
+            let (_, orphaned) = self.reload_branches(epoch);
+            self.events.push(TransferEvent::OrphanedBranches(orphaned));
+        }
         if let Some(write) = effects.write {
             let result = self.apply_write(epoch, write);
             if let Err(error) = &result {
@@ -190,6 +217,19 @@ impl<Log: EpochLog> TransferStage<Log> {
             LogWrite::CatchUp(records) => TransferEvent::CatchUp(records),
             LogWrite::DetachBranch { fork_index } => self.detach_branch(epoch, fork_index)?,
             LogWrite::Repair(records) => TransferEvent::Effect(LogEffect::Repair(records)),
+            LogWrite::StartBranch { common_size } => {
+                let frontier = self.prepare_writer(epoch)?.start_branch_copy(common_size)?;
+                self.machine.handle_branch_start(frontier);
+                return Ok(());
+            }
+            LogWrite::ExtendBranch { records, is_last } => {
+                self.prepare_writer(epoch)?.extend_branch_copy(&records, is_last)?;
+                if !is_last {
+                    return Ok(());
+                }
+                tracing::info!(log = %epoch.log, "copied a losing branch");
+                TransferEvent::OrphanedBranches(self.reload_branches(epoch).1)
+            }
         };
         self.events.push(event);
         Ok(())
@@ -219,8 +259,9 @@ impl<Log: EpochLog> TransferStage<Log> {
         let orphaned_count = writer.get_view().get_size() - fork_index;
         writer.detach_branch(fork_index)?;
         tracing::warn!(log = %epoch.log, fork_index, orphaned_count, "set the losing branch aside");
-        let (active, orphaned) = list_branches(writer, &epoch.get_state().receipts);
-        let end = (active.reader.get_size(), writer.get_last_time());
+        let last_time = writer.get_last_time();
+        let (active, orphaned) = self.reload_branches(epoch);
+        let end = (active.reader.get_size(), last_time);
         self.reader = active.reader.clone();
         Ok(TransferEvent::BranchChanged { active, orphaned, end })
     }

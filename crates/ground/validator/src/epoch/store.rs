@@ -3,8 +3,9 @@
 use super::{Epoch, WAL_DIRECTORY_NAME};
 use crate::node::Node;
 use orbital_ledger::{AppendedBatch, LedgerLog, Preparation, SharedSubmission, WalRecord};
-use orbital_merkle::SourceError;
+use orbital_merkle::{CompactRange, SourceError};
 use orbital_protocol::{LogView, MissionTime, PrincipalId, SubmissionStream, codec};
+use orbital_storage::log::BranchCopy;
 use orbital_storage::{EntryLog, LogReader, LogRecord, PreparedBatch, StorageError, Wal};
 use orbital_validator_proto::EpochLog;
 use std::{
@@ -41,11 +42,23 @@ pub(crate) struct StoredLog {
     writer: EntryLog,
     reader: LogReader,
     proposed_batches: VecDeque<Arc<ProposedBatch>>,
+    branch_copy: Option<BranchCopy>,
 }
 
 impl StoredLog {
     pub fn new(node: Arc<Node>, epoch: Arc<Epoch>, writer: EntryLog) -> Self {
-        Self { node, epoch, reader: writer.get_reader(), writer, proposed_batches: VecDeque::new() }
+        Self { node, epoch, reader: writer.get_reader(), writer, proposed_batches: VecDeque::new(), branch_copy: None }
+    }
+
+    /// Keeps data that another center has written, or that has lost a fork, from filling the disk.
+    fn check_free_space(&self) -> Result<(), SourceError> {
+        let min_free_bytes = self.node.config.mirror.min_free_bytes;
+        match self.node.measure_available_disk_bytes().filter(|bytes| *bytes < min_free_bytes) {
+            Some(free_bytes) => {
+                Err(SourceError(format!("{free_bytes} bytes are free, and mirror.min_free_bytes is {min_free_bytes}")))
+            }
+            None => Ok(()),
+        }
     }
 
     fn finish_append(&self, appended: orbital_storage::AppendedBatch) -> AppendedBatch {
@@ -139,13 +152,8 @@ impl EpochLog for StoredLog {
     }
 
     fn reserve_space(&mut self) -> Result<(), SourceError> {
-        let min_free_bytes = self.node.config.mirror.min_free_bytes;
-        if self.epoch.is_mirror
-            && let Some(free_bytes) = self.node.measure_available_disk_bytes().filter(|bytes| *bytes < min_free_bytes)
-        {
-            return Err(SourceError(format!(
-                "{free_bytes} bytes are free, and mirror.min_free_bytes is {min_free_bytes}"
-            )));
+        if self.epoch.is_mirror {
+            self.check_free_space()?;
         }
         if self.writer.get_unwritten_bytes() >= LOG_SYNC_BYTES {
             self.writer.get_syncer().sync_log()?;
@@ -158,6 +166,27 @@ impl EpochLog for StoredLog {
         self.writer.detach_branch(fork_index)?;
         self.epoch.maintenance.wake_signal.notify_one();
         self.reader = self.writer.get_reader();
+        *orphaned_branch_count = self.writer.get_orphaned_branches().len();
+        Ok(())
+    }
+
+    fn start_branch_copy(&mut self, common_size: u64) -> Result<CompactRange, SourceError> {
+        self.branch_copy = None;
+        self.check_free_space()?;
+        Ok(self.branch_copy.insert(self.writer.start_branch_copy(common_size)?).get_frontier().clone())
+    }
+
+    fn extend_branch_copy(&mut self, records: &[LogRecord], is_last: bool) -> Result<(), SourceError> {
+        let mut copy = self.branch_copy.take().expect("start_branch_copy precedes the records");
+        self.check_free_space()?;
+        self.writer.extend_branch_copy(&mut copy, records)?;
+        if !is_last {
+            self.branch_copy = Some(copy);
+            return Ok(());
+        }
+        let mut orphaned_branch_count = self.epoch.orphaned_branch_count.lock();
+        self.writer.finish_branch_copy(copy)?;
+        self.epoch.maintenance.wake_signal.notify_one();
         *orphaned_branch_count = self.writer.get_orphaned_branches().len();
         Ok(())
     }

@@ -42,13 +42,13 @@ pub fn write_stored_head(data_directory: &Path, log: LogId, snapshot: RootSnapsh
 }
 
 /// Replaces the epoch's head and receipts. The caller holds the lock on `data_directory`.
-pub fn write_stored_state(
+pub fn write_stored_state<'a>(
     data_directory: &Path,
     log: LogId,
     snapshot: RootSnapshot,
-    receipt: Option<&Receipt>,
+    receipts: impl IntoIterator<Item = &'a Receipt>,
 ) -> anyhow::Result<()> {
-    let receipts = Vec::from_iter(receipt.cloned().map(Arc::new));
+    let receipts = receipts.into_iter().cloned().map(Arc::new).collect();
     let state = EpochState { knowledge: RootKnowledge::from_snapshot(Arc::new(snapshot)), receipts };
     let directory = Directory::open(data_directory.join(get_epoch_directory_name(log)))?;
     Ok(StateStore::open(&directory, STATE_NAME)?.0.write_state(&state.encode_state())?)

@@ -2,9 +2,9 @@
 
 use super::final_prefix::PrefixProver;
 use crate::{epoch::Epoch, node::Node};
-use orbital_protocol::{Checkpoint, Receipt};
+use orbital_protocol::{Checkpoint, LogView, Receipt};
 use orbital_storage::archive::LogArchive;
-use orbital_storage::log::{ArchiveProgress, Archiver};
+use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
 use orbital_storage::{LogReader, LogSyncer, StorageError};
 use orbital_validator_proto::EpochView;
 use std::sync::{Arc, atomic::Ordering};
@@ -42,6 +42,8 @@ pub(crate) fn spawn_archiver(
         tail_receipt: None,
         next_tail_at: Instant::now(),
         uploaded_operation_count: 0,
+        branch_upload: None,
+        uploaded_branches: Vec::new(),
         upload_at: Instant::now(),
         scrub_at: Instant::now(),
     };
@@ -76,6 +78,9 @@ struct RetentionTask {
     tail_receipt: Option<Arc<Receipt>>,
     next_tail_at: Instant,
     uploaded_operation_count: usize,
+    /// Each losing branch is identified by the tree of its receipt.
+    branch_upload: Option<(Checkpoint, BranchUpload)>,
+    uploaded_branches: Vec<Checkpoint>,
     upload_at: Instant,
     scrub_at: Instant,
 }
@@ -113,6 +118,11 @@ impl RetentionTask {
         }
         // The next upload compares the `governance` object.
         self.uploaded_operation_count = 0;
+        // A branch is compared again after a loss, and if the archive no longer lists it.
+        if !self.uploaded_branches.is_empty() {
+            let listed = if result.is_ok() { self.archive.read_branches().unwrap_or_default() } else { Vec::new() };
+            self.uploaded_branches.retain(|tree| listed.iter().any(|branch| branch.receipt.checkpoint == *tree));
+        }
         Ok(result.map(|_| SCRUB_PASS_PAUSE)?)
     }
 
@@ -185,6 +195,34 @@ impl RetentionTask {
             return Ok(true);
         }
         Ok(archiver.release_segment(&self.syncer, retained_bytes)? == ArchiveProgress::Unfinished
-            || archiver.restore_pinned_pages()? == ArchiveProgress::Unfinished)
+            || archiver.restore_pinned_pages()? == ArchiveProgress::Unfinished
+            || self.upload_branch_chunk(epoch)?)
+    }
+
+    /// Returns whether more work is due.
+    fn upload_branch_chunk(&mut self, epoch: &EpochView<LogReader>) -> Result<bool, StorageError> {
+        if let Some((tree, upload)) = &mut self.branch_upload {
+            if upload.upload_chunk()? == ArchiveProgress::Finished {
+                self.uploaded_branches.push(*tree);
+                self.branch_upload = None;
+            }
+            return Ok(true);
+        }
+        let mut branches =
+            epoch.orphaned_branches.iter().filter_map(|branch| Some((branch, branch.receipt.as_deref()?)));
+        let Some((branch, receipt)) =
+            branches.find(|(_, receipt)| !self.uploaded_branches.contains(&receipt.checkpoint))
+        else {
+            return Ok(false);
+        };
+        let upload = BranchUpload::start_upload(
+            self.archive.clone(),
+            &epoch.active_branch.reader,
+            epoch.get_matching_size(),
+            branch.reader.clone(),
+            receipt.clone(),
+        )?;
+        self.branch_upload = Some((receipt.checkpoint, upload));
+        Ok(true)
     }
 }

@@ -35,7 +35,7 @@ impl ScrubTask {
         Self { node, syncer, scrubber: None, scrub_at: Instant::now(), damages: VecDeque::new(), repair_deadline: None }
     }
 
-    /// Continues on the branch that is active now.
+    /// Continues on the branches that the log has now.
     pub fn restart_pass(&mut self) {
         self.scrubber = None;
         self.repair_deadline = None;
@@ -95,7 +95,7 @@ impl ScrubTask {
             ScrubOutcome::Damaged(damage) => {
                 let indexes = damage.get_indexes();
                 if self.damages.len() < MAX_DAMAGE_COUNT
-                    && !self.damages.iter().any(|known| known.get_indexes().start == indexes.start)
+                    && !self.damages.iter().any(|known| known.has_same_start(&damage))
                 {
                     tracing::error!(%log, ?indexes, "stored entries are corrupt");
                     self.damages.push_back(damage);

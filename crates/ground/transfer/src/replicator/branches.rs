@@ -1,0 +1,165 @@
+//! Copies the losing branches of a forked log, so that they do not depend on the disks that were on them.
+//!
+//! Each source lists the receipts of its branches. A receipt that no local branch holds is fetched, the largest first.
+
+use super::{
+    LogWrite, Replicator,
+    fetch::{Fetch, FetchGoal, FetchTarget},
+    holds_checkpoint,
+    sources::Source,
+};
+use crate::{LogRequest, LogResponse, SourceFault, SourceId, SourceReply};
+use orbital_merkle::{CompactRange, MerkleError};
+use orbital_protocol::{Checkpoint, LogView, Receipt, ledger::MAX_BRANCH_COUNT};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+pub type BranchView = Box<dyn LogView + Send>;
+
+#[derive(Default)]
+pub(super) struct BranchCopies {
+    stored_views: Vec<BranchView>,
+    /// The offered trees that a local branch holds, and whose receipts have been reported.
+    held_trees: Vec<Checkpoint>,
+    /// The offered trees whose last fetch has stored nothing. The others have the next turn.
+    attempted_trees: Vec<Checkpoint>,
+    /// The receipt of the newest fetch, and the tree of the records that have been stored toward it.
+    current: Option<(Arc<Receipt>, Option<CompactRange>)>,
+    /// Whether every source has once listed its branches, or failed.
+    has_surveyed: bool,
+    /// Whether as many peers as a quorum leaves out have once offered nothing more.
+    pub has_caught_up_with_peers: bool,
+}
+
+impl BranchCopies {
+    pub fn has_stored_branch(&self) -> bool {
+        !self.stored_views.is_empty()
+    }
+
+    /// Takes the tree after a write to the unfinished copy, or `None` once there is no such copy.
+    pub fn set_frontier(&mut self, new_frontier: Option<CompactRange>) {
+        if let Some((receipt, frontier)) = &mut self.current {
+            *frontier = new_frontier;
+            self.attempted_trees.retain(|tree| *tree != receipt.checkpoint);
+        }
+    }
+
+    /// A validator serves no further branches, and a center that has forked can sign any number.
+    fn is_full(&self) -> bool {
+        self.stored_views.len() + 1 >= MAX_BRANCH_COUNT
+    }
+}
+
+impl Replicator {
+    /// Takes the stored log's orphaned branches, at the start and after each change.
+    pub fn handle_orphaned_branches(&mut self, views: Vec<BranchView>) {
+        self.branches.stored_views = views;
+    }
+
+    /// Takes the tree at which the copy of [`LogWrite::StartBranch`] starts.
+    pub fn handle_branch_start(&mut self, frontier: CompactRange) {
+        self.branches.set_frontier(Some(frontier));
+    }
+
+    /// Follows the reply to a poll. `had_summary` tells whether the source had answered the previous one.
+    pub(super) fn request_branch_list(&mut self, now: Duration, id: SourceId, had_summary: bool) {
+        if !self.has_forked() && (self.damage.is_none() || !self.branches.has_stored_branch()) {
+            return;
+        }
+        let source = self.sources.find_source(id).expect("the source had a request");
+        if source.summary.is_none() {
+            source.branch_receipts = Some(Vec::new());
+            return;
+        }
+        if !had_summary {
+            source.branch_receipts = None;
+        }
+        self.send_request(now, id, LogRequest::Branches);
+    }
+
+    pub(super) fn handle_branch_list(&mut self, id: SourceId, reply: Option<SourceReply>) -> Result<(), SourceFault> {
+        let receipts = match reply.map(|reply| reply.response) {
+            Some(LogResponse::Branches(receipts)) if receipts.len() <= MAX_BRANCH_COUNT => receipts,
+            Some(_) => return Err(SourceFault::UnexpectedResponse),
+            // An earlier release closes the connection.
+            None => Vec::new(),
+        };
+        let validators = self.head.state.registry.get_validators(self.config.log).expect("the head names the log");
+        let source = self.sources.find_source(id).expect("the source had a request");
+        for receipt in receipts.iter().filter(|receipt| source.list_branch_receipts().all(|known| known != *receipt)) {
+            if receipt.checkpoint.log != self.config.log || receipt.checkpoint.size == 0 {
+                return Err(SourceFault::UnexpectedResponse);
+            }
+            receipt.verify(self.config.verifier.get_context(), validators)?;
+        }
+        source.branch_receipts = Some(receipts);
+        Ok(())
+    }
+
+    /// `view` holds the root's anchor.
+    pub(super) fn plan_branch_fetch(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
+        let receipts = self.list_missing_branches(view)?;
+        let offers_nothing = |peer: &&Source| {
+            let is_missing =
+                |receipt: &Arc<Receipt>| receipts.iter().any(|other| other.checkpoint == receipt.checkpoint);
+            peer.summary.is_some() && peer.branch_receipts.is_some() && !peer.list_branch_receipts().any(is_missing)
+        };
+        let peer_count = self.list_peers().filter(offers_nothing).count();
+        let branches = &mut self.branches;
+        branches.has_caught_up_with_peers |= peer_count >= self.rotation.get_fault_count(self.config.own_center);
+        // Otherwise a prefix of a branch would be stored before the whole.
+        branches.has_surveyed |= self.sources.has_all_branch_lists();
+        let Some(first_receipt) = receipts.first().filter(|_| branches.has_surveyed) else { return Ok(()) };
+
+        branches.attempted_trees.retain(|tree| receipts.iter().any(|receipt| receipt.checkpoint == *tree));
+        let unattempted = receipts.iter().find(|receipt| !branches.attempted_trees.contains(&receipt.checkpoint));
+        if unattempted.is_none() {
+            branches.attempted_trees.clear();
+        }
+        let receipt = unattempted.unwrap_or(first_receipt);
+        let target = FetchTarget::from_tree(now, receipt.checkpoint);
+        branches.attempted_trees.push(target.tree);
+        branches.current.take_if(|(current, _)| current.checkpoint != target.tree);
+        match branches.current.get_or_insert((receipt.clone(), None)) {
+            (_, Some(frontier)) => self.fetch = Some(Fetch::new(FetchGoal::Branch, frontier.clone(), target)),
+            _ if view.get_size() == 0 => self.finish_step(now, Some(LogWrite::StartBranch { common_size: 0 })),
+            _ => self.start_fetch(view, view.get_size(), FetchGoal::BranchSearch, target)?,
+        }
+        Ok(())
+    }
+
+    /// Reports the receipts that a local branch holds. Returns the other offered ones: that of an unfinished copy, and
+    /// then by descending size.
+    fn list_missing_branches(&mut self, view: &dyn LogView) -> Result<Vec<Arc<Receipt>>, MerkleError> {
+        let current = self.branches.current.as_ref();
+        let unfinished_tree = current.filter(|(_, frontier)| frontier.is_some()).map(|(receipt, _)| receipt.checkpoint);
+        let offered = self.sources.list.iter().flat_map(Source::list_branch_receipts);
+        let mut receipts = Vec::from_iter(offered.chain(current.map(|(receipt, _)| receipt)).cloned());
+        receipts.sort_by_key(|receipt| {
+            (Some(receipt.checkpoint) != unfinished_tree, Reverse(receipt.checkpoint.size), receipt.checkpoint.root.0)
+        });
+        receipts.dedup_by_key(|receipt| receipt.checkpoint);
+        self.branches.held_trees.retain(|tree| receipts.iter().any(|receipt| receipt.checkpoint == *tree));
+        receipts.retain(|receipt| !self.branches.held_trees.contains(&receipt.checkpoint));
+        let mut missing_receipts = Vec::new();
+        for receipt in receipts {
+            let tree = receipt.checkpoint;
+            let holds_tree =
+                |is_held, view: &BranchView| Ok::<_, MerkleError>(is_held || holds_checkpoint(&**view, &tree)?);
+            if holds_checkpoint(view, &tree)? {
+                if tree.size > self.certified_size.max(self.get_anchor().size) {
+                    self.certified_size = tree.size;
+                    self.effects.receipt = Some(receipt);
+                }
+            } else if self.branches.stored_views.iter().try_fold(false, holds_tree)? {
+                self.effects.orphaned_receipts.push(receipt);
+            } else {
+                if !self.branches.is_full() && self.is_offered(&FetchGoal::Branch, &tree) {
+                    missing_receipts.push(receipt);
+                }
+                continue;
+            }
+            self.branches.held_trees.push(tree);
+        }
+        Ok(missing_receipts)
+    }
+}

@@ -1,0 +1,90 @@
+//! The losing branches of a forked log are copied.
+
+use crate::network::{Role, *};
+use orbital_fixtures::MemoryLog;
+use orbital_protocol::{ledger::MAX_BRANCH_COUNT, *};
+use orbital_transfer::*;
+use std::time::Duration;
+
+const SETTLING_TIME: Duration = Duration::from_secs(120);
+
+/// Returns a new disk in a center whose peers hold `winner`, which the root has anchored before it recorded a fork.
+fn create_forked_network(winner_count: u64) -> (Network, MemoryLog) {
+    let mut network = Network::new(Role::Successor);
+    let prefix = network.extend_log(&MemoryLog::default(), winner_count.min(10), 0);
+    let winner = network.extend_log(&prefix, winner_count.saturating_sub(10), 1);
+    network.set_logs(1..=6, &winner);
+    if winner_count > 0 {
+        network.finalize_log(&winner);
+    }
+    let [smaller, larger] = [2, 3].map(|tag| {
+        let checkpoint = compute_checkpoint(&network.extend_log(&prefix, 1, tag));
+        CheckpointCertificate::Receipt(network.fleet.sign_receipt(checkpoint, 1..=5))
+    });
+    let evidence = ForkEvidence { smaller, larger, prefix: None };
+    let fleet = &network.fleet;
+    network.set_head(
+        fleet.finalize_block(&network.head, |state| state.apply_evidence(&fleet.context, &evidence).unwrap()),
+    );
+    (network, prefix)
+}
+
+fn list_copied_trees(network: &Network) -> Vec<Checkpoint> {
+    network.copied_branches.iter().map(compute_checkpoint).collect()
+}
+
+#[test]
+fn copy_each_losing_branch_once_with_its_largest_receipt() {
+    // The winner is empty, a prefix of both losers, or a third branch.
+    for winner_count in [0, 10, 30] {
+        let (mut network, prefix) = create_forked_network(winner_count);
+        let losers = [network.extend_log(&prefix, LONG_SUBMISSION_COUNT, 2), network.extend_log(&prefix, 5, 3)];
+        network.set_logs([1], &losers[0].copy_prefix(400));
+        network.set_logs([2], &losers[0]);
+        network.set_logs([3], &losers[1]);
+        network.run_for(SETTLING_TIME);
+        assert_eq!(list_copied_trees(&network), losers.each_ref().map(compute_checkpoint), "{winner_count}");
+        assert!(list_records(&network.copied_branches[0]) == list_records(&losers[0]));
+        for loser in &losers {
+            assert!(network.orphaned_receipts.iter().any(|receipt| receipt.checkpoint == compute_checkpoint(loser)));
+        }
+        assert_eq!(network.local.log.get_size(), 4 * winner_count);
+        assert!(network.faults.is_empty(), "{:?}", network.faults);
+    }
+}
+
+#[test]
+fn copy_a_losing_branch_although_two_sources_withhold_longer_ones() {
+    let (mut network, prefix) = create_forked_network(30);
+    let loser = network.extend_log(&prefix, 5, 2);
+    network.set_logs([3], &loser);
+    for number in [1, 2] {
+        network.set_logs([number], &network.extend_log(&prefix, 50, 10 + number));
+    }
+    network.filter = Box::new(|number, response| {
+        (number > 2 || !matches!(response, LogResponse::Records(_))).then_some((Duration::ZERO, response))
+    });
+    network.run_for(SETTLING_TIME);
+    assert_eq!(list_copied_trees(&network), [compute_checkpoint(&loser)]);
+}
+
+#[test]
+fn catch_up_with_peers_only_with_their_losing_branch() {
+    let (mut network, prefix) = create_forked_network(10);
+    network.set_logs(1..=6, &network.extend_log(&prefix, LONG_SUBMISSION_COUNT, 2));
+    while !network.replicator.has_caught_up_with_peers(&network.local.log) {
+        network.run_for(ROUND_TRIP);
+        assert!(network.now < SETTLING_TIME);
+    }
+    assert_eq!(network.copied_branches.len(), 1);
+}
+
+#[test]
+fn copy_no_more_branches_than_are_served() {
+    let (mut network, prefix) = create_forked_network(30);
+    for tag in 2..22 {
+        network.set_logs([1], &network.extend_log(&prefix, 1, tag));
+        network.run_for(SETTLING_TIME);
+    }
+    assert_eq!(network.copied_branches.len(), MAX_BRANCH_COUNT - 1);
+}
