@@ -126,3 +126,24 @@ async fn deny_no_entry_of_a_closed_epoch_before_its_mirror_has_answered() {
     wait_for_status(&center, 1, 99, None, Ok(EntryStatus::Orphaned)).await;
     wait_for_status(&center, 1, 100, None, Err(Refusal::NotFound)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_signing_at_an_anchor_that_arrives_after_the_center_has_resumed() {
+    let mut center = TestCenter::start_processes().await;
+    let records = commit_records(&center, 3, 100).await;
+    let anchored = replace_log(&mut center, 1, &records);
+    center.head = center.fleet.finalize_log(&center.head, &anchored, LOG);
+    NUMBERS.for_each(|number| drop(replace_log(&mut center, number, &[])));
+    NUMBERS.for_each(|number| center.start_process(number));
+    commit_records(&center, 1, 1).await;
+
+    let _gateway = TestGateway::start(&center);
+    let has_stopped = |number: &u8| {
+        let log = fs::read_to_string(center.cluster.get_log_path(get_process_id(*number))).unwrap();
+        log.contains("the disk lacks certified entries")
+    };
+    wait_until("no quorum signs", async || NUMBERS.filter(has_stopped).count() >= 3).await;
+    for number in NUMBERS {
+        wait_until("the lease has ended", async || !center.get_status(number).await.is_ready).await;
+    }
+}

@@ -304,6 +304,18 @@ fn bound_the_lag_with_slow_starts_faulty_owners_and_sources_that_withhold_record
     }
 }
 
+/// A known bug: the copies that two faulty owners fetch for themselves fill the link.
+#[test]
+#[should_panic(expected = "exceeds 5 s")]
+fn bound_the_lag_on_a_link_without_room_for_the_copies_of_faulty_owners() {
+    let mut center = MirrorCenter::new(20.0, PeerFault::None).with_tcp(Duration::ZERO);
+    center.log_entries(Duration::from_secs(3));
+    center.fault = PeerFault::LateRecords;
+    center.has_answering_sources = true;
+    let largest_lag = center.log_entries(STRIPE_DURATION * 3 / 2);
+    assert!(largest_lag < Duration::from_secs(5), "the lag of {largest_lag:?} exceeds 5 s");
+}
+
 /// During the outage the next owners request the same records, which must not keep the link full afterwards.
 #[test]
 fn catch_up_after_an_outage_of_the_link() {

@@ -1,7 +1,7 @@
 //! A running ledger with its peers: connections, heartbeats and the read lease.
 
 use super::{
-    disk_check::{DiskCheck, PeerQuorum, SurveyResult},
+    disk_check::{DiskCheck, MissingCertificate, PeerQuorum, SurveyResult},
     lease::Lease,
 };
 use crate::{
@@ -48,6 +48,7 @@ pub(crate) struct Consensus<Log, ReplyAddress> {
     lease: Lease,
     disk_check: DiskCheck,
     peer_quorum: PeerQuorum,
+    missing_certificate: MissingCertificate,
     heartbeat_interval: Option<Duration>,
     heartbeat_sent_at: Duration,
     renewal_allowed_at: Duration,
@@ -74,6 +75,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             lease: Lease::new(members.len()),
             disk_check: DiskCheck::Pending,
             peer_quorum: PeerQuorum::new(clocks.monotonic_time),
+            missing_certificate: MissingCertificate::default(),
             heartbeat_interval,
             heartbeat_sent_at: clocks.monotonic_time,
             renewal_allowed_at: Duration::ZERO,
@@ -105,19 +107,23 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
 
     pub fn check_disk(&mut self, survey: SurveyResult, effects: &mut Effects<Log, ReplyAddress>) {
         let previous = self.disk_check;
-        if previous == DiskCheck::Final {
+        let size = self.ledger.get_status().size;
+        if previous == DiskCheck::Final && survey.certified_size <= size {
             return;
         }
-        let get_checked_size = |peer: &PeerState| {
+        let get_report = |peer: &PeerState| {
             let heartbeat = peer.link.as_ref()?.newest_heartbeat?;
-            heartbeat.echoed_us.is_some().then_some(heartbeat.log_size)
+            Some((Duration::from_micros(heartbeat.echoed_us?), heartbeat.log_size))
         };
-        let peer_sizes: Vec<_> = self.peers.iter().map(get_checked_size).collect();
+        let reports: Vec<_> = self.peers.iter().map(get_report).collect();
+        let is_certificate_lost =
+            self.missing_certificate.check_loss(self.clocks.lease_time, survey.certified_size, size, &reports);
+        let survey = SurveyResult { is_certificate_lost, ..survey };
+        let peer_sizes: Vec<_> = reports.iter().map(|report| report.map(|(_, size)| size)).collect();
         let has_peer_quorum = self.peer_quorum.check_presence(self.clocks.monotonic_time, &peer_sizes);
         if survey.lacks_earlier_epoch && has_peer_quorum && !previous.may_sign() {
             return;
         }
-        let size = self.ledger.get_status().size;
         self.disk_check = previous.compute_next_state(survey, size, &peer_sizes);
         if self.disk_check == DiskCheck::Failed && previous != DiskCheck::Failed {
             tracing::error!(

@@ -5,6 +5,9 @@
 //! one, and at least three of its honest signers have it on their disks, so it never stops a center whose disks are
 //! current.
 //!
+//! A certificate can also arrive after the center has resumed. It then stops the validator once a quorum has stated that
+//! it lacks those entries, which no quorum with a current disk among its honest members can do.
+//!
 //! Consensus restores only the active epoch. So a validator also stays out until it has fetched the earlier ones from its
 //! peers, unless the center lacks a quorum without it.
 
@@ -23,6 +26,8 @@ pub(crate) struct SurveyResult {
     pub is_finished: bool,
     /// Whether a quorum of the peers may hold entries of an earlier epoch that this disk lacks.
     pub lacks_earlier_epoch: bool,
+    /// The result of [`MissingCertificate::check_loss`].
+    pub is_certificate_lost: bool,
 }
 
 /// Decides whether the peers can do without this validator's votes.
@@ -45,6 +50,34 @@ impl PeerQuorum {
     }
 }
 
+/// Follows the oldest known certificate that exceeds the log.
+#[derive(Default)]
+pub(super) struct MissingCertificate {
+    /// Its size, and the lease time at which it became known.
+    pending: Option<(u64, Duration)>,
+}
+
+impl MissingCertificate {
+    /// Returns whether a quorum, this validator included, has lacked the certificate since it became known. `reports`
+    /// has one element per member: the time that its newest heartbeat has echoed, and its log size.
+    pub fn check_loss(
+        &mut self,
+        now: Duration,
+        certified_size: u64,
+        log_size: u64,
+        reports: &[Option<(Duration, u64)>],
+    ) -> bool {
+        self.pending.take_if(|(size, _)| *size <= log_size);
+        if certified_size <= log_size {
+            return false;
+        }
+        let (size, known_at) = *self.pending.get_or_insert((certified_size, now));
+        let lacking =
+            reports.iter().flatten().filter(|(echoed_at, peer_size)| *echoed_at > known_at && *peer_size < size);
+        lacking.count() + 1 >= compute_quorum_size(reports.len())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum DiskCheck {
     Pending,
@@ -54,6 +87,7 @@ pub(super) enum DiskCheck {
     Passed {
         log_size: u64,
     },
+    /// Only [`SurveyResult::is_certificate_lost`] still counts.
     Final,
 }
 
@@ -65,6 +99,7 @@ impl DiskCheck {
     /// `peer_sizes` has one element per member: its log size, if it is a connected peer that has passed this check.
     pub fn compute_next_state(self, survey: SurveyResult, log_size: u64, peer_sizes: &[Option<u64>]) -> Self {
         match self {
+            Self::Final if survey.is_certificate_lost => return Self::Failed,
             Self::Final => return self,
             Self::Passed { log_size: earlier_size } if log_size > earlier_size => return Self::Final,
             Self::Pending | Self::Failed | Self::Passed { .. } => {}
@@ -89,7 +124,7 @@ mod tests {
     fn check_disk(state: DiskCheck, is_finished: bool, log_size: u64, peer_sizes: &[u64]) -> DiskCheck {
         let peer_sizes: Vec<_> = (0..7).map(|index| peer_sizes.get(index).copied()).collect();
         state.compute_next_state(
-            SurveyResult { certified_size: 100, is_finished, lacks_earlier_epoch: false },
+            SurveyResult { certified_size: 100, is_finished, ..SurveyResult::default() },
             log_size,
             &peer_sizes,
         )
@@ -120,12 +155,31 @@ mod tests {
         assert_eq!(results, [true, true, true, false]);
     }
 
-    /// A known bug: the check ends with the first commit.
     #[test]
-    #[should_panic(expected = "signs on a branch below a known certificate")]
     fn stop_signing_at_a_certificate_that_arrives_after_a_commit() {
-        let state = check_disk(Passed { log_size: 50 }, true, 51, &[51; 6]);
-        assert!(!state.may_sign(), "signs on a branch below a known certificate");
+        let mut certificate = MissingCertificate::default();
+        let mut check_loss = |time_s, peer_count, peer_size| {
+            let time = Duration::from_secs(time_s);
+            let reports = Vec::from_iter((0..7).map(|index| (index < peer_count).then_some((time, peer_size))));
+            let is_certificate_lost = certificate.check_loss(time, 100, 51, &reports);
+            let survey = SurveyResult { certified_size: 100, is_certificate_lost, ..SurveyResult::default() };
+            Final.compute_next_state(survey, 51, &[None; 7])
+        };
+        // These heartbeats may be older than the certificate.
+        assert_eq!(check_loss(1, 6, 51), Final);
+        assert_eq!([check_loss(2, 3, 51), check_loss(2, 6, 100)], [Final; 2]);
+        assert_eq!(check_loss(2, 4, 51), Failed, "signs on a branch below a known certificate");
+    }
+
+    /// A known bug: seven old disks look like seven current ones until some certificate arrives.
+    #[test]
+    #[should_panic(expected = "signs although no mirror has answered")]
+    fn sign_nothing_on_old_disks_while_the_mirrors_are_unreachable() {
+        let survey = SurveyResult { is_finished: true, ..SurveyResult::default() };
+        assert!(
+            !Pending.compute_next_state(survey, 50, &[None; 7]).may_sign(),
+            "signs although no mirror has answered"
+        );
     }
 
     #[test]
