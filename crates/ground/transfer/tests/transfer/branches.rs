@@ -49,7 +49,9 @@ fn copy_each_losing_branch_once_with_its_largest_receipt() {
             assert!(network.orphaned_receipts.iter().any(|receipt| receipt.checkpoint == compute_checkpoint(loser)));
         }
         assert_eq!(network.local.log.get_size(), 4 * winner_count);
-        assert!(network.faults.is_empty(), "{:?}", network.faults);
+        // The fetch of the anchor may meet a source on another branch.
+        let is_of_anchor = |fault: &SourceFault| matches!(fault, SourceFault::TreeMismatch { tree_size } if *tree_size == 4 * winner_count);
+        assert!(network.faults.iter().all(|(_, fault)| is_of_anchor(fault)), "{:?}", network.faults);
     }
 }
 
@@ -72,6 +74,8 @@ fn copy_a_losing_branch_although_two_sources_withhold_longer_ones() {
 fn catch_up_with_peers_only_with_their_losing_branch() {
     let (mut network, prefix) = create_forked_network(10);
     network.set_logs(1..=6, &network.extend_log(&prefix, LONG_SUBMISSION_COUNT, 2));
+    let head = std::sync::Arc::new(network.head.clone());
+    network.sources.values_mut().for_each(|source| source.matching_head = Some(head.clone()));
     while !network.replicator.has_caught_up_with_peers(&network.local.log) {
         network.run_for(ROUND_TRIP);
         assert!(network.now < SETTLING_TIME);
