@@ -88,6 +88,8 @@ async fn keep_a_losing_branch_through_new_disks_and_damage() {
     for number in NUMBERS {
         center.kill_process(number);
         center.cluster.wipe_data(get_process_id(number)).unwrap();
+        let config_path = center.cluster.get_config_path(get_process_id(number));
+        ValidatorConfig::update_file(&config_path, |config| config.mirror.min_free_bytes = 0).unwrap();
         center.start_process(number);
         wait_for_losing_branch(&center, number).await;
     }
