@@ -1,6 +1,6 @@
 //! The satellite as a state machine.
 
-use crate::reporter::Reporter;
+use crate::reporter::{Reporter, is_rejoining};
 use orbital_command::courier::{self, OutcomeChainState, Source};
 use orbital_command::{
     ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateStateV1, GateWrite,
@@ -92,6 +92,7 @@ struct InputRevision {
     head_position: (u32, u64),
     witnessed_state_hash: Option<Hash>,
     is_suspended: bool,
+    is_rejoining_with_chain: bool,
     has_returned_outcomes: bool,
 }
 
@@ -160,6 +161,7 @@ impl SatelliteNode {
             head_position: replica.get_snapshot().head.header.get_position(),
             witnessed_state_hash: replica.get_witnessed_block().map(|block| block.head.header.state.state_hash),
             is_suspended: !matches!(replica.get_voting_status(), VotingStatus::Starting | VotingStatus::Voting),
+            is_rejoining_with_chain: is_rejoining(replica.get_voting_status()) && courier.has_chain_tip(),
             has_returned_outcomes: courier.has_returned_outcomes(),
         };
         if self.first_write.is_some() || (self.gate_revision == Some(revision) && now < self.gate.get_deadline()) {
@@ -228,6 +230,7 @@ fn provide_gate_inputs<T>(
         head_position: revision.head_position,
         witnessed_state: relay.get_replica().get_witnessed_block().map_or(root, |block| &block.state),
         is_suspended: revision.is_suspended,
+        is_rejoining_with_chain: revision.is_rejoining_with_chain,
         has_returned_outcomes: revision.has_returned_outcomes,
         past_executions,
         read_image: &|image| courier.read_blob(image),

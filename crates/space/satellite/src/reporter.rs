@@ -44,13 +44,16 @@ impl Reporter {
             self.committee_epoch = Some(root.registry.committee.epoch);
             self.signer = find_last_signer(relay);
         }
-        let is_rejoining =
-            matches!(relay.get_replica().get_voting_status(), VotingStatus::Rejoining | VotingStatus::Readmitted);
+        let is_rejoining = is_rejoining(relay.get_replica().get_voting_status());
         let incarnation = (!is_rejoining).then(|| root.get_incarnation(satellite));
         if let Some(signer) = &self.signer {
             relay.get_courier_mut().sign_links(now, signer, incarnation);
         }
     }
+}
+
+pub(crate) fn is_rejoining(status: VotingStatus) -> bool {
+    matches!(status, VotingStatus::Rejoining | VotingStatus::Readmitted)
 }
 
 /// Returns the satellite's key in the newest committee that lists one which it holds. A retired satellite has one too.

@@ -248,6 +248,10 @@ impl OutcomeChain {
         }
     }
 
+    pub fn has_tip(&self) -> bool {
+        self.state.tip.is_some()
+    }
+
     pub fn is_dirty(&self) -> bool {
         self.is_dirty
     }

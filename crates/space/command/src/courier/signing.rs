@@ -50,6 +50,11 @@ impl Courier {
         }
     }
 
+    /// Returns whether the chain has begun. That of a wiped satellite begins only once it has rejoined.
+    pub fn has_chain_tip(&self) -> bool {
+        self.chain.as_ref().is_some_and(OutcomeChain::has_tip)
+    }
+
     pub fn is_chain_dirty(&self) -> bool {
         self.chain.as_ref().is_some_and(OutcomeChain::is_dirty)
     }

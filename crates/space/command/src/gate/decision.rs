@@ -147,7 +147,8 @@ impl Gate {
         if let Some(kind) = refusal {
             return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
         }
-        if (inputs.is_suspended && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes) {
+        let may_hold = needs_confirmation && inputs.is_rejoining_with_chain;
+        if (inputs.is_suspended && !may_hold && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes) {
             return Some(Decision::Defer);
         }
         if needs_confirmation {

@@ -67,6 +67,8 @@ pub struct GateInputs<'a> {
     pub witnessed_state: &'a RootState,
     /// The satellite is rejoining or lacks its registered key. Only accepted and recovery commands start.
     pub is_suspended: bool,
+    /// The satellite is rejoining, and its disk has an outcome chain. Unlike a wiped one, it can report a hold.
+    pub is_rejoining_with_chain: bool,
     /// A live peer has returned this satellite's own outcomes since the boot.
     pub has_returned_outcomes: bool,
     /// See [`crate::FlightSoftware::list_past_executions`].

@@ -139,6 +139,21 @@ fn release_burn_during_rejoin_only_if_it_was_held_before() {
 }
 
 #[test]
+fn hold_and_release_burn_that_is_delivered_again_during_rejoin_from_old_disk() {
+    let order = create_timed_burn(1, from_hours(3), None);
+    let mut satellite = roll_back_after(&order, Some(0));
+    (satellite.is_suspended, satellite.is_rejoining_with_chain) = (true, true);
+    satellite.open_ground_pass();
+    let burn = satellite.uplink_order(&order);
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Held]);
+    satellite.uplink_order(&order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous));
+    satellite.run_gate_until(from_minutes(150));
+    satellite.uplink_order(&satellite.issue_order(create_burn(2)));
+    satellite.run_gate_until(from_hours(4));
+    assert_eq!(satellite.executed, [burn]);
+}
+
+#[test]
 fn ignore_replayed_confirmation_after_second_rollback() {
     let mut satellite = TestSatellite::with_counter(None);
     let order = create_burn(1);

@@ -326,6 +326,7 @@ impl World {
                 witnessed_state: root,
                 head_position: (0, 0),
                 is_suspended: self.history.is_suspended,
+                is_rejoining_with_chain: false,
                 has_returned_outcomes: self.has_live_peer,
                 past_executions: &BTreeMap::new(),
                 read_image: &|_| None,
