@@ -345,10 +345,12 @@ fn repair_flipped_bits_and_run_nothing_from_corrupt_disk() {
         for path in fixture.disk.read_files().keys().filter(|path| path.to_string_lossy().contains("courier")) {
             fixture.disk.replace_file(path, &[]);
         }
+        // Only the disk may know of the run. A wiped satellite reports what its flight software remembers.
+        std::fs::remove_dir_all(fixture.read_config().node.log_directory).unwrap();
         let start = Instant::now();
         let has_waited = |run: &Run| run.datagram_count > 2 && start.elapsed() > Duration::from_secs(2);
         let run = fixture.run_pass(|run| expected_outcome.is_none() && has_waited(run));
-        assert_eq!((run.error, run.outcome, fixture.count_executions()), (None, expected_outcome, 1));
+        assert_eq!((run.error, run.outcome, fixture.count_executions()), (None, expected_outcome, 0));
     }
 }
 
