@@ -7,7 +7,8 @@
 **Cause.** The evidence was only in memory. The next boot found its clock within an hour after the last write, and took it for right.
 
 **Fix.** While the gate knows of an error of up to an hour, it stores a time two hours in the past. The next boot then finds neither the wrong reading nor a corrected one plausible, and waits for a peer.
-A larger error needs nothing, since the wrong reading is implausible by itself. The format is unchanged, so a fallback image waits too.
+A larger error needs nothing, since the wrong reading is implausible by itself. That write increments the counter: without that, the long model check restored the disk from before it, and the burn ran early.
+The format is unchanged, so a fallback image waits too.
 
 | Option, by reading | Why not |
 |---|---|

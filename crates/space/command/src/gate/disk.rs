@@ -43,10 +43,12 @@ impl DiskStatus {
 impl Gate {
     /// Returns the state if a write is due, or if `is_forced`.
     pub fn take_write(&mut self, is_forced: bool) -> Option<GateWrite> {
-        let has_changed_records = std::mem::take(&mut self.has_changed_records);
+        // A disk from before a known clock error must count as old, like one from before a record.
+        let has_clock_error = self.clock.get_max_stored_time().is_some_and(|time| time < self.state.written_at);
+        let needs_next_value = std::mem::take(&mut self.has_changed_records) || has_clock_error;
         let has_become_current = self.state.counter != self.get_completeness_time().and(self.counter);
-        let is_due = has_changed_records || has_become_current || self.clock.get_time() >= self.get_write_deadline();
-        (is_due || is_forced).then(|| self.create_write(has_changed_records))
+        let is_due = needs_next_value || has_become_current || self.clock.get_time() >= self.get_write_deadline();
+        (is_due || is_forced).then(|| self.create_write(needs_next_value))
     }
 
     pub(super) fn create_write(&mut self, needs_next_value: bool) -> GateWrite {

@@ -97,7 +97,7 @@ impl History {
         self.boot = BootHistory {
             start_time: MissionTime(now.0.saturating_add_signed(clock_offset_ms.min(0))),
             initial_clock_offset_ms: clock_offset_ms,
-            is_initial_error_known: !may_be_old && self.known_clock_error_ms == Some(clock_offset_ms),
+            is_initial_error_known: self.known_clock_error_ms == Some(clock_offset_ms),
             has_plausible_clock: self
                 .last_known_time
                 .is_some_and(|time| now.get_ms_since(time) <= MAX_SHORT_DOWNTIME_MS),
