@@ -209,6 +209,9 @@ impl Gate {
         // A lost boot may have cancelled it. Satellites forget that after two days, so only a gateway can exclude it.
         let peers = self.list_peers_without_cancellation(inputs, command);
         let may_be_cancelled = is_restored || peers.len() < self.briefings.len();
-        (may_be_cancelled && !peers.iter().any(|peer| peer.is_center())).then_some(Decision::Wait)
+        // A gateway with a new disk has forgotten it too, so no other gateway may announce it.
+        let mut gateways = self.briefings.keys().filter(|peer| peer.is_center()).peekable();
+        let is_excluded = gateways.peek().is_some() && gateways.all(|gateway| peers.contains(gateway));
+        (may_be_cancelled && !is_excluded).then_some(Decision::Wait)
     }
 }

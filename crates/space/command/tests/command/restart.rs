@@ -501,3 +501,34 @@ fn start_recovery_command_from_old_disk_only_once_peers_exclude_its_cancellation
         assert_eq!(satellite.executed.is_empty(), is_cancelled, "is_stored {is_stored}");
     }
 }
+
+/// The target has signed `cancelled`, and starts from its disk from before that. `GATEWAY` has lost that outcome.
+fn assert_cancelled_recovery_command_waits(is_other_gateway_heard: bool) {
+    let order = CommandOrder { not_before: from_hours(10), ..create_routine(1) };
+    let mut satellite = create_satellite_with_recovery_rule();
+    satellite.open_ground_pass();
+    satellite.uplink_order(&order);
+    let old_disk = satellite.disk.clone();
+    satellite.uplink_order(&order.create_cancellation([0; 16]));
+    satellite.disk = old_disk;
+    satellite.restart_gate_at(from_hours(9));
+    satellite.open_ground_pass();
+    if is_other_gateway_heard {
+        let commands = CommandList::Cancelled(vec![Tag::from_order(&order)]);
+        satellite.receive_briefing(OTHER_GATEWAY, Briefing { commands, ..satellite.create_briefing() }, true);
+    }
+    satellite.run_gate_until(from_hours(11));
+    assert!(satellite.executed.is_empty(), "the cancelled recovery command ran");
+}
+
+#[test]
+fn start_no_recovery_command_from_old_disk_while_any_gateway_announces_its_cancellation() {
+    assert_cancelled_recovery_command_waits(true);
+}
+
+/// See `journal/bug-recovery-command-after-restart.md`.
+#[test]
+#[should_panic(expected = "the cancelled recovery command ran")]
+fn start_no_cancelled_recovery_command_from_old_disk_after_pass_with_only_a_new_gateway() {
+    assert_cancelled_recovery_command_waits(false);
+}
