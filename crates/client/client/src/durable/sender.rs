@@ -31,10 +31,10 @@ impl SharedSubmitter {
             }
         });
         let Some(mut attempt) = self.find_unsettled_attempt(route.get_center()) else { return Ok(true) };
-        let end = SequenceBound { log: acknowledgement.log, sequence: acknowledgement.sequence };
         for entries in self.read_submissions(attempt.numbers.clone()).await? {
-            let find_receipt = retry_operation(|| self.find_attempt(&attempt, end, entries.clone()));
-            let Some(lookup) = route.run_with_failover(find_receipt).await else { return Ok(true) };
+            let Some(lookup) = self.find_attempt(route, &attempt, &acknowledgement, entries).await else {
+                return Ok(true);
+            };
             let Some(acknowledgement) = lookup else { break };
             self.record_receipt(&mut attempt, &acknowledgement);
         }
@@ -81,30 +81,36 @@ impl SharedSubmitter {
         });
     }
 
-    /// Searches below `end`. Skips the submissions of other processes that share the key, which may have equal entries.
+    /// Searches below `end`. Skips the submissions of other processes that share the key, which may have equal entries and
+    /// can be many, so the failover timeout applies to each lookup. Returns `None` if the route has changed instead.
     async fn find_attempt(
         &self,
+        route: &mut SubmissionRoute,
         attempt: &Attempt,
-        end: SequenceBound,
+        end: &Acknowledgement,
         entries: Vec<Entry>,
-    ) -> Result<Option<Acknowledgement>, ClientError> {
+    ) -> Option<Option<Acknowledgement>> {
         let SequenceBound { log, sequence } = attempt.start;
         let stream = SubmissionStream::default().replace_tag(attempt.stream_tag);
-        let mut submission = Submission { log, client: self.client.get_principal()?, sequence, stream, entries };
-        while (SequenceBound { log: submission.log, sequence: submission.sequence }) < end {
-            let is_last_log = submission.log == end.log;
-            match self.client.look_up_submission(&submission).await {
-                Ok(SubmissionLookup::Logged(acknowledgement)) => return Ok(Some(acknowledgement)),
-                Ok(SubmissionLookup::Taken) => submission.sequence += 1,
-                result if is_last_log => return result.map(|_| None),
-                // An epoch that has ended may never answer again.
-                _ => {
+        let mut submission = Submission { log, client: end.client, sequence, stream, entries };
+        while (submission.log, submission.sequence) < (end.log, end.sequence) {
+            let look_up_submission = || async {
+                match self.client.look_up_submission(&submission).await {
+                    // An epoch that has ended may never answer again.
+                    Err(_) if submission.log < end.log => Ok(SubmissionLookup::Absent),
+                    result => result,
+                }
+            };
+            match route.run_with_failover(retry_operation(look_up_submission)).await? {
+                SubmissionLookup::Logged(acknowledgement) => return Some(Some(acknowledgement)),
+                SubmissionLookup::Taken => submission.sequence += 1,
+                SubmissionLookup::Absent => {
                     submission.log = LogId { epoch: submission.log.epoch + 1, ..log };
                     submission.sequence = 0;
                 }
             }
         }
-        Ok(None)
+        Some(None)
     }
 
     /// What arrives while submissions are in flight forms the next ones, so there is no batching timer.

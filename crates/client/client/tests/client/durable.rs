@@ -5,7 +5,7 @@ use orbital_client::{
     Attempt, Client, DurableEvent, DurableOptions, DurableSubmitter, Outbox, OutboxError, OutboxLimits, Refusal,
     SequenceBound,
 };
-use orbital_net::ledger::{ClientMessage, Response};
+use orbital_net::ledger::{ClientMessage, Request, Response};
 use orbital_protocol::*;
 use std::ops::Range;
 use std::sync::Arc;
@@ -332,14 +332,12 @@ async fn log_submission_in_flight_once_after_restart_between_two_changes_of_cent
 }
 
 /// Resumes an outbox in which a release without stream tags has left the entry `tag` in flight.
-async fn resume_untagged_attempt(fixture: &Fixture, tag: u8) -> DurableSubmitter {
+async fn resume_untagged_attempt(fixture: &Fixture, tag: u8, failover_timeout: Duration) {
     Outbox::open_directory(fixture.directory.path(), OutboxLimits::UNLIMITED).unwrap().update_contents(|contents| {
         contents.append_entries(create_entries([tag])).unwrap();
         contents.set_attempt(Attempt { start: SequenceBound { log: LOG, sequence: 0 }, numbers: 0..1, stream_tag: 0 });
     });
-    let submitter = fixture.open_submitter(TIMEOUT);
-    limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
-    submitter
+    limit_time(fixture.open_submitter(failover_timeout).get_outbox().wait_until_acknowledged()).await.unwrap();
 }
 
 #[tokio::test]
@@ -350,7 +348,7 @@ async fn log_submission_that_earlier_release_left_in_flight_once() {
         if is_logged {
             log_with_shared_key(&fixture, 1).await;
         }
-        resume_untagged_attempt(&fixture, 1).await;
+        resume_untagged_attempt(&fixture, 1, TIMEOUT).await;
         assert_eq!(fixture.list_digests(LOG), create_entries([0, 1]));
     }
 }
@@ -361,7 +359,7 @@ async fn log_submission_that_earlier_release_left_in_flight_once() {
 async fn log_submission_of_earlier_release_although_another_process_has_logged_an_equal_one() {
     let fixture = Fixture::start_fleet();
     log_with_shared_key(&fixture, 1).await;
-    resume_untagged_attempt(&fixture, 1).await;
+    resume_untagged_attempt(&fixture, 1, TIMEOUT).await;
     assert_eq!(fixture.list_digests(LOG).len(), 2, "the equal entry of the other process has replaced it");
 }
 
@@ -406,4 +404,23 @@ async fn log_entry_beside_busy_submitter_of_same_client() {
     is_held.store(false, Ordering::Relaxed);
     limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
     assert_eq!(fixture.list_digests(LOG)[..2], create_entries([0, 1]));
+}
+
+#[tokio::test]
+async fn stay_at_center_while_recovery_skips_many_submissions_of_another_process() {
+    let fixture = Fixture::start_fleet();
+    let other = fixture.fleet.create_client(OPERATOR).open_submitter(CENTER);
+    let receipts =
+        [[0; 200].as_slice(), &[1]].concat().into_iter().map(|tag| other.submit_entries(create_entries([tag])));
+    limit_time(futures::future::try_join_all(receipts)).await.unwrap();
+    // The lookups take at least 6 s together.
+    let delay_lookups: Behavior = Arc::new(|message, answer_honestly| {
+        if matches!(message, ClientMessage::Request { request: Request::FindSubmission { .. }, .. }) {
+            std::thread::sleep(Duration::from_millis(30));
+        }
+        answer_honestly()
+    });
+    fixture.fleet.set_behavior(1..=7, delay_lookups);
+    resume_untagged_attempt(&fixture, 1, Duration::from_secs(4)).await;
+    assert_eq!([LOG, OTHER_LOG].map(|log| fixture.list_digests(log).len()), [201, 0]);
 }
