@@ -10,4 +10,6 @@ shares was rejected: satellites of earlier releases would still evict, and be se
 **Wrong guess.** The first check compared the plan with the whole share. A second tester lost 9 of 125 passes to 12 later outages, so it leaves room for notices
 (`keep_room_for_notices_in_a_smaller_share`).
 
-**Tests.** `detect_passes_that_a_smaller_share_would_evict`.
+A third tester lost an outage and 8 requests, because notices change no plan. They are now counted too.
+
+**Tests.** `detect_notices_that_a_smaller_share_would_evict`, `detect_passes_that_a_smaller_share_would_evict`.

@@ -23,6 +23,11 @@ impl TestCluster {
     }
 
     fn create_with_planners() -> Self {
+        Self::create_with_options("")
+    }
+
+    /// `options` are further ones of `cluster init`, each after a space.
+    fn create_with_options(options: &str) -> Self {
         let cluster = Self { directory: tempfile::tempdir().unwrap() };
         let create_pass = |slot: u16, station: u16| {
             let start = MissionTime::from_seconds(600 * u64::from(slot));
@@ -35,9 +40,9 @@ impl TestCluster {
         let plan = ContactPlan::from_bookings((0..720).step_by(3).map(|slot| create_pass(slot, slot / 12 % 2)));
         cluster.write_file("offered.ionrc", offered.format_ionrc());
         cluster.write_file("plan.ionrc", plan.format_ionrc());
-        get_stdout(cluster.run_orbital(
-            "cluster init --finality witness --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc --speed 600",
-        ));
+        get_stdout(cluster.run_orbital(&format!(
+            "cluster init --finality witness --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc --speed 600{options}",
+        )));
         cluster
     }
 
@@ -270,7 +275,8 @@ fn stay_at_center_that_gives_receipts() {
 #[test]
 fn keep_logged_plan_when_only_gateway_without_its_changes_answers() {
     for is_restarted in [false, true] {
-        let cluster = TestCluster::create_with_planners();
+        // With a WAN, the validators of 1001 would give their changes to the other gateway.
+        let cluster = TestCluster::create_with_options(" --no-wan");
         get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1001,emulator,planner-1"));
         cluster.write_file(
             "added.ionrc",

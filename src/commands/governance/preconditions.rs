@@ -116,11 +116,18 @@ pub async fn check_planner_shares(session: &ClientSession, before: &Registry, af
         return Ok(());
     }
     let plan = session.client.get_fleet_plan().await.context("cannot check what a new planner does to the plan")?;
+    let notice_count = plan.count_evicted_notices(after, session.get_time()?);
+    ensure!(
+        notice_count == 0,
+        "each planner would keep only {share} changes, which discards {notice_count} outages and booking requests; wait until \
+         that many have ended, or add `set-contact-plan`, which voids all of them, and log them again"
+    );
     let pass_count = plan.count_evicted_passes(after, session.get_time()?);
     ensure!(
         pass_count == 0,
         "each planner would keep only {share} changes, which reverts the changes to {pass_count} passes; the operation also \
-         needs `set-contact-plan` with the file of `orbital plan status --output`"
+         needs `set-contact-plan` with the file of `orbital plan status --output`, after which outages and booking \
+         requests must be logged again"
     );
     Ok(())
 }

@@ -1,11 +1,13 @@
 //! Computes the changes that turn the fleet's plan into another.
 
-use crate::edits::{Edits, split_edits};
+use crate::edits::{Edits, SplitEdits, split_edits};
 use crate::notice::is_notice;
 use crate::{
     Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, PlanDifference,
 };
-use orbital_protocol::{Hash, PlanChange, PlanChangeSet, PrincipalId, Registry, SignedPlanChange};
+use orbital_protocol::{
+    Hash, MAX_PLAN_CHANGE_COUNT, PlanChange, PlanChangeSet, PrincipalId, Registry, SignedPlanChange,
+};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -94,6 +96,17 @@ impl FleetPlan {
     fn get_difference_capacity(&self, planner: PrincipalId) -> usize {
         let share = self.changes.get_share();
         (share - self.get_heartbeat_reserve()).saturating_sub(self.count_notices(planner).max(share / 8))
+    }
+
+    /// Counts the outages, withdrawals and requests that the shares under `registry` would evict, at once or with heartbeats.
+    pub fn count_evicted_notices(&self, registry: &Registry, now: MissionTime) -> usize {
+        let mut smaller = self.clone();
+        smaller.changes.set_registry(registry);
+        let max_count = smaller.changes.get_share() - smaller.get_heartbeat_reserve();
+        let planners = BTreeSet::from_iter(smaller.changes.list_changes().map(|(_, signed)| signed.change.planner));
+        let mut unexpired = self.clone();
+        unexpired.changes.remove_expired_changes(now);
+        planners.into_iter().map(|planner| unexpired.count_notices(planner).saturating_sub(max_count)).sum()
     }
 
     /// Counts the unfinished passes that would change under `registry` only because it gives each planner a smaller share,
@@ -196,9 +209,10 @@ impl FleetPlan {
     }
 
     /// The last difference has the earliest contacts and gets the greatest sequence number, so nodes send it first.
+    /// Repeated edits get lower numbers than any planner's concurrent new ones, which they must not revert.
     fn wrap_differences(
         &self,
-        differences: Vec<PlanDifference>,
+        SplitEdits { repeated, requested }: SplitEdits,
         planner: PrincipalId,
         now: MissionTime,
     ) -> Result<Vec<PlanChange>, DraftError> {
@@ -215,7 +229,8 @@ impl FleetPlan {
                 difference: difference.encode(),
             })
         };
-        differences.into_iter().zip(1..).map(wrap_difference).collect()
+        let requested = requested.into_iter().zip(MAX_PLAN_CHANGE_COUNT as u64 + 1..);
+        repeated.into_iter().zip(1..).chain(requested).map(wrap_difference).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Divides the removals and additions of one planner into differences.
 //!
 //! A difference names only contacts that its planner has edited, so it neither reverts nor copies the changes of another.
-//! Each one also repeats what still matters of the difference that it pushes out of the planner's share. The plan
+//! Separate ones first repeat what still matters of the differences that leave the planner's share. The plan
 //! therefore keeps every contact that was not removed, however many of the differences are logged.
 
 use crate::{Contact, ContactPlan, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
@@ -36,28 +36,46 @@ impl Edits {
     }
 }
 
-/// Returns the differences that make the `requested` edits, in the order of logging, or `None` if they exceed `capacity`.
+/// The differences of one update, each list in the order of logging.
+#[derive(Default)]
+pub(crate) struct SplitEdits {
+    pub repeated: Vec<PlanDifference>,
+    pub requested: Vec<PlanDifference>,
+}
+
+/// Returns the differences that make the `requested` edits, or `None` if they exceed `capacity`.
 ///
 /// The plan may rely on the planner's newest `capacity` differences. `held` has one element for each that it has logged,
 /// oldest first, with the edits that would be lost with it.
-pub(crate) fn split_edits(requested: &Edits, held: Vec<Edits>, capacity: usize) -> Option<Vec<PlanDifference>> {
-    let mut requested = VecDeque::from(requested.list_pass_edits());
-    let mut held = VecDeque::from(held);
-    let mut repeated = VecDeque::new();
-    let mut differences = Vec::new();
-    while !requested.is_empty() || !repeated.is_empty() {
-        let kept_count = capacity.checked_sub(differences.len() + 1)?;
-        for evicted in held.drain(..held.len().saturating_sub(kept_count)) {
-            repeated.extend(evicted.list_pass_edits());
-        }
-        let candidates = Vec::from_iter(repeated.iter().chain(&requested).copied().take(MAX_DIFFERENCE_CONTACT_COUNT));
-        let edit_count = count_fitting_edits(&candidates);
-        differences.push(create_difference(&candidates[..edit_count]));
-        let repeated_count = edit_count.min(repeated.len());
-        repeated.drain(..repeated_count);
-        requested.drain(..edit_count - repeated_count);
+pub(crate) fn split_edits(requested: &Edits, held: Vec<Edits>, capacity: usize) -> Option<SplitEdits> {
+    let mut split = SplitEdits::default();
+    let mut edits = VecDeque::from(requested.list_pass_edits());
+    if edits.is_empty() {
+        return Some(split);
     }
-    Some(differences)
+    while !edits.is_empty() && split.requested.len() <= capacity {
+        split.requested.push(take_difference(&mut edits));
+    }
+    let mut held = VecDeque::from(held);
+    loop {
+        let difference_count = split.requested.len() + split.repeated.len() + usize::from(!edits.is_empty());
+        let kept_count = capacity.checked_sub(difference_count)?;
+        if held.len() > kept_count {
+            edits.extend(held.pop_front()?.list_pass_edits());
+        } else if edits.is_empty() {
+            return Some(split);
+        } else {
+            split.repeated.push(take_difference(&mut edits));
+        }
+    }
+}
+
+/// Removes as many of the first `edits` as fit in one difference.
+fn take_difference(edits: &mut VecDeque<PassEdit>) -> PlanDifference {
+    let candidates = Vec::from_iter(edits.iter().copied().take(MAX_DIFFERENCE_CONTACT_COUNT));
+    let edit_count = count_fitting_edits(&candidates);
+    edits.drain(..edit_count);
+    create_difference(&candidates[..edit_count])
 }
 
 fn count_fitting_edits(edits: &[PassEdit]) -> usize {

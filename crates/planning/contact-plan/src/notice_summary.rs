@@ -11,6 +11,8 @@ pub struct NoticeSummary {
     pub outages: Vec<NodePeriod>,
     /// By their nodes. Those of one pair do not overlap.
     requests: BTreeMap<[NodeId; 2], Vec<BookingRequest>>,
+    /// The bookings that a later one overlaps. If that one is not met, the plan still has their passes.
+    replaced_requests: Vec<BookingRequest>,
     pub service: ServiceStatus,
 }
 
@@ -18,6 +20,8 @@ pub struct NoticeSummary {
 pub struct BookingRequest {
     pub booking: PassBooking,
     pub is_cancellation: bool,
+    /// Set for a cancellation that names exactly the pass of an earlier request to book.
+    pub is_withdrawal: bool,
     pub principal: PrincipalId,
     pub issued_at: MissionTime,
 }
@@ -69,11 +73,12 @@ pub enum BookingState {
 }
 
 impl BookingRequest {
-    /// A cancellation concerns every pass that overlaps it, and a booking only one that covers it.
+    /// A cancellation concerns every pass that overlaps it, and a booking or its withdrawal only one that covers it.
     pub fn concerns_pass(&self, pass: &Pass) -> bool {
         let requested = &self.booking.pass;
         requested.overlaps_pass(pass)
-            && (self.is_cancellation || pass.start <= requested.start && requested.end <= pass.end)
+            && (self.is_cancellation && !self.is_withdrawal
+                || pass.start <= requested.start && requested.end <= pass.end)
     }
 }
 
@@ -94,11 +99,17 @@ impl NoticeSummary {
                 Notice::Book(bookings) | Notice::Cancel(bookings) => {
                     for booking in bookings.into_iter().filter(|booking| now < booking.pass.end) {
                         let requests = summary.requests.entry(booking.pass.get_nodes()).or_default();
-                        requests.retain(|earlier| !earlier.booking.pass.overlaps_pass(&booking.pass));
-                        requests.push(BookingRequest {
+                        let is_withdrawal = is_cancellation
+                            && requests.iter().any(|earlier| {
+                                earlier.booking.pass == booking.pass
+                                    && (earlier.is_withdrawal || !earlier.is_cancellation)
+                            });
+                        let principal = change.planner;
+                        summary.add_request(BookingRequest {
                             booking,
                             is_cancellation,
-                            principal: change.planner,
+                            is_withdrawal,
+                            principal,
                             issued_at,
                         });
                     }
@@ -115,6 +126,22 @@ impl NoticeSummary {
         summary
     }
 
+    fn add_request(&mut self, request: BookingRequest) {
+        let pass = request.booking.pass;
+        let requests = self.requests.entry(pass.get_nodes()).or_default();
+        let overlapping = requests.extract_if(.., |earlier| earlier.booking.pass.overlaps_pass(&pass));
+        self.replaced_requests.extend(overlapping.filter(|earlier| !earlier.is_cancellation));
+        if request.is_cancellation {
+            self.replaced_requests.retain(|earlier| !request.concerns_pass(&earlier.booking.pass));
+        }
+        requests.push(request);
+    }
+
+    /// Returns the newest request to book that `pass` meets, among those that a later request overlaps.
+    pub fn find_replaced_request(&self, pass: &Pass) -> Option<&BookingRequest> {
+        self.replaced_requests.iter().rfind(|request| request.concerns_pass(pass))
+    }
+
     pub fn list_requests(&self) -> impl Iterator<Item = &BookingRequest> {
         self.requests.values().flatten()
     }
@@ -129,7 +156,9 @@ impl NoticeSummary {
         plan.filter_contacts(|contact| {
             let pass = contact.into();
             !self.outages.iter().any(|outage| outage.affects_pass(&pass))
-                && !self.find_request(&pass).is_some_and(|request| request.is_cancellation)
+                && !self
+                    .find_request(&pass)
+                    .is_some_and(|request| request.is_cancellation && request.concerns_pass(&pass))
         })
     }
 
@@ -138,7 +167,7 @@ impl NoticeSummary {
         let mut statuses = Vec::new();
         let mut unplanned = BTreeMap::from_iter(self.list_requests().map(|request| (request.booking, request)));
         for booking in plan.list_bookings() {
-            let mut request = None;
+            let mut request = self.find_replaced_request(&booking.pass);
             let requests = self.requests.get(&booking.pass.get_nodes()).into_iter().flatten();
             for concerning in requests.filter(|request| request.concerns_pass(&booking.pass)) {
                 unplanned.remove(&concerning.booking);

@@ -322,10 +322,12 @@ fn keep_plan_after_each_change_of_update_with_full_share() {
     let mut target = fixture.base.clone();
     for index in 0..20 {
         target = target.merge_plan(&ContactPlan::new(create_pass(300 + 600 * index, 1)));
-        assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap().len(), 1);
+        // Beyond 6 differences, a second change repeats the displaced edits.
+        let expected_count = if index < 6 { 1 } else { 2 };
+        assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap().len(), expected_count);
     }
     target = target.merge_plan(&create_plan(2500, 600, 100_000));
-    assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap().len(), 3);
+    assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap().len(), 4);
     for index in 20..40 {
         target = target.merge_plan(&ContactPlan::new(create_pass(300 + 600 * index, 1)));
         fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap();
@@ -509,4 +511,57 @@ fn keep_plan_when_evicted_change_returns() {
     fixture.changes.remove_expired_changes(period.end);
     assert_eq!(fixture.insert_signed_change(reverted.change.clone(), PLANNERS[0]), Ok(true));
     assert_eq!(fixture.get_plan().current, expected);
+}
+
+#[test]
+fn detect_notices_that_a_smaller_share_would_evict() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 2);
+    for (booking, time_ms) in create_plan(110, 600, 0).list_bookings().into_iter().zip(0..) {
+        insert_notice(&mut fixture, Notice::Book(vec![booking]), time_ms);
+    }
+    let count_lost_notices = |planner_count| {
+        let registry = Fixture::new(ContactPlan::default(), planner_count).keys.genesis.registry;
+        fixture.get_plan().count_evicted_notices(&registry, MissionTime::ZERO)
+    };
+    assert_eq!([4, 5].map(count_lost_notices), [0, 21]);
+}
+
+#[test]
+fn keep_booked_pass_when_overlapping_request_is_withdrawn() {
+    let mut fixture = Fixture::new(create_plan(1, 0, 1000), 1);
+    let [booked, refused] = [1000, 1420].map(|start_s| create_plan(1, 0, start_s).list_bookings()[0]);
+    let list_states = |fixture: &Fixture| {
+        let statuses = NoticeSummary::from_changes(&fixture.changes, MissionTime::ZERO).list_statuses(&fixture.base);
+        Vec::from_iter(statuses.into_iter().map(|status| (status.state, status.requested_by.is_some())))
+    };
+    insert_notice(&mut fixture, Notice::Book(vec![booked]), 1);
+    insert_notice(&mut fixture, Notice::Book(vec![refused]), 2);
+    assert_eq!(list_states(&fixture), [(BookingState::Booked, true), (BookingState::Requested, true)]);
+    for time_ms in [3, 4] {
+        insert_notice(&mut fixture, Notice::Cancel(vec![refused]), time_ms);
+        assert_eq!(list_states(&fixture), [(BookingState::Booked, true), (BookingState::Cancelled, true)]);
+    }
+    insert_notice(&mut fixture, Notice::Cancel(vec![booked]), 5);
+    assert_eq!(list_states(&fixture), [(BookingState::CancellationRequested, true)]);
+}
+
+#[test]
+fn apply_concurrent_cancellation_of_pass_that_another_planner_repeats() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 32);
+    let now = MissionTime::ZERO;
+    for pass_count in 1..=40 {
+        let plan = fixture.get_plan();
+        let addition = create_plan(pass_count, 600, 0).subtract_plan(&plan.current);
+        let changes = plan.draft_changes(&plan.current.merge_plan(&addition), PLANNERS[0], now).unwrap();
+        for booking in plan.current.list_bookings() {
+            let remainder = plan.current.subtract_plan(&ContactPlan::from_bookings([booking]));
+            let cancellation = plan.draft_changes(&remainder, PLANNERS[1], now).unwrap();
+            for change in changes.iter().chain(&cancellation) {
+                fixture.insert_signed_change(change.clone(), change.planner).unwrap();
+            }
+            assert_eq!(fixture.get_plan().current, remainder.merge_plan(&addition));
+            fixture.changes = plan.changes.clone();
+        }
+        fixture.update_plan(&plan.current.merge_plan(&addition), PLANNERS[0], now).unwrap();
+    }
 }

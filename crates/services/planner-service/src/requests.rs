@@ -68,7 +68,7 @@ impl RequestContext<'_> {
         request.booking.validate_fields(self.registry, request.issued_at).map_err(|error| error.to_string())?;
         let pass = request.booking.pass;
         let is_displaced = |booking: &Pass| match request.is_cancellation {
-            true => booking.overlaps_pass(&pass),
+            true => request.concerns_pass(booking),
             false => booking.has_radio_conflict(&pass, self.slew_ms),
         };
         let displaced = Vec::from_iter(bookings.iter().copied().filter(is_displaced));
@@ -84,7 +84,11 @@ impl RequestContext<'_> {
                     booking.satellite, booking.peer
                 ));
             }
-            if self.notices.find_request(booking).is_some_and(|other| !other.is_cancellation && other != request) {
+            let others = [
+                self.notices.find_request(booking),
+                self.notices.find_replaced_request(booking).filter(|_| !booking.overlaps_pass(&pass)),
+            ];
+            if others.into_iter().flatten().any(|other| !other.is_cancellation && other != request) {
                 return Err(format!(
                     "an operator's pass of nodes {} and {} needs the radio",
                     booking.satellite, booking.peer

@@ -148,6 +148,8 @@ impl Stations {
         let is_due = |(schedule, passes): &(ScheduleId, Vec<PassBooking>)| match self.results.get(schedule) {
             Some(Ok((last, sent))) => {
                 last.term != scope.term
+                    // The last request has left out the passes in between, so the station may hold one that is now cancelled.
+                    || scope.first_start < last.first_start
                     || scope.now.get_ms_since(last.now) >= REPEAT_INTERVAL_MS
                     || sent.iter().filter(is_changeable).ne(passes)
             }
@@ -280,6 +282,15 @@ mod tests {
             [(5000, 1001), (5100, 1002), (9000, 1002)].map(|(start_s, center)| create_booking(start_s, center));
         let answer = json!({"refused": [], "retained": list_objections(&[retained])});
         assert_eq!(negotiate_plan(&[conflicting, other], answer).await.0, [retained, other]);
+    }
+
+    #[tokio::test]
+    async fn send_schedule_after_cancellation_within_lead_time() {
+        let (_, stations) = negotiate_plan(&[create_booking(600, 1001)], json!({})).await;
+        let current = &ContactPlan::default();
+        let edit = PlanEdit::new(current, current.clone(), 60_000);
+        let scopes = [SCOPE, RequestScope { first_start: MissionTime(600_000), ..SCOPE }];
+        assert_eq!(scopes.map(|scope| stations.list_due_requests(&edit, scope).len()), [0, 1]);
     }
 
     #[tokio::test]
