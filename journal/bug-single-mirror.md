@@ -28,3 +28,6 @@ both mirrors down, or without a WAN, entries still have one copy.
 
 **Tests.** `copy_every_root_final_entry_while_either_mirror_is_down` in the simulator; `holders::*` in `orbital-transfer`; `mirror_limit::*` in
 `orbital-finality`; `add_use_and_retire_center_and_satellite_under_load` on real processes.
+
+**Still open with two centers.** A mirror that claims one more entry per second sends what an honest one sends over a failing link. A burn either waits for both, or makes
+unmirrored entries root-final for both. `delay_a_command_by_one_minute_at_most_behind_a_single_lying_mirror` is expected to fail.

@@ -79,3 +79,9 @@ and under 0.1 for control copies. The consensus threads then get 2.2 cores inste
 Wrong guess: the signature checks of control copies, for which one proof per page was planned. They are the smallest part. Their thread lacked the lower priority that the documentation stated, and has it now.
 
 One center's p99 was 20 s in a trial. Its hypervisor had taken 3 to 4 of its 8 cores, so the benchmark now reports that share.
+
+## A quota per requester does not restore the bound
+
+This was reasoned, not built. A source cannot tell which validator of a mirror is the only honest one that still fetches, so its quota must allow each of them the
+whole log. Two faulty owners then still take two copies beside the honest one: 21 Mbit/s of a link of 20. They can also fill the link with any other traffic.
+`bound_the_lag_on_a_link_without_room_for_the_copies_of_faulty_owners` shows the case, and is expected to fail.

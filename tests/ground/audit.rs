@@ -232,3 +232,23 @@ async fn verify_note_and_proofs_with_go_sumdb() {
         assert!(run_verifier(&altered).starts_with(expected), "{pointer}");
     }
 }
+
+/// A known bug: without `--profile`, a copy that was rolled back with its head equals one that was taken earlier.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the audit passes a rolled-back copy")]
+async fn report_rolled_back_copy_without_profile() {
+    let mut center = TestCenter::create();
+    let create_record = |sequence| {
+        let signed = center.sign_submission(LOG, CLIENTS[0], sequence, 1, 0);
+        LogRecord { first_index: sequence, time: MissionTime::ZERO, signed }
+    };
+    let records = [0, 1].map(create_record);
+    let source = get_data_path(&center, 1);
+    for record_count in [2, 1] {
+        let reader = replace_log(&mut center, 1, &records[..record_count]);
+        let head = center.fleet.finalize_log(&center.head, &reader, LOG);
+        orbital_validator::write_stored_head(&source, LOG, head).unwrap();
+    }
+    let report = audit_source(&center, &[&source]).unwrap();
+    assert_ne!(report["finding"], Value::Null, "the audit passes a rolled-back copy");
+}

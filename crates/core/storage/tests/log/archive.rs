@@ -377,6 +377,18 @@ fn write_missing_and_damaged_pinned_pages_again_from_archive() {
     check_pinned_reads(&open_log(&disk).get_reader(), &model).unwrap();
 }
 
+/// A known bug: an earlier release has left no pinned pages, so its released control entries are in the archive only.
+#[test]
+#[should_panic(expected = "the first start needs the archive")]
+fn read_control_entries_without_archive_after_an_upgrade() {
+    let disk = FaultyDisk::new(0);
+    let model = create_sparse_model(1);
+    archive_log(&create_log(&disk, &model), &Arc::default(), &create_snapshot(&model, model.get_size())).unwrap();
+    let paths = disk.read_files().into_keys().filter(|path| path.to_string_lossy().contains("pinned"));
+    paths.for_each(|path| disk.remove_file(&path).unwrap());
+    assert!(check_pinned_reads(&open_log(&disk).get_reader(), &model).is_ok(), "the first start needs the archive");
+}
+
 #[test]
 fn upload_again_what_the_archive_has_lost_before_its_end() {
     let model = Model::create_with_size(1, 3000);

@@ -117,6 +117,14 @@ fn delay_a_command_by_one_hour_at_most_whatever_the_mirror_claims() {
     assert_eq!(measure_command_delay(1_000_000, |delay_s| delay_s % 2 * 10_000_000), expected);
 }
 
+/// A known bug: a single mirror that lies looks like an honest one on a slow link.
+#[test]
+#[should_panic(expected = "the mirror delays the burn by 3580 s")]
+fn delay_a_command_by_one_minute_at_most_behind_a_single_lying_mirror() {
+    let (delay_s, _) = measure_command_delay(0, |delay_s| delay_s);
+    assert!(delay_s <= 60, "the mirror delays the burn by {delay_s} s");
+}
+
 #[test]
 fn delay_other_entries_by_one_hour() {
     let mut branch = Branch::new(&create_fleet(), &ALL);

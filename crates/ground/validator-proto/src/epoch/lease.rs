@@ -113,6 +113,16 @@ mod tests {
         assert_eq!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE), None);
     }
 
+    /// A known bug: a host that stops both clocks of its guest leaves it the rest of the lease, however long the pause.
+    #[test]
+    #[should_panic(expected = "the lease has outlasted the pause")]
+    fn end_lease_during_pause_that_stops_the_clocks() {
+        let mut lease = Lease::new(7);
+        record_heartbeats(&mut lease, 100, 2..=7, 90, 10);
+        let resumed_at = Duration::from_millis(100);
+        assert!(lease.compute_end(10, HEAD, ROOT_FINAL_SIZE) <= Some(resumed_at), "the lease has outlasted the pause");
+    }
+
     #[test]
     fn keep_lease_despite_two_peers_that_overstate() {
         let mut lease = Lease::new(7);
