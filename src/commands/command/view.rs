@@ -7,6 +7,10 @@ use orbital_contact_plan::ContactPlan;
 use orbital_orders::Decoding;
 use orbital_protocol::{CommandAction, CommandClass, CommandOrder};
 use serde_json::{Value, json};
+use std::time::Duration;
+
+/// Bounds the delay of a command without a forecast while no gateway answers.
+const PLAN_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct CommandView<'a> {
     pub order: &'a CommandOrder,
@@ -34,15 +38,20 @@ impl<'a> CommandView<'a> {
     pub async fn from_reports(session: &ClientSession, reports: &'a [CommandReport]) -> anyhow::Result<Vec<Self>> {
         let mut views = Self::decode_reports(session, reports).await?;
         let now = session.get_time()?;
-        if reports.iter().any(|report| report.expects_forecast() || report.may_be_stalled(now)) {
-            let reports = Vec::from_iter(reports);
+        let reports = Vec::from_iter(reports);
+        if reports.iter().any(|report| report.expects_forecast()) {
             add_forecasts(session, &mut views, async |plan| {
                 session.client.forecast_commands(&reports, plan, now).await
             })
             .await;
-            for (view, report) in views.iter_mut().zip(reports) {
-                view.explanation = Some(session.client.explain_command(report, view.progress, now));
-            }
+        } else if reports.iter().any(|report| report.depends_on_gateways(now))
+            && let Ok(Ok(plan)) = tokio::time::timeout(PLAN_TIMEOUT, session.client.get_contact_plan()).await
+        {
+            let results = session.client.inspect_deliveries(&reports, &plan, now).await;
+            views.iter_mut().zip(results).for_each(|(view, progress)| view.progress = progress);
+        }
+        for (view, report) in views.iter_mut().zip(reports) {
+            view.explanation = Some(session.client.explain_command(report, view.progress, now));
         }
         Ok(views)
     }

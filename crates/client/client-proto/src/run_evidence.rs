@@ -1,6 +1,6 @@
 //! What gateways and the contact plan add to the logs about whether a command may have run.
 
-use crate::{Client, CommandReport, CommandStage};
+use crate::{Client, CommandProgress, CommandReport, CommandStage, RunEvidence};
 use futures::future::join_all;
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_forecast::LinkReports;
@@ -21,6 +21,26 @@ pub(crate) struct GatewayView<'a> {
 }
 
 impl Client {
+    /// Returns what the gateways add to `reports`, without the cost and the times of [`Self::forecast_commands`].
+    pub async fn inspect_deliveries(
+        &self,
+        reports: &[&CommandReport],
+        plan: &ContactPlan,
+        now: MissionTime,
+    ) -> Vec<CommandProgress> {
+        let link_reports = self.fetch_link_reports().await;
+        let gateways = self.fetch_gateway_view(reports, plan, &link_reports, now).await;
+        let create_progress = |report: &&CommandReport| CommandProgress {
+            evidence: RunEvidence {
+                may_lack_uplink_entry: gateways.may_lack_uplink_entry(report),
+                ..RunEvidence::default()
+            },
+            stall_cause: gateways.find_stall_cause(report.id, report.stage),
+            ..CommandProgress::default()
+        };
+        reports.iter().map(create_progress).collect()
+    }
+
     /// Asks the gateways for their statuses only if one of `reports` depends on them.
     pub(crate) async fn fetch_gateway_view<'a>(
         &self,
@@ -29,8 +49,9 @@ impl Client {
         link_reports: &'a LinkReports,
         now: MissionTime,
     ) -> GatewayView<'a> {
-        let needs_statuses =
-            reports.iter().any(|report| get_image(&report.command.order).is_some() || is_due_and_unsent(report, now));
+        let needs_statuses = reports
+            .iter()
+            .any(|report| get_image(&report.command.order).is_some() || report.needs_uplink_evidence(now));
         let gateways = link_reports.iter().filter(|(_, report)| needs_statuses && report.is_some());
         let fetch_status = |(&center, _)| async move {
             Some((center, self.limit_time(STATUS_TIMEOUT, self.get_gateway_status(center)).await?.ok()?))
@@ -80,7 +101,7 @@ impl GatewayView<'_> {
     /// Returns whether a gateway that is silent, or has entries that no ledger has confirmed, has had a planned pass in
     /// which it may have sent the command to its target or to a carrier.
     pub fn may_lack_uplink_entry(&self, report: &CommandReport) -> bool {
-        if !is_due_and_unsent(report, self.now) {
+        if !report.needs_uplink_evidence(self.now) {
             return false;
         }
         let contacts = Vec::from_iter(self.list_contacts_since(report.logged_at));
@@ -101,8 +122,4 @@ impl GatewayView<'_> {
 
 fn get_image(order: &CommandOrder) -> Option<BlobId> {
     if let CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None }
-}
-
-fn is_due_and_unsent(report: &CommandReport, now: MissionTime) -> bool {
-    report.stage == CommandStage::AwaitingUplink && now >= report.command.order.get_start_time()
 }

@@ -191,6 +191,7 @@ impl CommandCatalog {
         for request in requests {
             report.add_request(keys, request);
         }
+        report.restore_unapproved_end();
         Some(report)
     }
 

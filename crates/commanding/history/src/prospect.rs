@@ -3,14 +3,20 @@
 use crate::{CommandRefusal, CommandReport, CommandRequest, CommandStage};
 use orbital_protocol::*;
 
-/// What is known about a command beyond the entries that name it. The default value adds nothing to those entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What is known about a command beyond the entries that name it. The default value excludes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RunEvidence {
     /// Whether a gateway may have sent it without having logged that yet.
     pub may_lack_uplink_entry: bool,
     /// Whether its predecessor has not run, or its image cannot be complete on board.
     pub lacks_prerequisite: bool,
     pub stopped_predecessor: Option<StoppedPredecessor>,
+}
+
+impl Default for RunEvidence {
+    fn default() -> Self {
+        Self { may_lack_uplink_entry: true, lacks_prerequisite: false, stopped_predecessor: None }
+    }
 }
 
 /// A command that is not expected to succeed, and that another one follows, directly or through others.
@@ -65,6 +71,11 @@ impl CommandReport {
             && now >= self.earliest_run_time
             && !evidence.lacks_prerequisite
             && !self.has_signed_cancellation()
+    }
+
+    /// Returns whether only the gateways can exclude that the command has run, since no entry shows an uplink.
+    pub fn needs_uplink_evidence(&self, now: MissionTime) -> bool {
+        self.deliveries.is_empty() && self.outcomes.is_empty() && !self.get_stage_at(now).1 && self.may_have_run(now)
     }
 
     /// Returns whether the command may have taken effect, and its target has not signed that it has.
@@ -135,7 +146,8 @@ impl CommandReport {
 
     /// Returns whether a caller that waits for the command's end can stop. Call [`Self::apply_time`] first.
     pub fn is_settled(&self) -> bool {
-        self.is_terminal || (self.stage == CommandStage::Withdrawn && !self.was_approved)
+        self.is_terminal
+            || (self.stage == CommandStage::Withdrawn && !self.was_approved && self.unread_centers.is_empty())
     }
 
     /// Returns the authorized cancellation that is on its way to the target, or that the target has applied.

@@ -17,7 +17,7 @@ pub(crate) const ANY_COPY_SOFTWARE_VERSION: u8 = 4;
 pub struct CommandReport {
     pub id: CommandId,
     pub stage: CommandStage,
-    /// Whether nothing further is expected. An outcome that arrives late can still make the stage more definite.
+    /// Whether nothing further is expected. An outcome that arrives late can still replace `outcome-unknown`.
     pub is_terminal: bool,
     pub class: CommandClass,
     /// Whether it has every signature that its class needs.
@@ -83,6 +83,9 @@ pub struct CommandReport {
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     #[serde(skip)]
     former_authorization: Option<Authorization>,
+    /// Set if no copy is authorized, and its target has only answered a cancellation of it: when that was first logged.
+    #[serde(skip)]
+    unapproved_outcome_time: Option<MissionTime>,
 }
 
 /// A logged order that cancels or confirms another.
@@ -124,17 +127,28 @@ impl CommandReport {
 
     /// Returns what `stage` and `is_terminal` are after [`Self::apply_time`].
     pub fn get_stage_at(&self, now: MissionTime) -> (CommandStage, bool) {
+        self.get_stage_given(&self.unread_centers, now)
+    }
+
+    /// Does what [`Self::get_stage_at`] does for a report of a catalog, which names no `unread_centers` itself.
+    pub fn get_stage_given(&self, unread_centers: &[NodeId], now: MissionTime) -> (CommandStage, bool) {
         let order = &self.command.order;
         let last_time = if self.was_approved { order.not_after } else { order.get_start_deadline() };
-        let overdue_ms = now.get_ms_since(last_time);
-        match self.stage {
-            _ if overdue_ms == 0 || self.is_terminal => (self.stage, self.is_terminal),
-            _ if self.was_approved && overdue_ms > OUTCOME_TIMEOUT_MS => (CommandStage::OutcomeUnknown, true),
-            CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => {
-                (self.stage, !self.was_approved)
-            }
-            _ => (CommandStage::WindowEnded, !self.was_approved),
+        if now <= last_time || self.is_terminal {
+            return (self.stage, self.is_terminal);
         }
+        // A target answers the cancellation of a command that it never had, and an unread center may have an approval.
+        let may_get_outcome = self.was_approved || self.stage == CommandStage::Withdrawn || !unread_centers.is_empty();
+        let is_terminal = !may_get_outcome || now > self.get_outcome_deadline();
+        match self.stage {
+            _ if self.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
+            CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => (self.stage, is_terminal),
+            _ => (CommandStage::WindowEnded, is_terminal),
+        }
+    }
+
+    fn get_outcome_deadline(&self) -> MissionTime {
+        self.command.order.not_after.add_ms(OUTCOME_TIMEOUT_MS)
     }
 
     /// Returns what `class` is after [`Self::apply_time`].
@@ -169,11 +183,12 @@ impl CommandReport {
         self.stage.is_under_way() && (self.class == CommandClass::Hazardous || has_condition)
     }
 
-    /// Returns whether the command has been deliverable for so long without an outcome that a limit may keep it from its gate.
-    pub fn may_be_stalled(&self, now: MissionTime) -> bool {
+    /// Returns whether gateways may know more than its entries show: an uplink, or a limit that keeps it from its gate.
+    pub fn depends_on_gateways(&self, now: MissionTime) -> bool {
         const MIN_STALL_MS: u64 = 3_600_000;
-        matches!(self.stage, CommandStage::AwaitingUplink | CommandStage::Uplinked)
-            && now.get_ms_since(self.logged_at) >= MIN_STALL_MS
+        let may_be_stalled = matches!(self.stage, CommandStage::AwaitingUplink | CommandStage::Uplinked)
+            && now.get_ms_since(self.logged_at) >= MIN_STALL_MS;
+        may_be_stalled || self.needs_uplink_evidence(now)
     }
 
     /// Returns the order's owner if the owner has signed it. For an order without one, returns the first signer.
@@ -283,6 +298,12 @@ impl CommandReport {
             }
         }
         let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
+        let answers_cancellation =
+            |outcome: &Outcome| matches!(outcome.kind, OutcomeKind::Cancelled | OutcomeKind::Expired);
+        let unapproved_outcome_time = match !is_authorized && outcomes.iter().all(answers_cancellation) {
+            true => statements.authentic.first().map(|entry| entry.leaf.time),
+            false => None,
+        };
         let holding_boots = if has_ended { Vec::new() } else { sequence.list_holding_boots() };
         Some(Self {
             id,
@@ -316,6 +337,7 @@ impl CommandReport {
             needs_software_version: last_kind.is_none() && !other_copies.is_empty(),
             other_copies,
             former_authorization,
+            unapproved_outcome_time,
         })
     }
 
@@ -380,10 +402,30 @@ impl CommandReport {
         }
         // Once its command has ended, a cancellation ends as executed whoever has signed it. A gate applies an orphaned one too.
         request.is_authorized &= self.is_cancellable_by(keys, &request.command, logged_at);
-        if request.is_authorized && self.stage == CommandStage::AwaitingApproval {
+        if self.stage == CommandStage::AwaitingApproval && self.is_withdrawn_by(&request) {
             self.stage = CommandStage::Withdrawn;
         }
         self.cancellations.push(request);
+    }
+
+    /// A command without an approval has ended at its last start time, so a later cancellation does not change its stage.
+    fn is_withdrawn_by(&self, cancellation: &CommandRequest) -> bool {
+        let is_voided = self.former_authorization.is_some();
+        cancellation.is_authorized && (is_voided || cancellation.issued_at <= self.command.order.get_start_deadline())
+    }
+
+    /// Restores the terminal stage that a command without an approval had before its target answered its cancellation.
+    /// Call it after the last [`Self::add_request`].
+    pub(crate) fn restore_unapproved_end(&mut self) {
+        let (stage, end_time) = match self.cancellations.iter().any(|request| self.is_withdrawn_by(request)) {
+            true => (CommandStage::Withdrawn, self.get_outcome_deadline()),
+            false => (CommandStage::WindowEnded, self.command.order.get_start_deadline()),
+        };
+        if self.unapproved_outcome_time.is_some_and(|time| time > end_time) {
+            self.stage = stage;
+            self.was_approved = false;
+            self.was_deliverable = false;
+        }
     }
 }
 

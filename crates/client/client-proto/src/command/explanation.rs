@@ -250,6 +250,10 @@ impl Explainer<'_> {
                 "A gateway holds too many commands of its operator, and takes those that are due first."
             }
         };
+        // A report of a stall is as old as the last pass, in or after which the limit may have ended.
+        if self.may_have_run {
+            return self.await_outcome(&format!("{fact} That may have ended since."));
+        }
         let advice = "It is admitted once that ends, and may then run before the ground learns of it. Cancel it before \
                       another operator issues it again.";
         Explanation::from_event(AwaitedEvent::Capacity, format!("{fact} {advice}"))

@@ -47,8 +47,8 @@ fn apply_start_time_and_evidence_to_possible_run() {
     ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
     ledger.finalize_logs();
     let report = ledger.create_report(&burn);
-    let late_entry = RunEvidence { may_lack_uplink_entry: true, ..RunEvidence::default() };
-    assert_eq!([report.may_have_run(start), report.may_have_run_given(late_entry, start)], [false, true]);
+    let no_uplink = RunEvidence { may_lack_uplink_entry: false, ..RunEvidence::default() };
+    assert_eq!([report.may_have_run_given(no_uplink, start), report.may_have_run(start)], [false, true]);
 
     ledger.log_outcome(&burn, Accepted);
     let report = ledger.create_report(&burn);
@@ -135,4 +135,61 @@ fn expect_no_start_of_burn_whose_cancellation_is_contested_or_orphaned() {
         ledger.log_order(HOME, &burn.create_cancellation([1; 16]), &[OPERATOR]);
         assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::PendingCancellation));
     }
+}
+
+const OUTCOME_TIMEOUT_MS: u64 = 48 * 3_600_000;
+
+fn get_stage(ledger: &Ledger, order: &CommandOrder) -> (CommandStage, bool) {
+    ledger.create_report(order).get_stage_at(ledger.now)
+}
+
+#[test]
+fn keep_withdrawn_burn_open_until_its_cancellation_is_answered_or_overdue() {
+    let mut ledger = Ledger::new();
+    let [answered, overdue] = [(); 2].map(|()| {
+        let burn = create_timed_burn(&ledger);
+        ledger.log_order(HOME, &burn, &[OPERATOR]);
+        ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+        burn
+    });
+    ledger.now = overdue.not_after.add_ms(1);
+    assert_eq!(get_stage(&ledger, &answered), (Withdrawn, false));
+    ledger.log_outcome(&answered, Cancelled);
+
+    ledger.now = ledger.now.add_ms(OUTCOME_TIMEOUT_MS);
+    assert_eq!(get_stage(&ledger, &overdue), (Withdrawn, true));
+    ledger.log_outcome(&overdue, Cancelled);
+    assert_eq!(get_stage(&ledger, &overdue), (Withdrawn, true));
+    assert_eq!(get_stage(&ledger, &answered), (Reported(Cancelled), true));
+}
+
+#[test]
+fn keep_terminal_stage_of_unapproved_burn_that_is_cancelled_afterwards() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.now = burn.get_start_deadline().add_ms(1);
+    assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
+    ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+    assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
+    ledger.log_outcome(&burn, Cancelled);
+    assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
+    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+}
+
+#[test]
+fn keep_unapproved_burn_open_while_unread_center_may_have_its_approval() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    let mut report = ledger.create_report(&burn);
+    report.unread_centers = vec![OTHER.center];
+    let times = [burn.get_start_deadline(), burn.not_after.add_ms(OUTCOME_TIMEOUT_MS)];
+    assert_eq!(times.map(|time| report.get_stage_at(time.add_ms(1))), [(WindowEnded, false), (WindowEnded, true)]);
+
+    ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+    let mut report = ledger.create_report(&burn);
+    assert!(report.is_settled());
+    report.unread_centers = vec![OTHER.center];
+    assert!(!report.is_settled());
 }

@@ -132,8 +132,14 @@ impl PageRequest {
         Ok(Self { center, satellite, id_prefix, stages, class, is_terminal, entry_filter, cursor, order, limit })
     }
 
-    fn matches_report(&self, catalog: &CommandCatalog, report: &CommandReport, now: MissionTime) -> bool {
-        let (stage, is_terminal) = report.get_stage_at(now);
+    fn matches_report(
+        &self,
+        catalog: &CommandCatalog,
+        report: &CommandReport,
+        unread_centers: &[NodeId],
+        now: MissionTime,
+    ) -> bool {
+        let (stage, is_terminal) = report.get_stage_given(unread_centers, now);
         self.satellite.is_none_or(|satellite| satellite == report.command.order.satellite)
             && self.id_prefix.as_ref().is_none_or(|prefix| report.id.to_string().starts_with(prefix))
             && self.stages.as_ref().is_none_or(|stages| stages.contains(&stage))
@@ -147,11 +153,12 @@ impl PageRequest {
         &self,
         catalog: &CommandCatalog,
         condition: Option<&ConditionFilter>,
+        unread_centers: &[NodeId],
         now: MissionTime,
     ) -> (Vec<CommandReport>, Option<SortKey>, usize) {
         let mut matches = Vec::new();
         let is_selected = |report: &&CommandReport| {
-            self.matches_report(catalog, report, now)
+            self.matches_report(catalog, report, unread_centers, now)
                 && condition.is_none_or(|filter| filter.matches_report(report, now))
         };
         for report in catalog.list_reports().filter(is_selected) {
@@ -227,8 +234,10 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
     });
     let now = state.clock.get_time();
     let center = request.center;
-    let select_page = move || (request.select_page(&catalog, condition.as_ref(), now), catalog);
-    let ((mut reports, next_key, total_count), catalog) = crate::blocking::run_blocking(select_page).await;
+    let select_page =
+        move || (request.select_page(&catalog, condition.as_ref(), &unread_centers, now), catalog, unread_centers);
+    let ((mut reports, next_key, total_count), catalog, unread_centers) =
+        crate::blocking::run_blocking(select_page).await;
     complete_reports(state, &catalog, &mut reports, &unread_centers, now);
     drop(catalog);
     Ok(CommandPage {

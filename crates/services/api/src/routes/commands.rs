@@ -48,8 +48,8 @@ pub(crate) fn complete_reports(
 ) {
     apply_campaign_refusals(state, catalog, reports, now);
     for report in reports {
-        report.apply_time(now);
         report.unread_centers = unread_centers.to_vec();
+        report.apply_time(now);
     }
 }
 
@@ -106,17 +106,17 @@ pub(super) async fn describe_commands(
     reports.into_iter().map(create_body).collect()
 }
 
-/// Omits the commands that expect no forecast, and those for which no gateway answers in time.
+/// Omits the commands that depend on no gateway, and those for which none answers in time.
 pub(crate) async fn forecast_reports(
     state: &ServerState,
     reports: &[CommandReport],
 ) -> BTreeMap<CommandId, CommandProgress> {
+    let now = state.clock.get_time();
+    // All commands that expect no forecast share the group `None`.
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    // A page of routine commands would take one forecast for each.
-    let may_be_stalled = matches!(reports, [report] if report.may_be_stalled(state.clock.get_time()));
-    for report in reports.iter().filter(|report| may_be_stalled || report.expects_forecast()) {
-        let extensions = &report.command.order.extensions;
-        groups.entry((report.location.log, extensions.issued_at.unwrap_or(report.issued_at))).or_default().push(report);
+    for report in reports.iter().filter(|report| report.expects_forecast() || report.depends_on_gateways(now)) {
+        let issued_at = report.command.order.extensions.issued_at.unwrap_or(report.issued_at);
+        groups.entry(report.expects_forecast().then_some((report.location.log, issued_at))).or_default().push(report);
     }
     let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group)));
     stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat().await
@@ -144,12 +144,12 @@ async fn read_targets(state: &ServerState, reports: &[CommandReport]) -> BTreeMa
 /// Forecasts commands that were issued together in one computation, unless all of them are in the cache.
 async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTreeMap<CommandId, CommandProgress> {
     let compute_group = async {
-        state
-            .client
-            .forecast_commands(reports, &*state.get_contact_plan().await.ok()?, state.clock.get_time())
-            .await
-            .ok()
-            .map(Arc::new)
+        let plan = state.get_contact_plan().await.ok()?;
+        let now = state.clock.get_time();
+        Some(Arc::new(match reports[0].expects_forecast() {
+            true => state.client.forecast_commands(reports, &plan, now).await.ok()?,
+            false => state.client.inspect_deliveries(reports, &plan, now).await,
+        }))
     };
     let group = compute_group.boxed().shared();
     let deadline = Instant::now() + GATEWAY_TIMEOUT;

@@ -40,11 +40,10 @@ impl ConditionFilter {
                 Self::Approvable(catalog.list_reports().filter(is_approvable).map(|report| report.id).collect())
             }
             Condition::RunUnknown => {
-                let worst_case = RunEvidence { may_lack_uplink_entry: true, ..RunEvidence::default() };
                 let needs_evidence = |report: &&CommandReport| {
-                    report.expects_forecast()
+                    (report.expects_forecast() || report.needs_uplink_evidence(now))
                         && now <= report.command.order.not_after
-                        && report.is_run_unknown(worst_case, now)
+                        && report.is_run_unknown(RunEvidence::default(), now)
                 };
                 let mut reports = Vec::from_iter(catalog.list_reports().filter(needs_evidence));
                 reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));

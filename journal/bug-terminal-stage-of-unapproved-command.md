@@ -1,0 +1,19 @@
+# A terminal `withdrawn` changed to `cancelled`
+
+**Found by** the history check's case `partitions`, which an independent tester (a model) wrote.
+
+**Cause.** A command without an approval became terminal at its last start time, as if nothing more could be logged about it. Three things can:
+
+| Later entry | Effect | Fix |
+|---|---|---|
+| The target answers its cancellation, also if it never had the command | `withdrawn` became `cancelled` | `withdrawn` is terminal when that answer is overdue, 48 hours after the window |
+| A cancellation between the last start time and the window's end | `window-ended` became `withdrawn`, and then `cancelled` | A cancellation or answer that is logged after the end sets no stage, by the ledger's time |
+| An approval at a center that did not answer | `--wait` ended for a burn that may have run | With an unread center it is terminal only after those 48 hours, and `--wait` continues |
+
+**Rejected.** Keeping `withdrawn` whatever the target signs is simpler, but programs wait for `cancelled`. Ignoring every answer after the last start time leaves a race
+between the read and the clock for each cancelled command.
+
+**Cost.** A withdrawn command stays in lists of open commands until its target answers. A command that was orphaned before its approval can still change to `cancelled`; both mean that it did not run.
+
+**Tests.** `prospects::keep_withdrawn_burn_open_until_its_cancellation_is_answered_or_overdue`, `keep_terminal_stage_of_unapproved_burn_that_is_cancelled_afterwards` and
+`keep_unapproved_burn_open_while_unread_center_may_have_its_approval` in `orbital-history`.
