@@ -10,4 +10,4 @@ It does not count as under way, because no gateway may have received it. A looku
 
 **Cost.** Those reads, for a command without a terminal outcome. An unapproved command with an orphaned cancellation is `withdrawn`.
 
-**Tests.** `prospects::expect_no_start_of_burn_whose_cancellation_is_contested_or_orphaned` in `orbital-history`. The lookup and the console have none.
+**Tests.** `prospects::expect_no_start_of_burn_whose_cancellation_is_contested_or_orphaned` in `orbital-history`. [The lookup](bug-lookup-skips-losing-branch.md) and the console have their own.

@@ -41,13 +41,18 @@ pub struct CertifiedTrees {
 }
 
 impl CertifiedTrees {
-    /// Fails unless a quorum of every center that may hold the log has answered.
+    /// Like [`Self::check_holders_read`], and also fails if no quorum has a copy of the log.
     pub fn check_complete(&self) -> Result<(), ClientError> {
-        let log = self.anchor.log;
-        if !self.unread_centers.is_empty() {
-            return Err(ClientError::HoldersUnread { log, centers: self.unread_centers.clone() });
-        }
+        self.check_holders_read()?;
         if self.has_quorum { Ok(()) } else { Err(Refusal::Unavailable.into()) }
+    }
+
+    /// Fails unless a quorum of every center that may hold the log has answered.
+    pub(crate) fn check_holders_read(&self) -> Result<(), ClientError> {
+        if self.unread_centers.is_empty() {
+            return Ok(());
+        }
+        Err(ClientError::HoldersUnread { log: self.anchor.log, centers: self.unread_centers.clone() })
     }
 }
 

@@ -43,7 +43,7 @@ pub enum ClientError {
     #[error("entries of {log} from index {index} on may have lost a fork; the subscription continues from there", log = .0.log, index = .0.index)]
     SubscriptionRewound(EntryLocation),
     /// Only without `unread_centers` has no center logged the command. Otherwise the error is retryable.
-    #[error("center {center} has not logged command {command}{}", describe_unread_centers(unread_centers))]
+    #[error("{}", describe_missing_command(*center, command, unread_centers))]
     CommandNotFound { center: NodeId, command: CommandId, unread_centers: Vec<NodeId> },
     /// Nothing was signed or sent.
     #[error(transparent)]
@@ -119,11 +119,15 @@ fn format_centers(centers: &[NodeId]) -> String {
     Vec::from_iter(centers.iter().map(|center| format!("center {center}"))).join(" and ")
 }
 
-fn describe_unread_centers(centers: &[NodeId]) -> String {
-    if centers.is_empty() {
-        return String::new();
+/// `center` itself can be among `unread_centers`, if only its mirror has answered.
+fn describe_missing_command(center: NodeId, command: &CommandId, unread_centers: &[NodeId]) -> String {
+    if unread_centers.is_empty() {
+        return format!("center {center} has not logged command {command}");
     }
-    format!(", but {} could not be read and may have it; do not issue it again", format_centers(centers))
+    let centers = format_centers(unread_centers);
+    format!(
+        "the status of command {command} is unknown: {centers} could not be read and may have it; do not issue it again"
+    )
 }
 
 fn describe_closed_log(log: LogId, is_retired: bool) -> String {

@@ -82,8 +82,8 @@ impl Client {
     ) -> Result<Listing, ClientError> {
         let entries = &Mutex::new(BTreeMap::new());
         // Each validator proves the entries that it names, so one that names false ones delays only its own answer.
-        // Returns `location` unless it has another kind of entry.
-        let prove_entry = |channel, location| async move {
+        // Returns `location` unless it has another kind of entry, or one that can never become final.
+        let prove_entry = |channel, location: EntryLocation| async move {
             if entries.lock().contains_key(&location) {
                 return Ok(Some(location));
             }
@@ -93,6 +93,13 @@ impl Client {
                 }
                 Ok(_) => return Ok(None),
                 Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {}
+                // A block that was committed just before its log closed or forked may never get a receipt.
+                Err(ClientError::Refused(Refusal::Pending)) if !self.get_session().is_log_open(location.log) => {
+                    let state = self.get_session().get_root_log(location.log);
+                    if state.is_some_and(|state| !state.status.is_active() && location.index >= state.get_size()) {
+                        return Ok(None);
+                    }
+                }
                 Err(error) => return Err(error),
             }
             Ok(Some(location))

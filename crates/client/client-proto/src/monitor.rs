@@ -59,8 +59,17 @@ impl Client {
         let fetch_head = |channel: Arc<Channel>| async move { self.fetch_head(&channel).await };
         let (result, other_results) =
             join(self.query_with_mirrors(create_head_query(center), fetch_head, || true), refresh_others).await;
+        // The head from which the query started may not have shown that the center without an address is retired.
+        let result = match result {
+            Err(ClientError::UnknownCenter(_))
+                if self.get_session().get_head().state.registry.is_center_retired(center) =>
+            {
+                Ok(())
+            }
+            result => result.map(drop),
+        };
         let mut other_errors = other_results.into_iter().flatten().filter_map(Result::err);
-        other_errors.find(|error| matches!(error, ClientError::ConflictingHeads { .. })).map_or(result.map(drop), Err)
+        other_errors.find(|error| matches!(error, ClientError::ConflictingHeads { .. })).map_or(result, Err)
     }
 
     /// Takes the newest root head that an honest validator of `center` has.

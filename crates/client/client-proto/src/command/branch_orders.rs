@@ -6,8 +6,8 @@ use crate::channel::{Channel, expect_response};
 use crate::{CertifiedTrees, Client, ClientError, LogBranch};
 use futures::{StreamExt, TryStreamExt, stream};
 use orbital_history::LoggedEntry;
+use orbital_protocol::Entry;
 use orbital_protocol::ledger::{EntryLocation, Refusal, Request};
-use orbital_protocol::{Entry, LogId};
 use std::sync::Arc;
 
 /// Bounds the memory that the culprits of a fork can take.
@@ -17,11 +17,6 @@ const MAX_ATTEMPT_ORDER_COUNT: usize = 64;
 const CONCURRENT_PROOF_COUNT: usize = 16;
 
 impl Client {
-    /// Returns the orders on each certified branch of `log` that any holder serves.
-    pub(super) async fn collect_orders_of_log(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
-        self.collect_branch_orders(&self.collect_certified_trees(log).await?).await
-    }
-
     /// Returns the orders on each branch of `certified` that any holder serves.
     pub(super) async fn collect_branch_orders(
         &self,

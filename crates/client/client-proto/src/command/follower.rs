@@ -196,14 +196,13 @@ impl CommandFollower {
         }
         let certified = self.client.collect_certified_trees(log).await?;
         let known_trees = self.logs.lock().get(&log).and_then(|progress| progress.branch_trees.clone());
-        if known_trees.is_some_and(|known_trees| certified.trees.iter().all(|tree| known_trees.contains(tree))) {
-            return Ok(());
+        if known_trees.is_none_or(|known_trees| certified.trees.iter().any(|tree| !known_trees.contains(tree))) {
+            let orders = self.client.collect_branch_orders(&certified).await?;
+            let mut catalog = self.catalog.lock().await;
+            orders.into_iter().for_each(|order| catalog.add_branch_order(order));
+            self.logs.lock().entry(log).or_default().branch_trees = Some(certified.trees.clone());
         }
-        let orders = self.client.collect_branch_orders(&certified).await?;
-        let mut catalog = self.catalog.lock().await;
-        orders.into_iter().for_each(|order| catalog.add_branch_order(order));
-        self.logs.lock().entry(log).or_default().branch_trees = Some(certified.trees);
-        Ok(())
+        certified.check_holders_read()
     }
 
     /// Applies a change of the root's ruling on `log` to the entries above its anchor, which may never be readable again.

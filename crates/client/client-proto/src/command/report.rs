@@ -6,7 +6,9 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
 use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Refusal, Request};
 use orbital_protocol::*;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A lookup waits this many failover timeouts for a center other than the caller's.
 const OTHER_CENTER_TIMEOUT_FACTOR: u32 = 60;
@@ -168,8 +170,8 @@ struct Lookup<'a> {
     partial_branch_centers: Vec<NodeId>,
     catalog: CommandCatalog,
     home_error: Option<ClientError>,
-    /// False while every order has been found on an active branch.
-    has_read_branches: bool,
+    /// The forked logs whose branches have been requested.
+    branch_logs: BTreeSet<LogId>,
 }
 
 impl<'a> Lookup<'a> {
@@ -183,7 +185,7 @@ impl<'a> Lookup<'a> {
             partial_branch_centers: Vec::new(),
             catalog: Default::default(),
             home_error: None,
-            has_read_branches: false,
+            branch_logs: BTreeSet::new(),
         })
     }
 
@@ -215,47 +217,22 @@ impl<'a> Lookup<'a> {
     /// Adds the cancellations and confirmations of `ids`, and the commands that `ids` name, and then derives all reports.
     async fn derive_reports(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
         let registries = self.client.fetch_registry_history(&self.client.list_centers()).await;
-        self.add_branch_requests(ids, &registries).await;
+        let keys = FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries };
+        self.catalog.update_reports(keys);
+        // A gate applies a cancellation even if its branch has lost, and that can be in any forked log.
+        let lacks_outcome = |report: &CommandReport| report.get_terminal_outcome().is_none();
+        if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(lacks_outcome) {
+            self.add_branch_orders(self.client.get_timeouts().failover * OTHER_CENTER_TIMEOUT_FACTOR).await;
+        }
         let mut related_ids = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
         related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
         self.add_commands(&related_ids).await?;
-        let keys = FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries };
         self.catalog.update_reports(keys);
         for id in ids.iter().chain(&related_ids) {
             self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
         }
         self.client.add_version_statements(&mut self.catalog, keys, &self.centers, ids).await;
         Ok(())
-    }
-
-    /// Adds the orders on the branches of each forked log that can have a cancellation of `ids`, which a gate applies
-    /// even if its branch has lost. A command with a terminal outcome needs none of them.
-    async fn add_branch_requests(&mut self, ids: &[CommandId], registries: &RegistryHistory) {
-        let is_terminal =
-            |entry: &LoggedEntry| entry.leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind.is_terminal());
-        let open_ids = ids.iter().filter(|id| !self.catalog.list_entries(id).any(is_terminal));
-        let Some(issued_at) = open_ids.flat_map(|id| self.catalog.list_entries(id)).map(|entry| entry.leaf.time).min()
-        else {
-            return;
-        };
-        let registry = registries.get_registry_at(issued_at);
-        for log in self.list_forked_logs() {
-            let is_read = self.has_read_branches && !self.partial_branch_centers.contains(&log.center);
-            let was_replaced = registry.get_current_log(log.center).is_some_and(|current| current.epoch > log.epoch);
-            if is_read || was_replaced || !self.centers.contains(&log.center) {
-                continue;
-            }
-            let client = self.client;
-            let timeout = client.get_timeouts().failover * OTHER_CENTER_TIMEOUT_FACTOR;
-            if client.limit_request(log.center, timeout, self.add_orders_of_log(log)).await.is_err() {
-                self.partial_centers.push(log.center);
-            }
-        }
-    }
-
-    fn list_forked_logs(&self) -> Vec<LogId> {
-        let session = self.client.get_session();
-        session.get_head().state.chain.logs.keys().copied().filter(|log| session.has_forked(*log)).collect()
     }
 
     fn get_report(&self, id: CommandId) -> Result<CommandReport, ClientError> {
@@ -297,31 +274,34 @@ impl<'a> Lookup<'a> {
                 Err(error) => tracing::debug!(%center, %error, "cannot look up a command"),
             }
         }
-        if !self.has_read_branches && ids.iter().any(|id| self.catalog.find_order(*id).is_none()) {
-            self.add_branch_orders().await;
+        if ids.iter().any(|id| self.catalog.find_order(*id).is_none()) {
+            self.add_branch_orders(Duration::MAX).await;
         }
         Ok(())
     }
 
-    /// Adds the orders that have lost a fork at any center, or may still lose it.
-    async fn add_branch_orders(&mut self) {
-        self.has_read_branches = true;
+    /// Adds the orders that have lost a fork at any center, or may still lose it. Each log is read once, within `timeout`.
+    async fn add_branch_orders(&mut self, timeout: Duration) {
         let client = self.client;
-        let read_orders = |log| async move { (log, client.collect_orders_of_log(log).await) };
-        for (log, result) in join_all(self.list_forked_logs().into_iter().map(read_orders)).await {
-            match result {
-                Ok(orders) => orders.into_iter().for_each(|order| self.catalog.add_branch_order(order)),
-                Err(error) => {
-                    tracing::debug!(%log, %error, "cannot read the orders of a branch");
-                    self.partial_branch_centers.push(log.center);
-                }
+        let session = client.get_session();
+        let mut logs = Vec::from_iter(session.get_head().state.chain.logs.keys().copied());
+        logs.retain(|log| session.has_forked(*log) && self.branch_logs.insert(*log));
+        let read_orders = |log: LogId| async move {
+            let read = Box::pin(async {
+                let certified = client.collect_certified_trees(log).await?;
+                Ok((client.collect_branch_orders(&certified).await?, certified))
+            });
+            (log, client.limit_request(log.center, timeout, read).await)
+        };
+        for (log, result) in join_all(logs.into_iter().map(read_orders)).await {
+            let result = result.and_then(|(orders, certified)| {
+                orders.into_iter().for_each(|order| self.catalog.add_branch_order(order));
+                certified.check_holders_read()
+            });
+            if let Err(error) = result {
+                tracing::debug!(%log, %error, "cannot read the orders of every branch");
+                self.partial_branch_centers.push(log.center);
             }
         }
-    }
-
-    async fn add_orders_of_log(&mut self, log: LogId) -> Result<(), ClientError> {
-        let orders = Box::pin(self.client.collect_orders_of_log(log));
-        orders.await?.into_iter().for_each(|order| self.catalog.add_branch_order(order));
-        Ok(())
     }
 }

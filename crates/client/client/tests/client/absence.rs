@@ -195,3 +195,18 @@ async fn prove_relayed_entry_and_not_that_of_another_branch() {
     let proven = fleet.create_client(OPERATOR).relay_and_prove_submission(&signed).await.unwrap();
     assert_eq!(vec![proven.entry.leaf.entry], create_entries([1]));
 }
+
+#[tokio::test]
+async fn refresh_head_for_removed_center_whose_retirement_is_not_known_yet() {
+    let mut fleet = MockFleet::start_fleet();
+    let genesis = FLEET.genesis.create_snapshot();
+    // Only the draft of a retirement needs a third center.
+    let mut registry = Registry::clone(&genesis.state.registry);
+    registry.centers.insert(NodeId(1003), registry.centers[&CENTER].clone());
+    let actions = registry.create_retirement_actions(&*FLEET.context.scheme, OTHER_CENTER).unwrap();
+    fleet.set_head(CENTER, &finalize_governance(&genesis, actions));
+    fleet.addresses.retain(|address| address.center == CENTER);
+    let client = fleet.create_client(OPERATOR);
+    client.refresh_head(OTHER_CENTER).await.unwrap();
+    assert!(matches!(client.refresh_head(NodeId(1009)).await, Err(ClientError::UnknownCenter(_))));
+}

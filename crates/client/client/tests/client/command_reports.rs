@@ -1,8 +1,11 @@
 //! Reports and lists of commands across centers.
 
 use crate::mock::*;
-use orbital_client::{ClientError, CommandRefusal, CommandStage, Refusal, Timeouts};
+use orbital_client::{
+    AwaitedEvent, Client, ClientError, CommandProgress, CommandRefusal, CommandStage, Refusal, Timeouts,
+};
 use orbital_fixtures::TestFleet;
+use orbital_net::ledger::Response;
 use orbital_protocol::{codec::Statement, *};
 use std::time::Duration;
 
@@ -161,4 +164,117 @@ async fn report_list_as_incomplete_while_tail_is_undecided() {
     fleet.set_head(CENTER, &FLEET.close_disputed_log(&FLEET.genesis.create_snapshot(), &tail, LOG));
     let (reports, unread_logs) = fleet.create_client(OPERATOR).list_command_reports(CENTER).await.unwrap();
     assert_eq!((reports.len(), unread_logs), (0, vec![LOG]));
+}
+
+#[tokio::test]
+async fn await_outcome_of_stalled_command_that_may_have_run() {
+    let fleet = MockFleet::start_fleet();
+    let command = log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);
+    let event = DeliveryEvent::Uplinked { satellite: NodeId(3) };
+    fleet.append_entries(LOG, 0, vec![Entry::Delivery(Box::new(Delivery { command, event, time: MissionTime(1) }))]);
+    fleet.set_head(CENTER, &fleet.finalize_branch(0));
+    let client = fleet.create_client(OPERATOR);
+    let report = client.get_command_report(CENTER, command).await.unwrap();
+    let progress = CommandProgress { stall_cause: Some(StallCause::NotAdmitted), ..CommandProgress::default() };
+    let explanation = client.explain_command(&report, progress, MissionTime(2));
+    assert_eq!((explanation.awaited, explanation.is_run_unknown), (Some(AwaitedEvent::Outcome), true));
+    assert!(explanation.text.contains("too many waiting") && explanation.text.contains("may have run"));
+}
+
+/// Logs a burn at `OTHER_CENTER`, and its cancellation on the losing branch of `LOG`, which only the mirror holds.
+fn log_cancellation_on_losing_branch(fleet: &MockFleet, actions: Vec<GovernanceAction>) -> (Client, CommandId) {
+    let mut head = FLEET.genesis.create_snapshot();
+    let burn = TestFleet::create_order(NodeId(3), BURN_APID, 0);
+    let cancellation = FLEET.sign_command(burn.create_cancellation([0; 16]), &[OPERATOR]);
+    fleet.append_entries(LOG, 0, create_entries([1]));
+    fleet.append_entries(LOG, 1, vec![Entry::Command(Box::new(cancellation))]);
+    let status = EpochStatus::Forked { culprits: Vec::from([3, 4, 5].map(ValidatorId)) };
+    head = FLEET.finalize_block(&head, |state| state.chain.logs.get_mut(&LOG).unwrap().status = status);
+    if !actions.is_empty() {
+        let governance = FLEET.sign_governance(0, actions.clone());
+        fleet.append_entries(OTHER_LOG, 0, vec![Entry::Governance(Box::new(governance))]);
+        head = finalize_governance(&head, actions);
+    }
+    let id = log_burn(fleet, OTHER_LOG, 0, &[OPERATOR, APPROVER]);
+    [CENTER, OTHER_CENTER].into_iter().for_each(|center| fleet.set_head(center, &head));
+    fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.mirrored_branch = Some(1));
+    let client = fleet.create_client(OPERATOR);
+    client.get_session().accept_head(head).unwrap();
+    (client, id)
+}
+
+#[tokio::test]
+async fn show_cancellation_on_losing_branch_despite_forged_outcome_or_logged_replacement() {
+    for (has_forged_outcome, actions) in [(false, vec![]), (true, vec![]), (false, vec![create_replacement()])] {
+        let fleet = MockFleet::start_fleet();
+        let case = format!("has_forged_outcome {has_forged_outcome}, action count {}", actions.len());
+        let epoch = actions.len() as u32;
+        fleet.update_validators(CENTER, 1..=7, |validator| validator.epoch = epoch);
+        let (client, command) = log_cancellation_on_losing_branch(&fleet, actions);
+        if has_forged_outcome {
+            let kind = OutcomeKind::Executed;
+            let outcome = Outcome { command, center: CENTER, satellite: NodeId(3), kind, time: MissionTime(5) };
+            let signed = outcome.sign(&FLEET.context, &create_keys(KeyOwner::Principal(OPERATOR)));
+            fleet.append_entries(OTHER_LOG, 0, vec![Entry::Outcome(Box::new(signed))]);
+        }
+        let report = client.get_command_report(OTHER_CENTER, command).await.unwrap();
+        let stages = Vec::from_iter(report.cancellations.iter().map(|request| request.stage));
+        assert_eq!((stages, &report.unread_centers), (vec![CommandStage::Orphaned], &vec![]), "{case}");
+        let explanation = client.explain_command(&report, CommandProgress::default(), MissionTime(1));
+        assert!(explanation.text.contains("Cancel it again"), "{case}: {explanation:?}");
+    }
+}
+
+#[tokio::test]
+async fn name_forked_center_as_unread_while_holder_of_its_branches_does_not_list_them() {
+    let fleet = MockFleet::start_fleet();
+    let (client, command) = log_cancellation_on_losing_branch(&fleet, Vec::new());
+    let refuse_branches = change_results(|result| {
+        if matches!(result, Ok(Response::Branches(_))) {
+            *result = Err(Refusal::NotReady);
+        }
+    });
+    fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = Some(refuse_branches.clone()));
+    assert_eq!(client.get_command_report(OTHER_CENTER, command).await.unwrap().unread_centers, [CENTER]);
+    let error = client.get_command_report(CENTER, Hash::default()).await.unwrap_err();
+    assert!(error.is_retryable() && !error.to_string().contains("has not logged"), "{error}");
+    let follower = client.follow_commands();
+    assert_eq!(Vec::from_iter(follower.read_logs(Duration::MAX).await.iter().map(|unread| unread.log)), [LOG]);
+
+    fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = None);
+    assert_eq!(follower.read_logs(Duration::MAX).await, []);
+    assert_eq!(follower.lock_catalog().await.get_report(command).unwrap().cancellations.len(), 1);
+}
+
+#[tokio::test]
+async fn read_commands_of_closed_log_whose_last_entry_has_no_receipt() {
+    let fleet = MockFleet::start_fleet();
+    let anchored = log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);
+    let head = finalize_governance(&fleet.finalize_branch(0), vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    log_burn(&fleet, LOG, 1, &[OPERATOR]);
+    fleet.set_head(CENTER, &head);
+    let refuse_last_entry = change_results(|result| {
+        if matches!(result, Ok(Response::Entry(proof)) if proof.index == 1) {
+            *result = Err(Refusal::Pending);
+        }
+    });
+    fleet.set_behavior(1..=7, refuse_last_entry);
+    let client =
+        fleet.create_client_with(OPERATOR, Timeouts { request: Duration::from_secs(8), ..MockFleet::get_timeouts() });
+    let (reports, unread_logs) = client.list_command_reports(CENTER).await.unwrap();
+    assert_eq!((Vec::from_iter(reports.iter().map(|report| report.id)), unread_logs), (vec![anchored], vec![]));
+    assert_eq!(client.get_command_report(CENTER, anchored).await.unwrap().unread_centers, []);
+}
+
+#[tokio::test]
+async fn deny_no_uplink_of_ready_command_without_answers_of_gateways() {
+    let fleet = MockFleet::start_fleet();
+    let command = FLEET.sign_command(TestFleet::create_order(NodeId(3), 16, 0), &[OPERATOR]);
+    let id = command.order.compute_id();
+    fleet.append_entries(LOG, 0, vec![Entry::Command(Box::new(command))]);
+    let client = fleet.create_client(OPERATOR);
+    let report = client.get_command_report(CENTER, id).await.unwrap();
+    let explanation = client.explain_command(&report, CommandProgress::default(), MissionTime(2));
+    assert_eq!(report.stage, CommandStage::AwaitingUplink);
+    assert_eq!((explanation.awaited, explanation.is_run_unknown), (Some(AwaitedEvent::Outcome), true));
 }

@@ -10,7 +10,7 @@ use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_merkle::{PrefixProof, RangeProof};
 use orbital_net::ledger::{CertifiedTree, ClientMessage, CommittedRun, EntryBatch, Request, Response, ServerMessage};
 use orbital_net::{Connection, Endpoint, Frame, bind_listener};
-use orbital_protocol::ledger::{LeafRange, SubmissionRange};
+use orbital_protocol::ledger::{LeafRange, OrderPage, SubmissionRange};
 use orbital_protocol::*;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
@@ -345,6 +345,12 @@ impl World {
                 let leaves = vec![codec::encode(&view.read_leaf(*start_index).unwrap())];
                 let proof = RangeProof::read(view, *start_index..start_index + 1, tree.size).unwrap();
                 Response::BranchEntries(LeafRange { leaves, proof })
+            }
+            Request::ListBranchOrders { tree, start_index } => {
+                let leaves = get_branch(tree)?.list_leaves(*start_index).take_while(|(index, _)| *index < tree.size);
+                let orders = leaves.filter(|(_, leaf)| matches!(leaf.entry, Entry::Command(_)));
+                let orders = orders.map(|(index, leaf)| (index, leaf.compute_hash())).collect();
+                Response::BranchOrders(OrderPage { orders, end_index: tree.size })
             }
             Request::ReadBranchSubmissions { tree, start_index } => {
                 let view = get_branch(tree)?;
