@@ -65,12 +65,15 @@ class Deployment:
             self.server.communicate()
             self.server = None
 
-    def kill_nodes(self, name_pattern):
+    def list_process_ids(self, name_pattern):
         status = json.loads(self.run_orbital("cluster", "status", "--json", check=False).stdout)
-        process_ids = [node["pid"] for node in status["nodes"] if re.match(name_pattern, node["name"])]
+        return [node["pid"] for node in status["nodes"] if node.get("pid") and re.match(name_pattern, node["name"])]
+
+    def kill_nodes(self, name_pattern, signal_number=signal.SIGKILL):
+        process_ids = self.list_process_ids(name_pattern)
         assert process_ids
         for process_id in process_ids:
-            os.kill(process_id, signal.SIGKILL)
+            os.kill(process_id, signal_number)
 
     def apply_operation(self, *action):
         path = f"operation-{secrets.token_hex(4)}.json"

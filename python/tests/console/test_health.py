@@ -9,6 +9,9 @@ import pytest
 from conftest import BURN, SATELLITES, Deployment, format_plan, run_deployment, wait_until
 
 from .browser import Page, format_row_selector
+from .test_prospects import get_time_ms
+
+LATE_PASS = (864_000, 864_480)
 
 
 def read_gauges(deployment: Deployment) -> dict[str, float]:
@@ -130,3 +133,30 @@ def test_keep_station_and_other_passes_when_one_satellite_dies(gap_deployment: D
     page.wait_until(lambda: re.search(r"(?m)^4\s+silent, presumed down", page.get_text("#satellites tbody tr")))
     assert page.get_text("#stations [data-label=State]").strip() == "responsive"
     assert sum("at 1001" in text for text in page.list_texts("#satellites [data-label='Next pass']")) == 3
+
+
+def format_continuous_plan(passes: list[tuple[int, int]]) -> str:
+    """Satellites 1 to 3 are always in contact, and satellite 4 in `passes`."""
+    contacts = [(0, 900_000, satellite) for satellite in (1, 2, 3)] + [(start, end, 4) for start, end in passes]
+    return "".join(
+        f"a contact +{start} +{end} {sender} {receiver} 2000\n"
+        for start, end, satellite in contacts
+        for sender, receiver in ((1001, satellite), (satellite, 1001))
+    )
+
+
+@pytest.fixture
+def late_pass_deployment(tmp_path: Path) -> Iterator[Deployment]:
+    yield from run_deployment(tmp_path, plan=format_continuous_plan([LATE_PASS]))
+
+
+def test_offer_next_planned_pass_after_one_missed_pass(late_pass_deployment: Deployment, page: Page) -> None:
+    deployment = late_pass_deployment
+    page.sign_in(deployment)
+    start_s = get_time_ms(deployment) // 1000 + 5 * 3600
+    # The link emulator does not have the added pass.
+    (deployment.directory / "added.ionrc").write_text(format_continuous_plan([(start_s, start_s + 480), LATE_PASS]))
+    deployment.run_orbital("plan", "update", "added.ionrc", "--from", "now", "--as", "planner")
+    row = page.wait_until(lambda: re.search(r"(?s)^4\s+silent.*", page.list_texts("#satellites tbody tr")[0]))[0]
+    assert "at 1001" in row and "none expected" not in row, row
+    assert page.get_text("#stations [data-label=State]").strip() == "responsive"

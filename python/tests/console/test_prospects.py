@@ -62,6 +62,40 @@ def test_count_burn_that_may_have_run_and_forecast_none_that_cannot(uplink_only_
     assert "may have run" not in page.get_text("#stage") and "on time" not in page.get_text("#command")
 
 
+def test_count_timed_burn_from_its_start_time_until_its_downlink(uplink_only_deployment, page):
+    deployment = uplink_only_deployment
+    page.sign_in(deployment)
+    execute_at_ms = get_time_ms(deployment) + HOUR_MS // 2
+    burn_id = deployment.create_client("operator-1").issue_command(SILENT_SATELLITE, BURN, execute_at_ms=execute_at_ms)
+    deployment.create_client("operator-2").approve_command(burn_id)
+    expect_no_forecast(page, burn_id, "may have run")
+    assert get_time_ms(deployment) >= execute_at_ms
+    page.expect_text("#commands", "may have run: 1")
+    page.open_command(burn_id)
+    page.expect_text("#stage", "Its last start time has passed. It may have run, so do not issue it again")
+    assert "on time" not in page.get_text("#command")
+
+
+def test_deny_uplink_of_routine_command_only_while_its_gateway_answers(private_deployment, page):
+    deployment = private_deployment
+    deployment.kill_nodes("emulator")
+    wait_until(
+        lambda: (
+            not deployment.open_http("auditor")
+            .get("/v1/overview")
+            .json()["centers"][0]["gateway"]["satellites_in_contact"]
+        )
+    )
+    command_id = deployment.create_client("operator-1").issue_command(1, HOUSEKEEPING)
+    page.sign_in(deployment)
+    page.open_command(command_id)
+    page.expect_text("#stage", "no uplink is logged yet")
+    wait_until(lambda: "no uplink is logged yet" in deployment.run_orbital("command", "status", command_id).stdout)
+    deployment.kill_nodes("gateway")
+    page.expect_text("#stage", "a gateway may have sent it without a log entry")
+    assert "It may have run" in deployment.run_orbital("command", "status", command_id).stdout
+
+
 def test_alert_of_cancellation_request_until_its_burn_has_run(deployment, operator, page):
     command_id = operator.issue_command(1, BURN)
     request_cancellation(deployment, command_id)
@@ -86,6 +120,9 @@ def test_name_effects_of_cancellation_on_other_commands(offline_deployment, page
     page.open_command(first_id)
     page.click_button("Cancel command", "#actions")
     page.expect_text("#review", "never be approved, which stops its other commands (11)")
+    request_cancellation(deployment, last_id)
+    page.expect_text(f"#campaigns tr:has(a[title='{campaign_id}'])", "cancellation requested for 1")
+    assert "under way" not in page.get_text("#campaigns")
     operator.cancel_command(first_id)
     page.expect_text(f"#campaigns tr:has(a[title='{campaign_id}'])", "cancellation under way for 1")
     page.open_command(last_id)
