@@ -70,8 +70,8 @@ fn keep_accepted_burn_through_routine_rotation() {
     assert!(status["signers"][1]["key_removed_at_ms"].is_u64(), "{status}");
 }
 
-#[test]
-fn warn_of_pending_operation_that_voids_a_later_burn() {
+/// Without satellites, the rotation of the key of operator-2 stays pending.
+fn start_with_pending_rotation() -> TestCluster {
     let cluster = TestCluster::start_cluster("validator,gateway");
     get_stdout(cluster.run_orbital("key generate new.key"));
     get_stdout(cluster.run_client(DRAFT_ROTATION));
@@ -79,6 +79,25 @@ fn warn_of_pending_operation_that_voids_a_later_burn() {
         get_stdout(sign_rotation(&cluster, number, ""));
     }
     get_stdout(cluster.run_client("governance submit rotate.json"));
+    cluster
+}
+
+#[test]
+fn warn_of_pending_operation_that_voids_a_later_cancellation() {
+    let cluster = start_with_pending_rotation();
+    let issued = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --execute-at +500h");
+    let command = issued["id"].as_str().unwrap();
+    let cancel_command = format!("command cancel {command} --as operator-2");
+    let cancellation = cluster.run_json(&cancel_command)["cancellation"].as_str().unwrap().to_owned();
+    for (id, expected) in [(command, "voids its cancellation"), (&cancellation, "voids it,")] {
+        let status = cluster.wait_for_status(id, |status| status["explanation"].to_string().contains(expected));
+        assert!(!status["explanation"].to_string().contains("in time"), "{status:#}");
+    }
+}
+
+#[test]
+fn warn_of_pending_operation_that_voids_a_later_burn() {
+    let cluster = start_with_pending_rotation();
     let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01");
     cluster.wait_for_status(&burn, |status| {
         status["explanation"].to_string().contains("pending governance operation voids it")

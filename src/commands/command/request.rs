@@ -1,7 +1,7 @@
 //! `orbital command cancel` and `confirm`: requests about an earlier command.
 
-use super::TrackArguments;
 use super::status::{report_command, wait_for_outcome};
+use super::{CommandView, TrackArguments};
 use crate::commands::client_session::ClientSession;
 use anyhow::ensure;
 use orbital_client::CommandStage;
@@ -81,7 +81,14 @@ async fn follow_request(
     wait: bool,
     approval_instruction: &str,
 ) -> anyhow::Result<CommandStage> {
-    let stage = session.client.get_command_report(session.center, request).await?.stage;
+    let reports = [session.client.get_command_report(session.center, request).await?];
+    if CommandView::from_reports(session, &reports).await?[0].progress.is_voiding_pending {
+        eprintln!(
+            "warning: a pending governance operation voids order {request}, unless it arrives before that takes effect; \
+             another operator should sign one too"
+        );
+    }
+    let stage = reports[0].stage;
     if !wait {
         return Ok(stage);
     }

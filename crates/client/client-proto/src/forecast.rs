@@ -38,6 +38,9 @@ pub struct CommandProgress {
     /// Whether a governance operation that is not root-final yet voids the command.
     #[serde(skip)]
     pub is_voiding_pending: bool,
+    /// Whether such an operation voids each of its effective cancellations.
+    #[serde(skip)]
+    pub is_cancellation_voiding_pending: bool,
     /// When the command's cancellation is expected on board.
     #[serde(skip)]
     pub cancellation_arrival: Option<MissionTime>,
@@ -159,15 +162,13 @@ impl Client {
         let requests = Vec::from_iter(cancellations.iter().map(|(_, request)| ForecastSubject::from_request(request)));
         let ids =
             Vec::from_iter(reports.iter().map(|report| report.id).chain(requests.iter().map(|request| request.id)));
-        let (results, voided_ids) = futures::join!(
-            self.forecast_subjects(reports, requests, plan, now),
-            self.list_pending_voidings(reports, now)
-        );
+        let (results, pending_state) =
+            futures::join!(self.forecast_subjects(reports, requests, plan, now), self.fetch_pending_change());
         let results = results?;
         let mut results = Vec::from_iter(ids.iter().map(|id| results[id]));
         let head = self.get_session().get_head();
+        self.add_pending_voidings(reports, &mut results, pending_state, now);
         for (report, progress) in reports.iter().zip(&mut results) {
-            progress.is_voiding_pending = voided_ids.contains(&report.id);
             progress.restrict_forecast(report, &head.state, now);
         }
         for ((index, _), progress) in cancellations.into_iter().zip(results.split_off(reports.len())) {
@@ -279,6 +280,7 @@ impl Client {
                 is_image_missing: gateways.is_image_missing(&subject.order),
                 stall_cause,
                 is_voiding_pending: false,
+                is_cancellation_voiding_pending: false,
                 cancellation_arrival: None,
                 hypothetical_start: None,
                 next_downlink: downlinks.get(&subject.order.satellite).map(|contact| contact.start.max(now)),
@@ -302,17 +304,31 @@ impl Client {
         futures::future::join_all(logs.into_iter().map(probe_center)).await.into_iter().flatten().collect()
     }
 
-    /// Lists those of `reports` that the operations which are pending at the gateways void.
-    async fn list_pending_voidings(&self, reports: &[&CommandReport], now: MissionTime) -> Vec<CommandId> {
+    /// Returns the state after the operations that are pending at the gateways, if they change the registry.
+    pub(crate) async fn fetch_pending_change(&self) -> Option<RootState> {
+        let after = self.limit_time(PENDING_STATE_TIMEOUT, self.get_pending_state(None)).await?;
+        (after.registry != self.get_session().get_head().state.registry).then_some(after)
+    }
+
+    /// Marks in `results`, which are in the order of `reports`, what the change to `pending_state` voids.
+    pub(crate) fn add_pending_voidings(
+        &self,
+        reports: &[&CommandReport],
+        results: &mut [CommandProgress],
+        pending_state: Option<RootState>,
+        now: MissionTime,
+    ) {
+        let Some(after) = &pending_state else { return };
         let session = self.get_session();
-        let before = &session.get_head().state;
-        match self.limit_time(PENDING_STATE_TIMEOUT, self.get_pending_state(None)).await {
-            Some(after) if after.registry != before.registry => {
-                let change = StateChange { context: session.get_context(), before, after: &after };
-                let commands = change.list_voided_commands(reports.iter().copied(), now);
-                commands.iter().filter(|(_, cause)| !cause.releases_command()).map(|(report, _)| report.id).collect()
-            }
-            _ => Vec::new(),
+        let change = StateChange { context: session.get_context(), before: &session.get_head().state, after };
+        let voided = change.list_voided_commands(reports.iter().copied(), now);
+        let voided_ids = BTreeSet::from_iter(
+            voided.iter().filter(|(_, cause)| !cause.releases_command()).map(|(report, _)| report.id),
+        );
+        for (report, progress) in reports.iter().zip(results) {
+            progress.is_voiding_pending = voided_ids.contains(&report.id);
+            progress.is_cancellation_voiding_pending =
+                !progress.is_voiding_pending && change.voids_cancellations(report);
         }
     }
 

@@ -28,7 +28,7 @@ impl Client {
         plan: &ContactPlan,
         now: MissionTime,
     ) -> Vec<CommandProgress> {
-        let link_reports = self.fetch_link_reports().await;
+        let (link_reports, pending_state) = futures::join!(self.fetch_link_reports(), self.fetch_pending_change());
         let gateways = self.fetch_gateway_view(reports, plan, &link_reports, now).await;
         let create_progress = |report: &&CommandReport| CommandProgress {
             evidence: RunEvidence {
@@ -38,7 +38,9 @@ impl Client {
             stall_cause: gateways.find_stall_cause(report.id, report.stage),
             ..CommandProgress::default()
         };
-        reports.iter().map(create_progress).collect()
+        let mut results = Vec::from_iter(reports.iter().map(create_progress));
+        self.add_pending_voidings(reports, &mut results, pending_state, now);
+        results
     }
 
     /// Asks the gateways for their statuses only if one of `reports` depends on them.

@@ -46,6 +46,8 @@ pub enum StartObstacle {
     PendingCancellation,
     /// An authorized cancellation is contested or orphaned. The gate applies it, but only if a gateway has received it.
     UncertainCancellation,
+    /// A governance operation has voided its cancellation, which stops it only if the target has applied it before.
+    VoidedCancellation,
     Predecessor(StoppedPredecessor),
 }
 
@@ -109,7 +111,10 @@ impl CommandReport {
             let is_uncertain = |request: &CommandRequest| {
                 request.is_authorized && matches!(request.stage, CommandStage::Contested | CommandStage::Orphaned)
             };
-            self.cancellations.iter().any(is_uncertain).then_some(StartObstacle::UncertainCancellation)
+            if self.cancellations.iter().any(is_uncertain) {
+                return Some(StartObstacle::UncertainCancellation);
+            }
+            self.cancellations.iter().any(|request| request.is_voided).then_some(StartObstacle::VoidedCancellation)
         }
     }
 

@@ -102,9 +102,18 @@ pub struct CommandRequest {
     pub command: SignedCommand,
     #[serde(skip)]
     pub location: EntryLocation,
+    /// Whether it is a cancellation that had authority, and has lost it to a governance operation before its outcome.
+    #[serde(skip)]
+    pub is_voided: bool,
 }
 
 impl CommandRequest {
+    /// Returns whether this cancellation has authority, and is on its way to the target or has been applied.
+    pub(crate) fn is_effective(&self) -> bool {
+        let is_applied = self.stage == CommandStage::Reported(OutcomeKind::Executed);
+        self.is_authorized && !self.is_voided && (self.stage.is_under_way() || is_applied)
+    }
+
     /// Returns the names of the signers, with control characters escaped.
     pub fn format_signer_names(&self) -> String {
         Vec::from_iter(self.signers.iter().map(|signer| escape_text(&signer.name))).join(" and ")
@@ -183,12 +192,16 @@ impl CommandReport {
         self.stage.is_under_way() && (self.class == CommandClass::Hazardous || has_condition)
     }
 
-    /// Returns whether gateways may know more than its entries show: an uplink, or a limit that keeps it from its gate.
+    /// Returns whether gateways may know more than its entries show: an uplink, a limit that keeps it from its gate, or
+    /// a pending operation that voids it.
     pub fn depends_on_gateways(&self, now: MissionTime) -> bool {
-        const MIN_STALL_MS: u64 = 3_600_000;
-        let may_be_stalled = matches!(self.stage, CommandStage::AwaitingUplink | CommandStage::Uplinked)
-            && now.get_ms_since(self.logged_at) >= MIN_STALL_MS;
-        may_be_stalled || self.needs_uplink_evidence(now)
+        self.is_waiting(now) || self.needs_uplink_evidence(now)
+    }
+
+    /// Returns whether it is under way or held, and its last start time has not passed.
+    pub(crate) fn is_waiting(&self, now: MissionTime) -> bool {
+        let is_held = self.stage == CommandStage::Reported(OutcomeKind::Held);
+        (self.stage.is_under_way() || is_held) && now <= self.command.order.get_start_deadline()
     }
 
     /// Returns the order's owner if the owner has signed it. For an order without one, returns the first signer.
@@ -213,12 +226,10 @@ impl CommandReport {
         if self.is_terminal {
             return None;
         }
-        let is_effective = |request: &&CommandRequest| {
-            let is_applied = request.stage == CommandStage::Reported(OutcomeKind::Executed);
-            request.is_authorized && (request.stage.is_under_way() || is_applied)
-        };
-        let awaits_approval = |request: &&CommandRequest| request.stage == CommandStage::AwaitingApproval;
-        self.cancellations.iter().find(is_effective).or_else(|| self.cancellations.iter().find(awaits_approval))
+        let awaits_approval =
+            |request: &&CommandRequest| request.stage == CommandStage::AwaitingApproval && !request.is_voided;
+        let effective = self.cancellations.iter().find(|request| request.is_effective());
+        effective.or_else(|| self.cancellations.iter().find(awaits_approval))
     }
 
     /// After the window no gate judges the command any more, so the newest registry has no bearing on it.
@@ -387,11 +398,14 @@ impl CommandReport {
 
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.
     pub(crate) fn add_request(&mut self, keys: FleetKeys<'_>, report: Self) {
+        let has_lost_signature =
+            report.was_approved && !report.has_valid_copy && report.get_terminal_outcome().is_none();
         let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, .. } = report;
         if signers.is_empty() {
             return;
         }
-        let mut request = CommandRequest { id, stage, is_authorized, signers, issued_at, command, location };
+        let mut request =
+            CommandRequest { id, stage, is_authorized, signers, issued_at, command, location, is_voided: false };
         if let CommandAction::Confirm { boot, .. } = request.command.order.action {
             // The target has refuted that boot, which a clock that was behind may have put in the last position.
             if stage == CommandStage::Reported(OutcomeKind::WrongBoot) && self.holding_boots.len() > 1 {
@@ -401,7 +415,9 @@ impl CommandReport {
             return self.confirmations.push(request);
         }
         // Once its command has ended, a cancellation ends as executed whoever has signed it. A gate applies an orphaned one too.
-        request.is_authorized &= self.is_cancellable_by(keys, &request.command, logged_at);
+        let had_authority = self.is_cancellable_by(keys, &request.command, logged_at);
+        request.is_authorized &= had_authority;
+        request.is_voided = had_authority && has_lost_signature;
         if self.stage == CommandStage::AwaitingApproval && self.is_withdrawn_by(&request) {
             self.stage = CommandStage::Withdrawn;
         }

@@ -1,6 +1,6 @@
 //! Which open commands a governance operation voids, or releases without their operators.
 
-use crate::{CommandReport, CommandStage};
+use crate::{CommandReport, CommandRequest};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
@@ -51,7 +51,7 @@ impl StateChange<'_> {
     ) -> Vec<(&'a CommandReport, VoidingCause)> {
         let mut voided = Vec::new();
         let mut successors = BTreeMap::<_, Vec<_>>::new();
-        for report in reports.into_iter().filter(|report| is_open(report, now)) {
+        for report in reports.into_iter().filter(|report| report.is_waiting(now)) {
             match self.find_cause(report) {
                 Some(cause) => voided.push((report, cause)),
                 None => successors.entry(report.command.order.predecessor).or_default().push(report),
@@ -67,6 +67,15 @@ impl StateChange<'_> {
             index += 1;
         }
         voided
+    }
+
+    /// Returns whether `report` has effective cancellations, and the change invalidates the signatures of them all.
+    pub fn voids_cancellations(&self, report: &CommandReport) -> bool {
+        let is_voided = |request: &CommandRequest| {
+            request.stage.is_under_way() && request.command.authorize(self.context, &self.after.registry).is_err()
+        };
+        report.find_effective_cancellation().is_some()
+            && report.cancellations.iter().filter(|request| request.is_effective()).all(is_voided)
     }
 
     fn find_cause(&self, report: &CommandReport) -> Option<VoidingCause> {
@@ -96,9 +105,4 @@ impl StateChange<'_> {
             self.before.get_active_validators(log).is_some() && self.after.get_active_validators(log).is_none();
         (is_closed && report.status != EntryStatus::RootFinal).then_some(VoidingCause::EpochClosed(log))
     }
-}
-
-fn is_open(report: &CommandReport, now: MissionTime) -> bool {
-    let is_waiting = report.stage.is_under_way() || report.stage == CommandStage::Reported(OutcomeKind::Held);
-    is_waiting && now <= report.command.order.get_start_deadline()
 }

@@ -137,6 +137,9 @@ fn classify_command(
 ) -> Option<AlertKind> {
     let order = &report.command.order;
     let deadline = order.get_start_deadline();
+    if progress.is_cancellation_voiding_pending && report.is_authorized {
+        return Some(AlertKind::CancellationAtRisk);
+    }
     if let Some(cancellation) = report.find_effective_cancellation() {
         let is_late = match progress.cancellation_arrival {
             Some(arrival) => arrival > order.execute_at?,
@@ -145,8 +148,8 @@ fn classify_command(
         let is_open = report.is_authorized && report.stage.is_under_way() && cancellation.stage.awaits_delivery();
         return (is_open && is_late).then_some(AlertKind::CancellationAtRisk);
     }
-    if report.find_authorized_cancellation().is_some() {
-        // The cancellation has ended. Unless the command has too, nothing stops it.
+    if report.cancellations.iter().any(|request| request.is_authorized || request.is_voided) {
+        // The cancellation has ended or is void. Unless the command has too, nothing stops it.
         let is_open = report.is_authorized && !report.is_terminal && now <= deadline;
         return is_open.then_some(AlertKind::CancellationAtRisk);
     }

@@ -67,6 +67,10 @@ impl Client {
             explanation.text +=
                 " WARNING: a pending governance operation voids it, unless it runs before that takes effect.";
         }
+        if progress.is_cancellation_voiding_pending {
+            explanation.text += " WARNING: a pending governance operation voids its cancellation, unless that arrives \
+                                 first. Another operator should cancel it too.";
+        }
         explanation
     }
 }
@@ -117,15 +121,21 @@ impl Explainer<'_> {
                 self.await_outcome("A governance operation has voided it, which the satellite may not know yet.")
             }
             StartObstacle::PendingCancellation => self.explain_cancellation(),
-            StartObstacle::UncertainCancellation => {
-                let text = "Its cancellation is contested or orphaned, and stops it only if a gateway has received that. \
-                            Cancel it again.";
-                match self.may_have_run {
-                    true => self.await_outcome(text),
-                    false => Explanation::from_event(AwaitedEvent::Cancellation, text),
-                }
-            }
+            StartObstacle::UncertainCancellation => self.await_new_cancellation(
+                "Its cancellation is contested or orphaned, and stops it only if a gateway has received that.",
+            ),
+            StartObstacle::VoidedCancellation => self.await_new_cancellation(
+                "A governance operation has voided its cancellation, which stops it only if it arrived before that.",
+            ),
             StartObstacle::Predecessor(predecessor) => self.explain_predecessor(predecessor),
+        }
+    }
+
+    fn await_new_cancellation(&self, fact: &str) -> Explanation {
+        let text = format!("{fact} Cancel it again.");
+        match self.may_have_run {
+            true => self.await_outcome(&text),
+            false => Explanation::from_event(AwaitedEvent::Cancellation, text),
         }
     }
 
@@ -191,6 +201,7 @@ impl Explainer<'_> {
         }
         let arrival = self.progress.cancellation_arrival;
         let prospect = match (arrival, self.progress.hypothetical_start) {
+            _ if self.progress.is_cancellation_voiding_pending => "The command may still run.",
             _ if request.stage != CommandStage::AwaitingUplink => "Until then, the command may still run.",
             (Some(arrival), Some(start)) if arrival <= start => "It is expected to arrive in time.",
             (Some(_), Some(_)) => "It is expected to arrive TOO LATE, after the command has run.",

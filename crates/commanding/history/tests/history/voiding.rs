@@ -1,7 +1,7 @@
 //! The open commands that each kind of governance action voids.
 
 use crate::ledger::*;
-use orbital_history::{StateChange, VoidingCause, VoidingCause::*};
+use orbital_history::{StartObstacle, StateChange, VoidingCause, VoidingCause::*};
 use orbital_protocol::*;
 
 /// Returns the cause for an approved burn, an unapproved one, a routine command, and a routine successor of the first.
@@ -98,4 +98,27 @@ fn list_void_burn_that_becomes_valid_again() {
             Vec::from_iter(change.list_voided_commands([&report], ledger.now).into_iter().map(|(_, cause)| cause));
         assert_eq!(causes, [Revived]);
     }
+}
+
+#[test]
+fn report_cancellation_that_key_rotation_voids() {
+    let mut ledger = Ledger::new();
+    let [command, twice_cancelled] = [(); 2].map(|()| {
+        let command = ledger.create_order(HOUSEKEEPING_APID);
+        ledger.log_order(HOME, &command, &[OPERATOR]);
+        ledger.log_order(HOME, &command.create_cancellation([0; 16]), &[APPROVER]);
+        command
+    });
+    ledger.log_order(HOME, &twice_cancelled.create_cancellation([1; 16]), &[OPERATOR]);
+    let reports = [&command, &twice_cancelled].map(|order| ledger.create_report(order));
+    let before = ledger.head.state.clone();
+    let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
+    ledger.apply_governance(change_approver(&ledger, |principal| principal.key = key));
+    let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
+    assert_eq!(reports.map(|report| change.voids_cancellations(&report)), [true, false]);
+
+    let reports = [&command, &twice_cancelled].map(|order| ledger.create_report(order));
+    assert!(reports[0].find_open_cancellation().is_none());
+    let obstacles = reports.map(|report| report.find_start_obstacle(&ledger.head.state, ledger.now));
+    assert_eq!(obstacles, [StartObstacle::VoidedCancellation, StartObstacle::PendingCancellation].map(Some));
 }
