@@ -85,7 +85,7 @@ fn start_with_pending_rotation() -> TestCluster {
 #[test]
 fn warn_of_pending_operation_that_voids_a_later_cancellation() {
     let cluster = start_with_pending_rotation();
-    let issued = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --execute-at +500h");
+    let issued = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --execute-at +40h");
     let command = issued["id"].as_str().unwrap();
     let cancel_command = format!("command cancel {command} --as operator-2");
     let cancellation = cluster.run_json(&cancel_command)["cancellation"].as_str().unwrap().to_owned();

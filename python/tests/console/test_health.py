@@ -156,7 +156,7 @@ def test_offer_next_planned_pass_after_one_missed_pass(late_pass_deployment: Dep
     start_s = get_time_ms(deployment) // 1000 + 5 * 3600
     # The link emulator does not have the added pass.
     (deployment.directory / "added.ionrc").write_text(format_continuous_plan([(start_s, start_s + 480), LATE_PASS]))
-    deployment.run_orbital("plan", "update", "added.ionrc", "--from", "now", "--as", "planner")
+    deployment.run_orbital("plan", "update", "added.ionrc", "--from", "now", "--allow-overlaps", "--as", "planner")
     row = page.wait_until(lambda: re.search(r"(?s)^4\s+silent.*", page.list_texts("#satellites tbody tr")[0]))[0]
     assert "at 1001" in row and "none expected" not in row, row
     assert page.get_text("#stations [data-label=State]").strip() == "responsive"

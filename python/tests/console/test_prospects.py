@@ -78,14 +78,8 @@ def test_count_timed_burn_from_its_start_time_until_its_downlink(uplink_only_dep
 
 def test_deny_uplink_of_routine_command_only_while_its_gateway_answers(private_deployment, page):
     deployment = private_deployment
-    deployment.kill_nodes("emulator")
-    wait_until(
-        lambda: (
-            not deployment.open_http("auditor")
-            .get("/v1/overview")
-            .json()["centers"][0]["gateway"]["satellites_in_contact"]
-        )
-    )
+    deployment.run_orbital("cluster", "down")
+    deployment.run_orbital("cluster", "up", "--only", "validator,gateway")
     command_id = deployment.create_client("operator-1").issue_command(1, HOUSEKEEPING)
     page.sign_in(deployment)
     page.open_command(command_id)
