@@ -12,7 +12,8 @@ Now the leaves of every committed block that the log already holds, in whole or 
 That alone would have lasted until a restart: a commit is durable before its block is applied, and a start takes each commit within the log as applied.
 So a start, and the replay of a closed epoch, also compare the committed blocks of the write-ahead log.
 
-Entries that are released to the archive, or damaged, are not compared, since consensus waits for neither. Branches that differ only there still pass.
+Entries that are released to the archive, or damaged, are not compared, since consensus waits for neither. Branches that differ only there still pass, unless a sequence number does not fit:
+`append_no_block_of_branch_that_differs_only_in_released_entries` is expected to fail.
 
 **Cost.** A catch-up needs three peers and one more round trip, as with an empty disk. A start hashes the blocks that both logs hold; that was not measured.
 

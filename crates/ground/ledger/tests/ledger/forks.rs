@@ -1,7 +1,9 @@
 //! An honest validator that meets the other branch of a forked center. Two networks with the same keys are the branches.
 
 use crate::network::*;
+use orbital_fixtures::MemoryLog;
 use orbital_ledger::*;
+use orbital_merkle::SourceError;
 use orbital_protocol::*;
 use std::time::Duration;
 
@@ -120,4 +122,75 @@ fn append_no_block_of_other_branch_after_replaying_its_earlier_blocks() {
     extend_branch(&mut second, CLIENTS[2], 0);
     assert!(matches!(second.failures.as_deref().unwrap(), [(HONEST, LedgerError::DivergentBlock { .. })]));
     assert_eq!(second.disks[&HONEST].log.get_size(), 2);
+}
+
+#[test]
+fn append_no_block_of_other_branch_whose_sequence_number_does_not_fit() {
+    let (first, mut second) = create_branches(CLIENTS[0]);
+    second.disks.insert(HONEST, Disk::from_log(first.ledgers[&HONEST].get_log().clone()));
+    second.start_validator(HONEST);
+    extend_branch(&mut second, CLIENTS[0], 2);
+    assert_eq!(second.get_status(HONEST).size, 2);
+}
+
+/// A log whose entries are all released, so that no block is compared with them.
+struct ReleasedLog(MemoryLog);
+
+impl LedgerLog for ReleasedLog {
+    fn get_view(&self) -> &dyn LogView {
+        &self.0
+    }
+
+    fn is_archived(&self, _size: u64) -> bool {
+        true
+    }
+
+    fn get_last_time(&self) -> MissionTime {
+        self.0.get_last_time()
+    }
+
+    fn get_next_sequence(&self, client: PrincipalId) -> u64 {
+        LedgerLog::get_next_sequence(&self.0, client)
+    }
+
+    fn get_last_stream(&self, client: PrincipalId) -> SubmissionStream {
+        self.0.get_last_stream(client)
+    }
+
+    fn append_batch(
+        &mut self,
+        time: MissionTime,
+        submissions: &[SharedSubmission],
+    ) -> Result<AppendedBatch, SourceError> {
+        self.0.append_batch(time, submissions)
+    }
+
+    fn append_records(&mut self, _: &[orbital_transfer::LogRecord]) -> Result<Option<AppendedBatch>, SourceError> {
+        unreachable!("a replay appends only blocks")
+    }
+}
+
+/// Replays the second branch, with a third block of `last_client`, onto the released entries of the first.
+fn replay_onto_released_entries(
+    client: PrincipalId,
+    last_client: PrincipalId,
+    sequence: u64,
+) -> Result<(), LedgerError> {
+    let (first, mut second) = create_branches(client);
+    assert!(is_committed(&second.submit_and_run(ValidatorId(2), second.create_submission(last_client, sequence, 8))));
+    let mut log = ReleasedLog(first.ledgers[&HONEST].get_log().clone());
+    replay_committed_blocks(&mut log, &second.disks[&ValidatorId(2)].wal, drop)
+}
+
+#[test]
+fn report_divergence_after_released_entries_if_sequence_number_does_not_fit() {
+    let result = replay_onto_released_entries(CLIENTS[0], CLIENTS[0], 2);
+    assert!(matches!(result, Err(LedgerError::DivergentBlock { height: 3, size: 2 })), "{result:?}");
+}
+
+/// A known bug: consensus does not wait for the archive, so it cannot compare released entries.
+#[test]
+#[should_panic(expected = "appended a block of the other branch")]
+fn append_no_block_of_branch_that_differs_only_in_released_entries() {
+    assert!(replay_onto_released_entries(CLIENTS[1], CLIENTS[2], 0).is_err(), "appended a block of the other branch");
 }

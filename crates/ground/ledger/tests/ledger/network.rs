@@ -29,7 +29,7 @@ enum Event {
 #[derive(Clone, Default)]
 pub struct Disk {
     pub log: MemoryLog,
-    wal: Vec<WalRecord>,
+    pub wal: Vec<WalRecord>,
     synced_record_count: usize,
 }
 
