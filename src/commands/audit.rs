@@ -39,7 +39,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = orbital_config::read_genesis(&arguments.genesis)?;
     let mut copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
     copy.add_operations_from(&arguments.keys_from)?;
-    let current_head = arguments.profile.as_deref().map(|path| fetch_head(path, copy.center)).transpose()?;
+    let current_head = arguments.profile.as_deref().map(fetch_head).transpose()?;
     if arguments.history.is_requested() {
         return arguments.history.write_proof(
             &genesis,
@@ -104,11 +104,12 @@ fn is_lagging(report: &LogReport) -> bool {
     matches!(cause, Some(Cause::Missing { .. })) && report.unverified_signature_count == 0
 }
 
-fn fetch_head(profile_path: &Path, center: NodeId) -> anyhow::Result<RootSnapshot> {
+/// Asks the profile's center and all others, since the audited one may have been removed.
+fn fetch_head(profile_path: &Path) -> anyhow::Result<RootSnapshot> {
     let profile = ClientProfile::read_file(profile_path)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let client = Client::from_profile(&profile)?;
-        client.refresh_head(center).await.context("cannot fetch the current root head")?;
+        client.refresh_head(profile.center).await.context("cannot fetch the current root head")?;
         Ok((*client.get_session().get_head()).clone())
     })
 }

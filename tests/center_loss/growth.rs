@@ -171,6 +171,12 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
         });
     }
 
+    let mirror_path = format!("validator-{first}-1/data/mirror-{added}");
+    fleet.run_until(
+        &format!("audit {mirror_path} --genesis genesis.json --profile clients/auditor/profile.toml"),
+        "intact",
+    );
+
     let submissions = load.stop_load();
     assert!(submissions.iter().map(|logged| logged.number).eq(0..submissions.len() as u64), "a submission failed");
     let end_index = submissions.last().unwrap().first_index + ENTRIES_PER_SUBMISSION;

@@ -18,7 +18,7 @@ struct StoredCenter {
 
 impl StoredCenter {
     fn create(middle_size: u64) -> Self {
-        let mut center = TestCenter::create_in_fleet(2);
+        let mut center = TestCenter::create_in_fleet(3);
         let data_path = get_data_path(&center, 1);
         let fleet = center.fleet.clone();
         let mut receipt = None;
@@ -152,6 +152,25 @@ async fn fail_on_absent_epoch_of_which_no_head_shows_entries() {
     assert_eq!(stored.audit_epochs(&stored.backup), json!([false, [2, 0, 3]]));
     let error = stored.run_store(2, "restore").unwrap_err();
     assert!(error.contains("epoch-1 is absent"), "{error}");
+}
+
+/// Release 59c83e23 wrote no object for an empty epoch, and a removed center cannot repeat its backup.
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_backup_without_the_epoch_that_a_retirement_opens_and_closes() {
+    let mut stored = StoredCenter::create(2);
+    let (fleet, registry) = (stored.center.fleet.clone(), stored.center.head.state.registry.clone());
+    let mut actions = registry.create_closing_actions(CENTER).unwrap();
+    actions.extend(registry.create_retirement_actions(&*fleet.context.scheme, CENTER).unwrap());
+    finalize_actions(&mut stored.center, actions);
+    write_stored_state(&stored.data_path, LOG, stored.center.head.clone(), None).unwrap();
+    stored.run_store(1, "backup").unwrap();
+    fs::remove_dir_all(Path::new(&stored.backup).join("epoch-3")).unwrap();
+    assert_eq!(stored.audit_epochs(&stored.backup), json!([true, [2, 2, 3, 0]]));
+    stored.run_store(2, "restore").unwrap();
+
+    fs::remove_dir_all(Path::new(&stored.backup).join("epoch-2")).unwrap();
+    let error = stored.run_store(3, "restore").unwrap_err();
+    assert!(error.contains("epoch-2"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
