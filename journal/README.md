@@ -101,6 +101,7 @@ were not measured with it.
 | | [witness-model-check](witness-model-check.md) | Witness votes on the production replicas, and five defects in new views, reports and readmission |
 | | [ground-review](ground-review.md) | How one client or two validators could stall dissemination |
 | | [seed-families](seed-families.md) | Seeds for reads during faults, cancellations under small quotas, and changes of centers |
+| | [restored-fork-checks](restored-fork-checks.md) | Races, a time bound and an assertion that fault tests had lost, and what replaces them |
 | | [design-review](design-review.md) | Crate boundaries, duplicated logic and names: what changed and what stayed |
 
 ## Bugs
@@ -108,6 +109,7 @@ were not measured with it.
 One entry per bug: who found it, its cause, the fix, the test and the cost.
 
 - [The planner service cancelled every pass of a new satellite](bug-added-satellite-loses-passes.md)
+- [An adopted queue starved, and was dropped at a stop](bug-adopted-queue-starves.md)
 - [The approver was shown something other than a packet meant](bug-approver-sees-other-meaning.md)
 - [An archive that had lost objects kept a hole in silence](bug-archive-hole.md)
 - [Starting, submitting, anchoring, repairing and stopping waited for the archive](bug-archive-on-critical-path.md)
@@ -119,6 +121,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A quota separated a command from its cancellation](bug-cancellation-beyond-quota.md)
 - [One operator's cancellations made another's burn miss](bug-cancellation-flood-delays-burn.md)
 - [A cancellation was void once its epoch had ended](bug-cancellation-of-ended-epoch.md)
+- [A current client logs nothing at a center of 10e8ad4](bug-client-before-center.md)
 - [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)
 - [Acknowledged entries of an epoch that closed during a crash were denied](bug-closed-epoch-write-ahead-log.md)
 - [A closed output turned a failure into exit code 0](bug-closed-output-hides-failure.md)
@@ -134,15 +137,21 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The console misstated passes, forks and lags](bug-console-misstates-fleet.md)
 - [Pages of the manual contradicted each other](bug-contradicting-pages.md)
 - [A new disk never got the control entries of a retired center](bug-control-copy-of-retired-center.md)
+- [A damaged page of the command index stayed until a restart](bug-damaged-command-index.md)
 - [Only a command's own center delivered it](bug-dead-center-commands.md)
 - [A node that lacked the newest head dropped cancellations](bug-deferred-cancellation-is-dropped.md)
 - [A deleted search directory was never rebuilt](bug-deleted-search-directory.md)
+- [Long names in a dictionary exhausted memory](bug-dictionary-long-names.md)
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
 - [A validator with an empty disk voted before it held the closed epochs](bug-empty-disk-votes-early.md)
+- [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
+- [An evicted plan change returned, and reverted a newer one](bug-evicted-plan-change-returns.md)
 - [Expediting booked passes in a declared outage](bug-expedite-in-outage.md)
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
+- [A validator that fetched a log larger than its disk archived nothing](bug-fetch-exceeds-disk.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)
+- [The first `get` of a removed center failed](bug-first-read-of-removed-center.md)
 - [What the bug fixes cost](bug-fix-costs.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
@@ -154,18 +163,25 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
+- [A cancellation within the lead time never reached its station](bug-imminent-cancellation-not-sent.md)
 - [A complete history proof omitted an interrupted command](bug-interrupted-command-in-history.md)
 - [A second stop during the replay lost entries and stopped the center](bug-interrupted-replay.md)
 - [An honest validator continued its log with the other branch's blocks](bug-jump-to-other-branch.md)
 - [New governance keys dropped a pending revocation](bug-key-replacement-drops-revocation.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
+- [The planner flew one pass above its limit](bug-late-cancellation-exceeds-budget.md)
+- [A center on old disks kept acknowledging below a known anchor](bug-late-certificate.md)
 - [`log` printed only the largest contested branch](bug-log-omits-contested-branch.md)
 - [A longer second branch hid a fork from its mirror](bug-longer-branch-hides-fork.md)
+- [A lookup could miss a cancellation on a losing branch](bug-lookup-skips-losing-branch.md)
+- [A losing branch lived only on the disks that had been on it](bug-losing-branch-has-no-copy.md)
 - [After a rollback, the commands of the losing branch read as never logged](bug-losing-commands-never-logged.md)
+- [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
 - [Root-final entries read as absent or lost while a mirror held them](bug-mirror-not-asked.md)
 - [The mission gate acted on its saved root head](bug-mission-gate-stale-head.md)
 - [The mission gate lost digests, telecommands and telemetry without a count](bug-mission-gate-uncounted-losses.md)
 - [Validators on new machines could not fetch from the old ones](bug-moved-center-loses-epochs.md)
+- [Moving both mirrors of a retired center lost its log](bug-moved-mirrors-lose-retired-log.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
 - [Seed 701482 reported a broken P5](bug-observer-phase-count.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
@@ -179,25 +195,34 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The runbook's upload did not restore a lost plan](bug-plan-upload-encoding.md)
 - [A planner instance that could book nothing kept the lease](bug-planner-lease.md)
 - [Incomplete elements were accepted, and ordinary files refused](bug-planning-inputs.md)
+- [A predecessor started a cancelled burn before its cancellation arrived](bug-predecessor-overtakes-cancellation.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
-- [A readmission can halt the root, and its remedy can revert a final block](bug-readmission-halts-root.md)
+- [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
 - [A rebuilt center denied entries that its mirror held](bug-rebuilt-center-denies-tail.md)
 - [A stored recovery command ran at any restart](bug-recovery-command-after-restart.md)
 - [A corrected hazard table kept the recovery rule of a pending one](bug-recovery-rule-kept.md)
 - [A refusal was final although the submission could still commit](bug-refusal-after-role-change.md)
+- [A rejoining satellite reported no hold](bug-rejoin-reports-no-hold.md)
 - [After a satellite's key rotation, a validator's restart reopened executed commands](bug-rekey-reopens-commands.md)
+- [A full disk kept its segments although they were archived](bug-release-needs-free-space.md)
 - [`relog` copied an entry that a fork's culprits had invented](bug-relog-copies-invented-entry.md)
 - [`relog` skipped orphaned entries and exited with 0](bug-relog-skips-entries.md)
+- [The copies of a removed center failed the audit](bug-removed-center-audit.md)
 - [Validator keys in another order stopped the center](bug-reordered-validator-keys.md)
+- [A repeated edit reverted another planner's concurrent change](bug-repeated-edit-reverts-concurrent-change.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
+- [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
 - [A restore without an epoch, and an audit without the mirrors, exited with 0](bug-restore-and-audit-omissions.md)
+- [The first start after a restore took an empty mount point for the archive](bug-restore-marks-mount-point.md)
 - [Lookups left out retired centers, and subscriptions to them failed](bug-retired-center-left-out.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
-- [The root finalizes nothing for days after an outage (open)](bug-root-halts-on-slow-uplinks.md)
+- [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
+- [A key rotation voided a cancellation without a warning](bug-rotation-voids-cancellation.md)
 - [A run was dated before the full disk that delayed it](bug-run-dated-before-full-disk.md)
+- [A command that had run awaited `capacity` or its uplink](bug-run-reads-as-unsent.md)
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
 - [The search index could be of another branch than the log](bug-search-index-of-other-branch.md)
@@ -207,23 +232,30 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The sequencer stalled after lost disks, and in term 65,536](bug-sequencer-stalls.md)
 - [`orbital serve` aborted when its profile changed during a search](bug-serve-aborts-at-reload.md)
 - [A mission gate kept its operator from cancelling a burn](bug-shared-key-starves-cancellation.md)
+- [A command overtook an earlier one in a pass](bug-shared-proof-reorders-commands.md)
 - [A log had one mirror, so root-final entries could have one copy](bug-single-mirror.md)
 - [Backup, restore and audit skipped epochs, and exited with 0](bug-skipped-epochs.md)
 - [Staged images kept an urgent software load from its satellite](bug-staged-images-block-urgent-load.md)
 - [Reads and checkpoints took a log's size from validators that were behind](bug-stale-log-size.md)
+- [The planner service sent a stale plan to the stations](bug-stale-plan-reaches-stations.md)
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
 - [The plan and the stations disagreed](bug-station-answers.md)
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
+- [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
+- [A planner instance that takes over gets a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
+- [A terminal `withdrawn` changed to `cancelled`](bug-terminal-stage-of-unapproved-command.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
 - [A wrong but plausible clock, and a counter that is restored with its disk](bug-undetectable-start-faults.md)
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
 - [An outbox kept its entries under an invented anchor](bug-unprovable-anchor-keeps-outbox.md)
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
+- [An upgraded mission gate logged digests twice](bug-upgrade-repeats-submission.md)
 - [Three limits of a validator that needed an operator or let one party take everything](bug-validator-limits.md)
 - [A burn at the end of its window was accepted, and always missed](bug-window-cuts-tolerance.md)
 - [A gateway on an empty disk rejected a pending revocation for good](bug-wiped-gateway-drops-revocation.md)
 - [A wiped satellite did not report the recovery command that it ran](bug-wiped-satellite-reports-nothing.md)
+- [Withdrawing a refused request cancelled another operator's pass](bug-withdrawal-cancels-other-booking.md)
 - [Withdrawn outages used up the limit on notices](bug-withdrawn-outages-fill-quota.md)
 - [During a fork, a write was answered with another client's entry](bug-write-answered-with-other-branch.md)
