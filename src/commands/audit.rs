@@ -5,7 +5,7 @@ use anyhow::{Context, ensure};
 use orbital_audit::{Cause, LogReport, find_first_altered_entry};
 use orbital_client::Client;
 use orbital_config::{ClientProfile, ConfigFile};
-use orbital_protocol::{Genesis, NodeId, RootSnapshot};
+use orbital_protocol::{Genesis, RootSnapshot};
 use std::path::{Path, PathBuf};
 
 /// Rehash a validator's data or an archive, check it from genesis, and name the first altered entry.
