@@ -159,7 +159,9 @@ impl Service {
         let first_start =
             requested_starts.filter(|start| *start > now).fold(first_start, orbital_protocol::MissionTime::min);
         let registry = &self.ledger.client.get_session().get_head().state.registry;
-        let result = self.stations.negotiate_edit(&mut edit, RequestScope { now, term, first_start }, registry).await;
+        let arrival_time = now.add_ms(self.ledger.extend_duration_ms(TRANSIT_MS, MIN_WALL_TRANSIT));
+        let scope = RequestScope { now, term, first_start, arrival_time };
+        let result = self.stations.negotiate_edit(&mut edit, scope, registry).await;
         self.record_progress(Duration::ZERO);
         self.report.endpoint_errors = self.stations.list_errors();
         result?;

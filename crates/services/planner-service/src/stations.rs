@@ -29,7 +29,16 @@ const MAX_ERROR_BYTES: usize = 100;
 pub(crate) struct RequestScope {
     pub now: MissionTime,
     pub term: u64,
+    /// The end of the lead time, or the start of an earlier pass that an operator has requested.
     pub first_start: MissionTime,
+    /// When a request has reached its station at the latest.
+    pub arrival_time: MissionTime,
+}
+
+struct DueRequest {
+    schedule: ScheduleId,
+    scope: RequestScope,
+    passes: Vec<PassBooking>,
 }
 
 pub(crate) struct Stations {
@@ -101,13 +110,15 @@ impl Stations {
         let mut refused_passes = BTreeSet::new();
         for _ in 0..=MAX_ROUND_COUNT {
             let mut requests = self.list_due_requests(edit, scope);
-            requests.retain(|(schedule, _)| !failed_schedules.contains(schedule));
+            requests.retain(|request| !failed_schedules.contains(&request.schedule));
             if requests.is_empty() {
                 return Ok(());
             }
-            let responses =
-                join_all(requests.iter().map(|(schedule, passes)| self.send_schedule(*schedule, passes, scope))).await;
-            for ((schedule, passes), response) in requests.into_iter().zip(responses) {
+            let responses = join_all(
+                requests.iter().map(|request| self.send_schedule(request.schedule, &request.passes, request.scope)),
+            )
+            .await;
+            for (DueRequest { schedule, scope, passes }, response) in requests.into_iter().zip(responses) {
                 match response {
                     Ok(Objections { refused, mut retained }) => {
                         retained.retain(|booking, _| booking.validate_fields(registry, scope.now).is_ok());
@@ -139,23 +150,38 @@ impl Stations {
         }
     }
 
-    fn list_due_requests(&self, edit: &PlanEdit<'_>, scope: RequestScope) -> Vec<(ScheduleId, Vec<PassBooking>)> {
-        let is_changeable = |booking: &&PassBooking| booking.pass.start >= scope.first_start;
-        let mut schedules = BTreeMap::from_iter(self.endpoints.keys().map(|schedule| (*schedule, Vec::new())));
-        for booking in edit.target.list_bookings().iter().filter(is_changeable) {
-            schedules.entry(ScheduleId::from_peer(booking.pass.peer)).and_modify(|passes| passes.push(*booking));
-        }
-        let is_due = |(schedule, passes): &(ScheduleId, Vec<PassBooking>)| match self.results.get(schedule) {
-            Some(Ok((last, sent))) => {
-                last.term != scope.term
-                    // The last request has left out the passes in between, so the station may hold one that is now cancelled.
-                    || scope.first_start < last.first_start
-                    || scope.now.get_ms_since(last.now) >= REPEAT_INTERVAL_MS
-                    || sent.iter().filter(is_changeable).ne(passes)
+    fn list_due_requests(&self, edit: &PlanEdit<'_>, scope: RequestScope) -> Vec<DueRequest> {
+        let bookings = edit.target.list_bookings();
+        let create_request = |&schedule: &ScheduleId| {
+            let select_passes = |bookings: &[PassBooking], first_start| {
+                let is_selected = |booking: &PassBooking| {
+                    ScheduleId::from_peer(booking.pass.peer) == schedule && booking.pass.start >= first_start
+                };
+                Vec::from_iter(bookings.iter().copied().filter(is_selected))
+            };
+            let create_from = |first_start| {
+                let passes = select_passes(&bookings, first_start);
+                Some(DueRequest { schedule, scope: RequestScope { first_start, ..scope }, passes })
+            };
+            // A station may have accepted a change that was never logged, and whose pass is within the lead time by now.
+            let min_start = scope.arrival_time.min(scope.first_start);
+            let last_result = self.results.get(&schedule).and_then(|result| result.as_ref().ok());
+            let Some((last, sent)) = last_result.filter(|(last, _)| last.term == scope.term) else {
+                return create_from(min_start);
+            };
+            let compared_start = last.first_start.max(min_start);
+            let [sent, planned] = [sent, &bookings].map(|passes| select_passes(passes, compared_start));
+            let is_imminent = |booking: &&PassBooking| booking.pass.start < scope.first_start;
+            if sent.iter().filter(is_imminent).ne(planned.iter().filter(is_imminent)) {
+                return create_from(min_start);
             }
-            _ => true,
+            let is_due = sent != planned
+                // The last request has left out the passes in between, so the station may hold one that is now cancelled.
+                || scope.first_start < last.first_start
+                || scope.now.get_ms_since(last.now) >= REPEAT_INTERVAL_MS;
+            if is_due { create_from(scope.first_start) } else { None }
         };
-        schedules.into_iter().filter(is_due).collect()
+        self.endpoints.keys().filter_map(create_request).collect()
     }
 
     async fn send_schedule(
@@ -229,7 +255,12 @@ mod tests {
     use serde_json::{Value, json};
 
     const UTC: UtcScale = UtcScale::new(1_893_456_000_000);
-    const SCOPE: RequestScope = RequestScope { now: MissionTime::ZERO, term: 1, first_start: MissionTime(900_000) };
+    const SCOPE: RequestScope = RequestScope {
+        now: MissionTime::ZERO,
+        term: 1,
+        first_start: MissionTime(900_000),
+        arrival_time: MissionTime(30_000),
+    };
 
     fn create_booking(start_s: u64, center: u16) -> PassBooking {
         let start = MissionTime::from_seconds(start_s);
@@ -284,13 +315,34 @@ mod tests {
         assert_eq!(negotiate_plan(&[conflicting, other], answer).await.0, [retained, other]);
     }
 
+    /// Returns the `from_utc` of each request that is due for `plan`.
+    fn list_first_starts(stations: &Stations, plan: &[PassBooking], scope: RequestScope) -> Vec<MissionTime> {
+        let current = &ContactPlan::from_bookings(plan.iter().copied());
+        let requests = stations.list_due_requests(&PlanEdit::new(current, current.clone(), 60_000), scope);
+        requests.iter().map(|request| request.scope.first_start).collect()
+    }
+
     #[tokio::test]
     async fn send_schedule_after_cancellation_within_lead_time() {
-        let (_, stations) = negotiate_plan(&[create_booking(600, 1001)], json!({})).await;
-        let current = &ContactPlan::default();
-        let edit = PlanEdit::new(current, current.clone(), 60_000);
-        let scopes = [SCOPE, RequestScope { first_start: MissionTime(600_000), ..SCOPE }];
-        assert_eq!(scopes.map(|scope| stations.list_due_requests(&edit, scope).len()), [0, 1]);
+        let plan = [create_booking(600, 1001)];
+        let (_, mut stations) = negotiate_plan(&plan, json!({})).await;
+        stations.results.values_mut().for_each(|result| *result = Ok((SCOPE, Vec::new())));
+        assert_eq!(list_first_starts(&stations, &plan, SCOPE), []);
+        let first_start = plan[0].pass.start;
+        assert_eq!(list_first_starts(&stations, &[], RequestScope { first_start, ..SCOPE }), [first_start]);
+    }
+
+    #[tokio::test]
+    async fn send_passes_within_lead_time_if_station_may_differ_from_plan() {
+        let plan = [create_booking(600, 1001)];
+        let (_, mut stations) = negotiate_plan(&plan, json!({})).await;
+        let later = RequestScope { now: MissionTime(REPEAT_INTERVAL_MS), ..SCOPE };
+        assert_eq!(list_first_starts(&stations, &plan, later), [SCOPE.first_start]);
+        // A takeover, a change that was not logged, and a request without an answer.
+        assert_eq!(list_first_starts(&stations, &plan, RequestScope { term: 2, ..SCOPE }), [SCOPE.arrival_time]);
+        assert_eq!(list_first_starts(&stations, &[], SCOPE), [SCOPE.arrival_time]);
+        stations.results.values_mut().for_each(|result| *result = Err("timeout".into()));
+        assert_eq!(list_first_starts(&stations, &plan, SCOPE), [SCOPE.arrival_time]);
     }
 
     #[tokio::test]
