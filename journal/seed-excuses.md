@@ -176,7 +176,21 @@ The reader compared the changed checks with the old ones, and the table of excus
 
 The first was removed, and the last four were narrowed: a fork must start within an hour of the lookup, a compromise must precede the missed
 start, the peer's time must be ahead, and the revoked command must not be on board. With that, at bc1a62bf, seeds 0 to 9,999 gave the same result.
-Without the second excuse, seeds 578 and 590 of the first 600 fail, each on an orphaned routine command that never started. It stays, because the
-observer does not know when a gateway or satellite learned of the fork.
+Without the second excuse, seeds 578 and 590 of the first 600 fail, each on an orphaned routine command that never started. It stayed, because the
+observer did not know when a gateway or satellite learned of the fork.
 
 The reader's guess that such a command could not be cancelled either was wrong.
+
+## Excuses by what nodes know
+
+The simulator now shows the observer each honest node's root state.
+
+| Excuse | Now |
+|---|---|
+| A fork excused its epoch's routine commands from the start of the fault | Only if the gateway of the first pass, or the target, knew that the epoch had ended. That is so in seeds 578 and 590 |
+| A fork excused the cancellations of its epoch | Removed: their receipts outlast the epoch |
+| A retirement excused a late start and `unauthorized` from its submission | Only once an honest node holds it as final or witnessed |
+| A retired satellite's command needed no outcome | It gets none unless it is on board, since the satellite's key may have leaked. Its report must say that it cannot start |
+
+Seed 701482 was [the observer's fault](bug-observer-phase-count.md). Seed 701176 passes, which proves little. At 59c83e23 its outcome had receipts from three centers 70 minutes after the run.
+Two of them fork and the third turns Byzantine, and the observer reads logs only from their own honest validators, at the end. That may be why it found none; the cause is not established.

@@ -147,10 +147,7 @@ impl Observer {
         if self.get_registry().is_some_and(lacks_authority) {
             return Ok(());
         }
-        // A fork voids the receipts of its epoch.
-        if !self.has_log_forked(log, time)
-            && let Some(start) = self.find_earlier_pass(execution, log.center, logged_time)
-        {
+        if let Some(start) = self.find_earlier_pass(execution, log.center, logged_time) {
             return Err(format!("the pass at {start} could have delivered its cancellation of {logged_time}"));
         }
         let mut passes = self.list_usable_passes(satellite).iter().filter(|pass| pass.end <= time);
@@ -170,6 +167,27 @@ impl Observer {
             return Err(format!("it was cancelled at {logged_time}, and no contact followed the satellite's outage"));
         }
         Ok(())
+    }
+
+    /// Returns the end of a pass after which the command with `index` still waited on board, although that pass could have
+    /// delivered its cancellation.
+    pub fn find_ignored_cancellation(&self, index: usize, end: MissionTime) -> Option<MissionTime> {
+        let satellite = self.scenario.commands[index].satellite;
+        let record = self.get_order_record(index)?;
+        let (acceptance_time, _) = *record.decisions.first()?;
+        let terminal_times = record.decisions.iter().filter(|(_, kind)| kind.is_terminal()).map(|(time, _)| *time);
+        let end = terminal_times.fold(end, MissionTime::min);
+        let (target, registry) = (record.command.as_ref()?, self.get_registry()?);
+        let receipts = (self.list_cancellations(record))
+            .filter(|receipt| receipt.command.may_cancel(target, self.verifier.get_context(), registry));
+        let passes = receipts.flat_map(|receipt| {
+            self.list_delivery_passes(satellite, receipt.log.center, receipt.time.max(acceptance_time)).next()
+        });
+        passes.map(|pass| pass.end).min().filter(|&pass_end| {
+            pass_end.add_ms(TOLERANCE_MS) < end
+                && !self.has_lost_disk(satellite, acceptance_time..=pass_end)
+                && !self.is_compromised(satellite, pass_end)
+        })
     }
 
     /// Tests whether `gateway` received the cancellation with `receipt`, and has had no fault from then until `time`.

@@ -136,9 +136,13 @@ impl Observer {
                 && !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
                 && self.find_registry(pass.end).is_none_or(|registry| registry.committee.get_keys(satellite).is_some())
         });
-        let mut pass_end = pass.map(|pass| pass.end);
-        // A fork voids the receipts of its epoch.
-        pass_end.take_if(|end| kind == CommandKind::Routine && self.has_log_forked(receipt.log, *end));
+        // The root's ruling on a fork voids the receipts of its epoch, at each node that has learned of it.
+        let is_receipt_void = |pass: &&UsablePass| {
+            kind == CommandKind::Routine
+                && self.has_log_forked(receipt.log, pass.end)
+                && [pass.center, satellite].iter().any(|node| self.may_know_epoch_end(*node, receipt.log, pass.end))
+        };
+        let mut pass_end = pass.filter(|pass| !is_receipt_void(pass)).map(|pass| pass.end);
         // A rejoining target accepts nothing, and afterwards only what names its new incarnation.
         pass_end.take_if(|end| acceptance.is_none() && self.count_rejoins(satellite, *end) > order.incarnation);
         if kind != CommandKind::SoftwareLoad {

@@ -45,6 +45,9 @@ pub struct Observer {
     gateway_partitions: Vec<(NodeId, std::ops::RangeInclusive<MissionTime>)>,
     /// By gateway and log, each change of the root-final size that the gateway can prove to a satellite.
     gateway_anchors: BTreeMap<(NodeId, LogId), Vec<(MissionTime, u64)>>,
+    /// When each node first held a root state in which an epoch had ended.
+    known_epoch_ends: BTreeMap<NodeId, BTreeMap<LogId, MissionTime>>,
+    retirement_times: BTreeMap<NodeId, MissionTime>,
     disk_losses: Vec<DiskLoss>,
     has_monotonic_counters: bool,
     /// Mission time per wall time. It is 0 on virtual time, where processing takes no time.
@@ -74,6 +77,8 @@ impl Observer {
             starts: BTreeSet::new(),
             gateway_partitions: Vec::new(),
             gateway_anchors: BTreeMap::new(),
+            known_epoch_ends: BTreeMap::new(),
+            retirement_times: BTreeMap::new(),
             disk_losses: Vec::new(),
             has_monotonic_counters: true,
             clock_speed: 0.0,

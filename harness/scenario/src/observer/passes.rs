@@ -3,7 +3,7 @@
 use super::{EntryKey, Observer};
 use crate::{Conditions, VALIDATOR_COUNT};
 use orbital_contact_plan::Contact;
-use orbital_protocol::{LogId, MissionTime, NodeId, ValidatorId, compute_quorum_size};
+use orbital_protocol::{LogId, MissionTime, NodeId, RootState, ValidatorId, compute_quorum_size};
 
 /// A pass counts if each direction can deliver this much after losses.
 const MIN_PASS_BYTES: f64 = 32.0 * 1024.0;
@@ -40,6 +40,32 @@ impl Observer {
         if sizes.last().is_none_or(|(_, last_size)| *last_size != size) {
             sizes.push((now, size));
         }
+    }
+
+    /// Records the epochs that have ended and the satellites that are retired in `state`, which an honest `node` holds as
+    /// final or witnessed.
+    pub fn observe_root_state(&mut self, now: MissionTime, node: NodeId, state: &RootState) {
+        let epoch_ends = self.known_epoch_ends.entry(node).or_default();
+        for (log, _) in state.chain.logs.iter().filter(|(log, _)| state.get_active_validators(**log).is_none()) {
+            epoch_ends.entry(*log).or_insert(now);
+        }
+        if state.registry.committee.members.len() < usize::from(self.scenario.fleet.satellite_count) {
+            for satellite in self.scenario.fleet.get_satellites() {
+                if state.registry.committee.get_keys(satellite).is_none() {
+                    self.retirement_times.entry(satellite).or_insert(now);
+                }
+            }
+        }
+    }
+
+    /// Returns when the first honest node learned of the retirement of `satellite`.
+    pub fn get_retirement_time(&self, satellite: NodeId) -> Option<MissionTime> {
+        self.retirement_times.get(&satellite).copied()
+    }
+
+    /// Tests whether `node` had learned of the end of `log` by `time`, or its root states are not observed.
+    pub(super) fn may_know_epoch_end(&self, node: NodeId, log: LogId, time: MissionTime) -> bool {
+        self.known_epoch_ends.get(&node).is_none_or(|ends| ends.get(&log).is_some_and(|end| *end <= time))
     }
 
     /// Tests whether `gateway` was observed to hold no final or witnessed block that covers `entry` at `time`.

@@ -69,6 +69,8 @@ pub(super) struct ClientProcess {
     pub signals: Arc<ClientSignals>,
     activity_time: MissionTime,
     idle_timeout_count: u64,
+    /// No timeout before this time counts as idle. A late timer would fail a read whose result is checked.
+    pub audit_deadline: MissionTime,
     pub machine: ClientMachine,
     timer: Timer,
     /// Each with the process that accepted it and that one's start count.
@@ -114,6 +116,7 @@ impl ClientProcess {
             signals,
             activity_time: context.now,
             idle_timeout_count: 0,
+            audit_deadline: MissionTime::ZERO,
             machine,
             timer,
             connections,
@@ -137,7 +140,7 @@ impl Ground {
         let Some(process) = self.clients.get_mut(&id) else { return Ok(()) };
         match event {
             ClientEvent::Timeout => match process.timer.take_expiry(context.now) {
-                true => process.idle_timeout_count += 1,
+                true => process.idle_timeout_count += u64::from(context.now >= process.audit_deadline),
                 false => return Ok(()),
             },
             ClientEvent::ToValidator(number, message) => {

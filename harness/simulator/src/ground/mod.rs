@@ -247,6 +247,17 @@ impl Ground {
         self.apply_conditions(context)
     }
 
+    /// Restarts each validator of `center` from its backup, and keeps its disk as the backup. A second call restores the disks.
+    pub fn swap_validator_disks(&mut self, context: &mut Context, center: NodeId) -> anyhow::Result<()> {
+        let log = self.get_current_log(center);
+        for (id, validator) in self.validators.iter_mut().filter(|(id, _)| id.log == log) {
+            validator.cut_power(context);
+            let backup = self.backups.insert(*id, create_backup(&validator.disk));
+            validator.disk = backup.unwrap_or_default();
+        }
+        self.apply_conditions(context)
+    }
+
     /// Removes the validators of `center` and their disks, in all epochs before `end_epoch`.
     pub fn destroy_validators(&mut self, context: &mut Context, center: NodeId, end_epoch: u32) -> anyhow::Result<()> {
         for (id, validator) in &mut self.validators {

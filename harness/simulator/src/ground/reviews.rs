@@ -17,6 +17,8 @@ const REVIEW_AGE_FACTOR: u64 = 4;
 /// At each multiple of this time, the auditor reads all reports again and proves a history. The first precedes the
 /// earliest end of a random run.
 const AUDIT_INTERVAL_MS: u64 = 29 * 3_600_000;
+/// Above the timeouts of a head's refresh and a read together.
+const MAX_READ_DURATION_MS: u64 = 30_000;
 
 pub(crate) enum Review {
     Report(CommandId),
@@ -44,6 +46,8 @@ pub(super) enum ReviewResult {
         start_time: MissionTime,
         id: CommandId,
     },
+    /// The report expects a start, although gateways send no command to its retired target.
+    CommandOfRetiredSatellite(CommandId),
     History(Box<HistoryProof>),
     Read(AuditedRead, Result<bool, ClientError>),
     ForbiddenApproval(CommandId, ForbiddenCause),
@@ -68,6 +72,11 @@ impl Review {
                 };
                 report.apply_time(start_time);
                 let head = client.get_session().get_head();
+                let is_target_retired =
+                    head.state.registry.committee.get_keys(report.command.order.satellite).is_none();
+                if is_target_retired && report.find_start_obstacle(&head.state, start_time).is_none() {
+                    return Some(ReviewResult::CommandOfRetiredSatellite(id));
+                }
                 let logs = head.state.chain.logs.iter().filter(|(log, state)| {
                     state.status == EpochStatus::Open && !report.unread_centers.contains(&log.center)
                 });
@@ -100,6 +109,10 @@ impl ReviewResult {
                 context.observer.observe_command_report(start_time, &read_logs, &report)
             }
             Self::AbsentCommand { start_time, id } => context.observer.observe_absent_command(start_time, now, id),
+            Self::CommandOfRetiredSatellite(id) => {
+                let description = format!("command {id:?} is reported as able to start, but its target is retired");
+                context.observer.record_violation(now, Promise::Command, description);
+            }
             Self::Read(read, result) => ground.check_read(context, read, result),
             Self::History(proof) => {
                 tracing::debug!(%now, is_complete = proof.summary.is_complete, "an auditor has proven a history");
@@ -152,6 +165,9 @@ impl Ground {
         let principal = if is_approval { FleetSpec::SECOND_OPERATOR } else { FleetSpec::AUDITOR };
         let id = ClientId { center, branch: Branch::First, principal };
         let process = self.wake_client(context, id);
+        if matches!(review, Review::Read(_)) {
+            process.audit_deadline = context.now.add_ms(MAX_READ_DURATION_MS);
+        }
         let signals = process.signals.clone();
         let review = review.run_review(process.client.clone(), center, context.now);
         process.machine.handle_operation(async move {

@@ -255,7 +255,12 @@ impl Ground {
             });
             is_serving && (validator.branch == id.branch || !self.forks.contains_key(&log)) && !validator.is_isolated
         });
-        context.are_centers_linked(id.center, center) && serving.count() >= compute_quorum_size(VALIDATOR_COUNT.into())
+        // A retired gateway may not have learned that its key is revoked.
+        let is_retired = id.principal.get_gateway().is_some()
+            && self.client_heads[&center].state.registry.is_center_retired(id.center);
+        !is_retired
+            && context.are_centers_linked(id.center, center)
+            && serving.count() >= compute_quorum_size(VALIDATOR_COUNT.into())
     }
 
     /// A gateway signs with the key that the newest head names.

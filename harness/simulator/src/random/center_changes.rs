@@ -19,7 +19,7 @@ const REDRAFT_INTERVAL_MS: u64 = 4 * HOUR_MS;
 const DISK_INTERVAL_MS: u64 = HOUR_MS / 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum CenterChange {
+pub(super) enum CenterChange {
     ReplaceDisks,
     ReplaceValidators,
     DestroyAndRebuild,
@@ -28,18 +28,23 @@ enum CenterChange {
 }
 
 impl RandomRun {
-    /// Replaces all faults but Byzantine satellites. The first center stays, so that governance has one to go through.
-    pub(super) fn draw_center_changes(&mut self, random: &mut ChaCha8Rng) {
-        use CenterChange::*;
+    /// Removes all faults but Byzantine satellites, and moves the commands before [`SUBMISSION_END`].
+    pub(super) fn remove_general_faults(&mut self) {
         self.scenario.faults.retain(|fault| matches!(fault.kind, FaultKind::SatelliteByzantine { .. }));
         self.disruptions.clear();
-        self.options.has_mirrors = true;
         for command in &mut self.scenario.commands {
             let submit_time = MissionTime(command.submit_time.0 % SUBMISSION_END.0);
             command.cancel_time =
                 command.cancel_time.map(|time| submit_time.add_ms(time.get_ms_since(command.submit_time)));
             command.submit_time = submit_time;
         }
+    }
+
+    /// The first center stays, so that governance has one to go through.
+    pub(super) fn draw_center_changes(&mut self, random: &mut ChaCha8Rng) {
+        use CenterChange::*;
+        self.remove_general_faults();
+        self.options.has_mirrors = true;
         let mut centers = Vec::from_iter(self.scenario.fleet.get_centers());
         for round_time in ROUND_TIMES {
             centers.shuffle(random);
@@ -68,7 +73,7 @@ impl RandomRun {
         self.disruptions.push((last_audit_time, Disruption::ReadAudit(NodeId::FIRST_CENTER)));
     }
 
-    fn add_center_change(&mut self, center: NodeId, change: CenterChange, time: MissionTime) {
+    pub(super) fn add_center_change(&mut self, center: NodeId, change: CenterChange, time: MissionTime) {
         let end = time.add_ms(TRANSITION_MS);
         let create_operation = |operation| (time, Disruption::Governance(NodeId::FIRST_CENTER, operation));
         match change {

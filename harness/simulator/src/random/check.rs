@@ -70,7 +70,10 @@ impl RandomRun {
             let is_settled = has_ended || is_orphaned || simulation.is_tail_undecidable(entry.log);
             ensure!(is_settled || simulation.is_anchor_withheld(entry.log), "the root never ruled on it");
         }
-        let retirement_time = self.find_retirement_time(command.satellite);
+        let retirement_time = observer.get_retirement_time(command.satellite);
+        if let Some(time) = observer.find_ignored_cancellation(result.index, simulation.get_time()) {
+            bail!("it still waited after the pass that ended at {time}, which could have delivered its cancellation");
+        }
         if let Some(time) = observer.find_missed_start(result.index, retirement_time.unwrap_or(simulation.get_time())) {
             bail!("it could have started at {time}");
         }
@@ -115,7 +118,7 @@ impl RandomRun {
                 command.cancel_time.is_some_and(|cancel_time| cancel_time <= time)
                     || (has_lost_disk && simulation.get_operators().is_withdrawn(index))
             }
-            Unauthorized => self.find_retirement_time(command.satellite).is_some_and(|start| start <= time),
+            Unauthorized => observer.get_retirement_time(command.satellite).is_some_and(|start| start <= time),
             PredecessorFailed => {
                 let mut outcomes =
                     command.predecessor.into_iter().flat_map(|index| simulation.get_operators().list_outcomes(index));

@@ -18,6 +18,8 @@ const FLOOD_VALIDITY_MS: u64 = 16 * super::HOUR_MS;
 pub(super) enum Disruption {
     NodeRestart(NodeId, DiskState),
     ValidatorRestart(NodeId, Vec<ValidatorId>, DiskState),
+    /// All validators of the center exchange their disks and their backups.
+    ValidatorDiskSwap(NodeId),
     ValidatorIsolation {
         center: NodeId,
         number: ValidatorId,
@@ -92,6 +94,7 @@ impl Disruption {
             Self::ValidatorRestart(center, numbers, disk_state) => {
                 simulation.restart_validators(*center, numbers, *disk_state)
             }
+            &Self::ValidatorDiskSwap(center) => simulation.ground.swap_validator_disks(&mut simulation.context, center),
             &Self::ValidatorIsolation { center, number, duration_ms } => {
                 simulation.isolate_validator(center, number, duration_ms)
             }

@@ -35,7 +35,14 @@ impl RandomRun {
             ("predecessor", scenario.commands.iter().any(|command| command.predecessor.is_some())),
             ("expired predecessor", scenario.commands.iter().any(|command| command.expiry_time.is_some())),
         ]);
-        faults.chain(disruptions).chain(commands).chain(flags).map(|name| format!("drawn: {name}")).collect()
+        let cases = self.cancellation_case.iter().map(format_variant);
+        faults
+            .chain(disruptions)
+            .chain(commands)
+            .chain(flags)
+            .chain(cases)
+            .map(|name| format!("drawn: {name}"))
+            .collect()
     }
 }
 

@@ -117,10 +117,13 @@ impl Space {
             return;
         }
         let Some(relay) = host.get_relay() else { return };
+        let witnessed = relay.get_replica().get_witnessed_block();
+        for state in witnessed.map(|block| &block.state).into_iter().chain([&**relay.get_root_state()]) {
+            context.observer.observe_root_state(context.now, id.node, state);
+        }
         if id.node.is_satellite() {
             self.disputes.record_chain(id.node, relay.get_replica());
         } else {
-            let witnessed = relay.get_replica().get_witnessed_block();
             for (&log, state) in &relay.get_root_state().chain.logs {
                 let size = witnessed.map_or(0, |block| block.get_anchored_size(log)).max(state.get_size());
                 context.observer.observe_gateway_anchor(context.now, id.node, log, size);

@@ -177,11 +177,13 @@ fn assert_seeds_pass(seeds: std::ops::Range<u64>) {
     assert_seeds_pass_in_mode(seeds, FinalityMode::Witness);
 }
 
-fn assert_seeds_pass_in_mode(seeds: std::ops::Range<u64>, finality: FinalityMode) {
-    let mut results =
-        check_seeds(seeds, std::thread::available_parallelism().unwrap(), |seed| check_seed(seed, finality));
-    results.retain(|_, result| result.verdict != SeedVerdict::Passed);
-    assert!(results.is_empty(), "{results:#?}");
+fn assert_seeds_pass_in_mode(seeds: impl IntoIterator<Item = u64>, finality: FinalityMode) {
+    let seeds = Vec::from_iter(seeds);
+    let job_count = std::thread::available_parallelism().unwrap();
+    let results = check_seeds(0..seeds.len() as u64, job_count, |index| check_seed(seeds[index as usize], finality));
+    let mut failures = Vec::from_iter(seeds.iter().zip(results.values()));
+    failures.retain(|(_, result)| result.verdict != SeedVerdict::Passed);
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
@@ -218,6 +220,42 @@ fn answer_reads_during_random_faults() {
 #[test]
 fn apply_cancellations_despite_random_quotas_and_cut_passes() {
     assert_seeds_pass_in_mode(2_000_010..2_000_012, FinalityMode::TwoPhase);
+}
+
+#[test]
+fn apply_cancellations_in_random_closings_over_crosslinks() {
+    assert_seeds_pass_in_mode([2_000_008, 2_000_017], FinalityMode::TwoPhase);
+}
+
+#[test]
+fn apply_cancellations_in_random_fading_passes() {
+    assert_seeds_pass_in_mode([2_000_030, 2_000_047, 2_000_050], FinalityMode::TwoPhase);
+}
+
+#[test]
+fn apply_cancellations_beyond_random_quotas() {
+    assert_seeds_pass_in_mode([2_000_027, 2_000_049], FinalityMode::TwoPhase);
+}
+
+#[test]
+fn apply_cancellations_of_randomly_destroyed_centers() {
+    assert_seeds_pass_in_mode([2_000_009, 2_000_021], FinalityMode::TwoPhase);
+}
+
+#[test]
+fn answer_random_reads_while_center_runs_from_old_disks() {
+    assert_seeds_pass_in_mode([1_000_008, 1_000_016], FinalityMode::TwoPhase);
+}
+
+/// A gateway or the target knows of the root's ruling before the first pass that could deliver the routine command.
+#[test]
+fn start_no_routine_command_whose_receipt_a_fork_has_voided() {
+    assert_seeds_pass_in_mode([578, 590], FinalityMode::Witness);
+}
+
+#[test]
+fn keep_promises_to_clients_at_randomly_retired_centers() {
+    assert_seeds_pass_in_mode([3_000_007, 3_000_025, 3_000_030], FinalityMode::TwoPhase);
 }
 
 #[test]

@@ -35,6 +35,7 @@ const ROLLBACK_EVENTS: &[Event] = &[
     Confirm,
     ReplayConfirmation,
     Suspend,
+    SuspendWithChain,
     Advance,
 ];
 const CLOCK_EVENTS: &[Event] = &[

@@ -27,6 +27,7 @@ impl Order {
 pub struct History {
     pub is_approver_revoked: bool,
     pub is_suspended: bool,
+    pub is_rejoining_with_chain: bool,
     boot: BootHistory,
     executed_orders: BTreeSet<Order>,
     /// The orders with a signed terminal outcome.

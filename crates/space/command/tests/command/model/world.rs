@@ -29,6 +29,8 @@ pub enum Event {
     RevokeApprover,
     /// The satellite begins a rejoin that does not end.
     Suspend,
+    /// Like [`Self::Suspend`], with an outcome chain on the disk.
+    SuspendWithChain,
     /// A copy of the burn's one cancellation arrives.
     Cancel(Signer),
     /// Operators confirm the burn if it is held, has not run and was not cancelled.
@@ -229,7 +231,10 @@ impl World {
                 self.history.is_approver_revoked = true;
                 self.has_new_input = true;
             }
-            Event::Suspend => self.history.is_suspended = true,
+            Event::Suspend | Event::SuspendWithChain => {
+                self.history.is_suspended = true;
+                self.history.is_rejoining_with_chain = matches!(event, Event::SuspendWithChain);
+            }
             Event::Cancel(signer) => self.receive_bundle(Some(BundleName::Cancellation(signer))),
             Event::Confirm if !self.history.may_confirm_burn() => {}
             Event::Confirm => {
@@ -326,7 +331,7 @@ impl World {
                 witnessed_state: root,
                 head_position: (0, 0),
                 is_suspended: self.history.is_suspended,
-                is_rejoining_with_chain: false,
+                is_rejoining_with_chain: self.history.is_rejoining_with_chain,
                 has_returned_outcomes: self.has_live_peer,
                 past_executions: &BTreeMap::new(),
                 read_image: &|_| None,
