@@ -410,3 +410,6 @@ The promises with a rule are the table of `docs/promise-check.md`. These have on
   therefore tested three dead validators instead, which is how it found 2 to 4. The twins now start from a copy of the disk.
 - **A second branch needs its own client.** Without one it stays a prefix of the first, and there is no evidence.
 - A restart that did not wait for the killed process to exit met its directory lock, and left a validator down for 110 s.
+
+A second reader (a model) found the first exemptions for the step `hacked-center` too wide: they treated the hacked center's whole epoch like a forked one, and so accepted "not logged" for a command
+with a receipt, the very bug that the step had found. They now cover only entries beyond the last provable anchor, from the flood on, and the gate's digests must be once per log.

@@ -3,7 +3,7 @@
 use orbital_client::CommandStage;
 use orbital_contact_plan::Pass;
 use orbital_promise_check::checker::{Observations, Rule, Rule::*};
-use orbital_promise_check::faults::{DestroyedLog, Fork, Outage, SatellitePeriod};
+use orbital_promise_check::faults::{DestroyedLog, Fork, Outage, SatellitePeriod, WithheldLog};
 use orbital_promise_check::node_log::Execution;
 use orbital_promise_check::record::{
     Acknowledged, Answer, Event, Head, Location, Read, Reported, Search, SearchPage, TimedEvent, WriteResult,
@@ -121,6 +121,10 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (HeadsAdvance, |run| get_final_head(run).position = (0, 0)),
     (HeadsAdvance, |run| get_final_head(run).anchors[0].0.size = 0),
     (AnchorMatchesLog, |run| get_final_head(run).anchors[0].0.root = WRONG_HASH),
+    (AnchorMatchesLog, |run| {
+        declare_withheld_logs(run, u64::MAX);
+        get_final_head(run).anchors[0].0.size += 1 << 40;
+    }),
     (WitnessedIsKept, |run| witness_checkpoint(run).root = WRONG_HASH),
     (WitnessedIsKept, |run| {
         let checkpoint = *witness_checkpoint(run);
@@ -281,7 +285,21 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
         let stage = Some(CommandStage::WindowEnded);
         insert_event(run, Event::Reported(Reported { command, start_us: 0, stage, denies_execution: true }));
     }),
+    (ReportIsTrue, |run| {
+        declare_withheld_logs(run, 0);
+        let report = get_executed_report(run);
+        report.stage = None;
+        report.start_us = u64::MAX;
+    }),
+    (ReportIsTrue, |run| {
+        declare_withheld_logs(run, 0);
+        get_executed_report(run).stage = Some(CommandStage::Orphaned);
+    }),
     (UplinkIsLogged, |run| remove_entries(run, |entry| matches!(entry, Entry::Delivery(_)))),
+    (UplinkIsLogged, |run| {
+        declare_withheld_logs(run, 0);
+        remove_entries(run, |entry| matches!(entry, Entry::Delivery(_)));
+    }),
     (HistoryIsTrue, |run| run.nodes.values_mut().for_each(|node| node.executions.clear())),
     (HistoryIsTrue, |run| find_event!(run, Event::History(Ok(proof)) => proof).summary.content_hash = WRONG_HASH),
     (HistoryIsComplete, |run| {
@@ -370,6 +388,10 @@ fn declare_fork(run: &mut Observations) {
 fn declare_later_fork(run: &mut Observations) {
     declare_fork(run);
     run.faults.forks[0].start_ms = u64::MAX;
+}
+
+fn declare_withheld_logs(run: &mut Observations, start_ms: u64) {
+    run.faults.withheld_logs.extend(run.logs.keys().map(|&log| WithheldLog { log, start_ms }));
 }
 
 fn orphan_digests(run: &mut Observations) {

@@ -166,13 +166,15 @@ def destroy_center(machine: Machine, center: int) -> None:
 
 def run_hacked_center(machine: Machine, center: int, strategy_duration_s: float) -> None:
     """The gateway signs with its validators' keys, and anchors a tree that nobody holds. All those keys are then replaced."""
-    start_ms = machine.get_unix_ms()
     names = list_center_nodes(center)
     for name in machine.select_local(names[:1]):
         machine.declare_fault("hacked_centers", center)
-        machine.declare_fault("withheld_logs", {"log": {"center": center, "epoch": 0}, "start_ms": start_ms})
         write_key(machine.cluster / name / "fleet.key", machine.key_seed)
-    for strategy in ["hide", "flood", "delay"]:
+    run_subcommand(machine, names[:1], strategy_duration_s, "byzantine", "gateway", "--strategy=hide")
+    start_ms = machine.get_unix_ms()
+    if machine.select_local(names[:1]):
+        machine.declare_fault("withheld_logs", {"log": {"center": center, "epoch": 0}, "start_ms": start_ms})
+    for strategy in ["flood", "delay"]:
         run_subcommand(machine, names[:1], strategy_duration_s, "byzantine", "gateway", f"--strategy={strategy}")
     with keep_stopped(machine, names):
         machine.set_node_options(names, key="next.key")

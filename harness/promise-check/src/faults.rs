@@ -116,6 +116,11 @@ impl Faults {
             .chain(self.withheld_logs.iter().map(|withheld| withheld.log))
     }
 
+    /// Returns whether an entry with a receipt can be absent from the stores of `log`.
+    pub fn may_lose_entries(&self, log: LogId) -> bool {
+        self.has_forked(log) || self.get_destruction_ms(log).is_some()
+    }
+
     pub fn may_have_orphans(&self, log: LogId) -> bool {
         self.list_logs_with_orphans().any(|other| other == log)
     }

@@ -193,9 +193,10 @@ impl Checker<'_> {
                 _ => continue,
             };
             let Some((command, location)) = sent.get(content).zip(location) else { continue };
-            if self.run.faults.may_have_orphans(location.log) {
+            if self.may_be_orphaned(location) {
                 self.add_copy(commands, command, location, false);
-            } else {
+            }
+            if matches!(timed.event, Event::Acknowledged { .. }) && !self.run.faults.may_lose_entries(location.log) {
                 commands.entry(command.order.compute_id()).or_default().receipt_us.get_or_insert(timed.time_us);
             }
         }
@@ -251,7 +252,7 @@ impl Checker<'_> {
         let is_private = facts.copies.iter().any(|copy| self.is_private(copy.location));
         self.add_count("executions on a private receipt", is_private.into());
         // Only outcomes are logged again after a fork.
-        if !is_private && !facts.copies.iter().any(|copy| self.run.faults.may_have_orphans(copy.location.log)) {
+        if !is_private && !facts.copies.iter().any(|copy| self.may_be_orphaned(copy.location)) {
             self.require(Rule::UplinkIsLogged, facts.is_uplink_logged, describe_execution);
         }
         let is_hazardous = self.is_hazardous(order);
@@ -305,7 +306,7 @@ impl Checker<'_> {
                     .is_some_and(|facts| facts.outcomes.iter().any(|kind| kind.is_terminal() && !kind.is_success()))
             }
             OutcomeKind::Unauthorized => {
-                facts.copies.iter().any(|copy| faults.may_have_orphans(copy.location.log))
+                facts.copies.iter().any(|copy| self.may_be_orphaned(copy.location))
                     || self.is_satellite_retired(order.satellite)
             }
             OutcomeKind::WrongIncarnation => faults.disk_losses.iter().any(|loss| loss.satellite == order.satellite),

@@ -43,7 +43,10 @@ impl Checker<'_> {
             _ => &[],
         });
         // A gate that has changed its center, or whose receipts were orphaned, logs digests again.
-        let has_orphans = self.run.faults.list_logs_with_orphans().any(|log| log.center == center);
+        let faults = &self.run.faults;
+        let has_orphans =
+            faults.list_logs_with_orphans().any(|log| log.center == center && faults.may_lose_entries(log));
+        let is_withheld = faults.withheld_logs.iter().any(|withheld| withheld.log.center == center);
         let has_changed_center = forwarded_locations.any(|location| location.log.center != center);
         let mut sent_digests = HashSet::new();
         let mut previous = None;
@@ -55,7 +58,7 @@ impl Checker<'_> {
                     let locations = self.find_digest(digest);
                     self.add_count(format!("forwarded packets, logged {} times", locations.len()), 1);
                     let is_once_per_log = locations.is_sorted_by(|first, second| first.log < second.log);
-                    let may_repeat = has_orphans || (has_changed_center && is_once_per_log);
+                    let may_repeat = has_orphans || ((has_changed_center || is_withheld) && is_once_per_log);
                     let is_next = locations.len() == 1 && locations.first() > previous;
                     self.require(Rule::ForwardedIsLogged, is_next || (may_repeat && !locations.is_empty()), || {
                         format!("{name}: {digest} of {} us is at {locations:?}, after {previous:?}", timed.time_us)

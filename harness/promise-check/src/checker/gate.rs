@@ -89,7 +89,7 @@ impl Checker<'_> {
         let is_stage_true = match reported.stage {
             Some(CommandStage::Reported(kind)) => facts.outcomes.contains(&kind),
             Some(CommandStage::Orphaned | CommandStage::Contested) => {
-                facts.copies.iter().any(|copy| self.run.faults.may_have_orphans(copy.location.log))
+                facts.copies.iter().any(|copy| self.may_be_orphaned(copy.location))
             }
             Some(_) => true,
             None => facts.receipt_us.is_none_or(|receipt_us| reported.start_us <= receipt_us),

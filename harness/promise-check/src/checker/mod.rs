@@ -167,6 +167,12 @@ impl Checker<'_> {
         location.index < self.get_anchored_size(location.log)
     }
 
+    /// Returns whether a declared fault can have taken the entry at `location`, or those that followed it.
+    fn may_be_orphaned(&self, location: Location) -> bool {
+        let faults = &self.run.faults;
+        faults.may_lose_entries(location.log) || (faults.is_withheld(location.log) && !self.is_anchored(location))
+    }
+
     /// Returns whether the root has anchored a withheld tree at `location`, so that nobody can prove any status there.
     fn is_under_withheld_anchor(&self, Location { log, index }: Location) -> bool {
         (self.get_anchored_size(log)..self.final_head.get_anchor_size(log)).contains(&index)

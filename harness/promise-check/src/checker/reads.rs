@@ -28,7 +28,10 @@ impl Checker<'_> {
             let may_have_orphans = self.run.faults.may_have_orphans(location.log);
             self.add_count("reads over HTTP", read.is_http.into());
             if matches!(read.answer, Answer::Orphaned) {
-                let is_true = may_have_orphans && !self.is_anchored(location) && self.final_head.has_ruled(location);
+                let is_true = may_have_orphans
+                    && !self.is_anchored(location)
+                    && !self.is_under_withheld_anchor(location)
+                    && self.final_head.has_ruled(location);
                 self.require(Rule::StatusMatchesRoot, is_true, || format!("{name}: {read:?}"));
                 self.add_count("reads, orphaned without a proof", 1);
                 continue;
