@@ -10,7 +10,7 @@ use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_INVENTORY_TAG_COUNT: usize = 8192;
 const MAX_WAN_INVENTORY_TAG_COUNT: usize = 65_536;
@@ -155,10 +155,15 @@ impl Courier {
     }
 
     fn list_unsent_chunk_counts(&self, peer: NodeId) -> Vec<((NodeId, BlobId), u32)> {
-        let session = self.sessions.get(&peer).filter(|session| session.kind == SessionKind::TwoWayPass);
-        let requests = session.into_iter().flat_map(|session| &session.blob_requests);
-        let own_requests = requests.filter(|(image, _)| self.bundles.has_load(peer, *image));
-        own_requests.map(|&(image, count)| ((peer, image), count)).collect()
+        let Some(session) = self.sessions.get(&peer).filter(|session| session.kind == SessionKind::TwoWayPass) else {
+            return Vec::new();
+        };
+        // A target that has answered lists every image that it lacks, so an earlier count that it omits is now 0.
+        let is_outdated = |(target, _): &&(NodeId, BlobId)| *target == peer && session.peer_inventory_time.is_some();
+        let mut counts = BTreeMap::from_iter(self.unsent_chunk_counts.keys().filter(is_outdated).map(|key| (*key, 0)));
+        let own_requests = session.blob_requests.iter().filter(|(image, _)| self.bundles.has_load(peer, *image));
+        counts.extend(own_requests.map(|&(image, count)| ((peer, image), count)));
+        counts.into_iter().collect()
     }
 
     pub fn close_session(&mut self, peer: NodeId) {
@@ -229,6 +234,7 @@ impl Courier {
     }
 
     pub(super) fn handle_blob_requests(&mut self, now: MissionTime, peer: NodeId, mut requests: Vec<(BlobId, u32)>) {
+        self.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         let is_offer = |(_, missing_count): &mut (BlobId, u32)| session.kind == SessionKind::Wan && *missing_count == 0;
         for (id, _) in requests.extract_if(.., is_offer).take(MAX_UPLOAD_COUNT) {

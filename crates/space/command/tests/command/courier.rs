@@ -494,3 +494,27 @@ fn share_no_proof_across_an_earlier_command_for_the_same_target() {
         assert_eq!(list_sent_indexes(&messages), expected);
     }
 }
+
+#[test]
+fn report_no_unsent_bytes_of_image_that_its_target_no_longer_requests() {
+    // Each pass lists the chunk counts that the target requests in turn. `None` is an empty list.
+    let cases: [&[&[Option<u32>]]; 3] = [&[&[Some(2), None]], &[&[Some(2)], &[Some(1), None]], &[&[Some(2)], &[]]];
+    for passes in cases {
+        let mut ledger = Ledger::new();
+        let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+        let image = gateway.upload_blob(START, BOTH_OPERATORS[0], &[7; 10_000]).unwrap();
+        let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) };
+        gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
+        for requests in passes {
+            gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
+            let inventory = CourierMessage::Inventory { tags: Vec::new(), is_starting: false };
+            gateway.handle_message(START, TARGET, inventory, true);
+            for missing_count in *requests {
+                let requests = Vec::from_iter(missing_count.map(|missing_count| (image, missing_count)));
+                gateway.handle_message(START, TARGET, CourierMessage::BlobRequests(requests), true);
+            }
+            gateway.close_session(TARGET);
+        }
+        assert_eq!(gateway.list_unsent_image_bytes(), [(TARGET, image, 0)], "{passes:?}");
+    }
+}
