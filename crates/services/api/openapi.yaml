@@ -268,7 +268,7 @@ paths:
         - *batch_limit
       responses:
         "200":
-          description: One page. `next_position` is null at the end of the center's log.
+          description: One page. `next_position` is null at the end of the center's log. Contested entries get the error `forked`.
           content:
             application/json:
               schema:

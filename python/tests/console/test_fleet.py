@@ -65,6 +65,8 @@ def test_follow_fork_and_search_across_its_epochs(two_center_deployment, page):
     page.expect_text("#lookup-1002", "Incomplete")
     page.expect_text("#commands", "Incomplete: center 1002")
     assert "ground-final" not in page.get_text("#lookup-1002")
+    response = deployment.open_http("auditor").get(f"/v1/centers/1002/batches/{lost_entry.position}")
+    assert (response.status_code, response.json()["code"]) == (409, "forked")
 
     deployment.run_orbital("cluster", "down")
     deployment.run_orbital("cluster", "up")

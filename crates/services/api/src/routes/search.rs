@@ -218,6 +218,13 @@ pub(super) async fn read_range(
     // Root-final entries need no quorum, so they remain readable from a mirror.
     let is_anchored = start.index < anchor_size;
     let end_index = if is_anchored { anchor_size } else { fetch_log_size(&state.client, log, start.index).await? };
+    // A fork can become known during that call, and the size is then the anchor's.
+    if !is_anchored && state.client.get_session().is_contested(log) {
+        let message = format!(
+            "{log} has forked, and its entries from index {anchor_size} are contested; a search returns every branch"
+        );
+        return Err(ApiError::new(axum::http::StatusCode::CONFLICT, "forked", message));
+    }
     let positions: Vec<_> = (start.index..end_index)
         .take(limit)
         .map(|index| BranchPosition { position: Position { index, ..start }, tree: None })
