@@ -68,7 +68,7 @@ impl CommandReport {
         let may_be_on_board =
             !(self.deliveries.is_empty() && self.outcomes.is_empty() && self.unread_centers.is_empty())
                 || evidence.may_lack_uplink_entry;
-        self.was_deliverable()
+        (self.was_deliverable() || (self.may_have_unseen_approval && !self.unread_centers.is_empty()))
             && may_be_on_board
             && now >= self.earliest_run_time
             && !evidence.lacks_prerequisite

@@ -86,6 +86,10 @@ pub struct CommandReport {
     /// Set if no copy is authorized, and its target has only answered a cancellation of it: when that was first logged.
     #[serde(skip)]
     unapproved_outcome_time: Option<MissionTime>,
+    /// Whether it has no approval, and an unread center may hide one that is root-final. With a WAN, the anchor of an
+    /// approval waits for a mirror, which answers for its center, so only a logged uplink suggests one.
+    #[serde(skip)]
+    pub(crate) may_have_unseen_approval: bool,
 }
 
 /// A logged order that cancels or confirms another.
@@ -259,6 +263,7 @@ impl CommandReport {
             OutcomeSequence::from_statements(&statements.unproven, order.satellite).list_outcomes();
         replaced_key_outcomes.retain(|outcome| !outcomes.contains(outcome));
         let deliveries = list_deliveries(&entries, order);
+        let has_uplink = deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
         sort_copies(&mut copies);
         let last_kind = outcomes.last().map(|outcome| outcome.kind);
         let has_ended = last_kind.is_some_and(OutcomeKind::is_terminal);
@@ -268,7 +273,7 @@ impl CommandReport {
                     keys.select_admitted_copy(&copies, sequence.find_admitted_copy(), outcome.time)?;
                 (copy, authorization, None)
             }
-            None => judge_copies(keys, copies.clone())?,
+            None => judge_copies(keys, copies.clone(), has_uplink)?,
         };
         let has_valid_copy = match last_kind {
             None => authorization.is_authorized,
@@ -295,8 +300,7 @@ impl CommandReport {
         // A command on board outlives its entry, and the entry of its uplink can be late, or lost with the same center.
         let is_abandoned = stage == CommandStage::Orphaned && !was_released;
         // A gateway can hold a root proof that this reader's head lacks.
-        let was_uplinked = release.is_authorized
-            && deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
+        let was_uplinked = release.is_authorized && has_uplink;
         let mut other_copies = Vec::<(SignedCommand, _)>::new();
         if outcomes.is_empty() || sequence.find_software_version() >= Some(ANY_COPY_SOFTWARE_VERSION) {
             for other in copies.iter().filter(|other| !is_orphaned(other) && other.command != copy.command) {
@@ -315,6 +319,10 @@ impl CommandReport {
             true => statements.authentic.first().map(|entry| entry.leaf.time),
             false => None,
         };
+        let may_have_unseen_approval = !release.is_authorized
+            && last_kind.is_none()
+            && !order.action.is_control()
+            && (has_uplink || !keys.registries.get_head_registry().parameters.has_wan);
         let holding_boots = if has_ended { Vec::new() } else { sequence.list_holding_boots() };
         Some(Self {
             id,
@@ -349,6 +357,7 @@ impl CommandReport {
             other_copies,
             former_authorization,
             unapproved_outcome_time,
+            may_have_unseen_approval,
         })
     }
 
@@ -398,8 +407,11 @@ impl CommandReport {
 
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.
     pub(crate) fn add_request(&mut self, keys: FleetKeys<'_>, report: Self) {
-        let has_lost_signature =
-            report.was_approved && !report.has_valid_copy && report.get_terminal_outcome().is_none();
+        let is_signed_under =
+            |registry: &Hashed<Registry>| report.command.authorize(keys.verifier.get_context(), registry).is_ok();
+        let has_lost_signature = !report.has_valid_copy
+            && report.get_terminal_outcome().is_none()
+            && keys.registries.list_registries_until(report.logged_at).any(is_signed_under);
         let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, .. } = report;
         if signers.is_empty() {
             return;
@@ -478,13 +490,16 @@ fn sort_copies(copies: &mut [LoggedCopy<'_>]) {
 fn judge_copies<'a>(
     keys: FleetKeys<'_>,
     mut copies: Vec<LoggedCopy<'a>>,
+    has_uplink: bool,
 ) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
     if !copies.iter().all(is_orphaned) {
         copies.retain(|copy| !is_orphaned(copy));
     }
     let (copy, authorization) = keys.select_copy(&copies, RegistryScope::Head)?;
+    // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
+    let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
     if !authorization.is_authorized
-        && let Some((former_copy, former)) = keys.select_copy(&copies, RegistryScope::Logging)
+        && let Some((former_copy, former)) = keys.select_copy(&copies, former_scope)
         && former.is_authorized
     {
         return Some((former_copy, authorization, Some(former)));

@@ -9,6 +9,8 @@ use orbital_history::{CommandRequest, StoppedPredecessor};
 use orbital_protocol::*;
 use serde::Serialize;
 
+const UNREAD_APPROVAL_TEXT: &str = "A center that did not answer may have logged its approval.";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum AwaitedEvent {
@@ -176,18 +178,27 @@ impl Explainer<'_> {
 
     /// No center that answered has shown an approval, and `refusal` prevents one.
     fn explain_refusal(&self, refusal: &CommandRefusal) -> Explanation {
-        Explanation::from_result(if self.report.unread_centers.is_empty() {
-            format!("It has no approval and gets none: {refusal}.")
-        } else {
-            format!("A center that did not answer may have logged its approval. Otherwise it never runs: {refusal}.")
-        })
+        if self.report.unread_centers.is_empty() {
+            return Explanation::from_result(format!("It has no approval and gets none: {refusal}."));
+        }
+        let text = format!("{UNREAD_APPROVAL_TEXT} Otherwise it never runs: {refusal}.");
+        match self.may_have_run && !self.report.get_stage_at(self.now).1 {
+            true => self.await_outcome(&text),
+            false => Explanation::from_result(text),
+        }
     }
 
     /// `introduction` ends with the article or adjective of "approval".
     fn await_approval(&self, introduction: &str) -> Explanation {
         let deadline = self.format_time(self.report.command.order.get_start_deadline());
-        let text = format!("{introduction} approval, and cannot start after {deadline}.");
-        self.add_request(Explanation::from_event(AwaitedEvent::Approval, text))
+        let mut text = format!("{introduction} approval, and cannot start after {deadline}.");
+        if !self.report.unread_centers.is_empty() {
+            text += &format!(" {UNREAD_APPROVAL_TEXT}");
+        }
+        self.add_request(match self.may_have_run {
+            true => self.await_outcome(&text),
+            false => Explanation::from_event(AwaitedEvent::Approval, text),
+        })
     }
 
     fn explain_cancellation(&self) -> Explanation {

@@ -193,3 +193,22 @@ fn keep_unapproved_burn_open_while_unread_center_may_have_its_approval() {
     report.unread_centers = vec![OTHER.center];
     assert!(!report.is_settled());
 }
+
+#[test]
+fn count_possible_run_of_burn_whose_approval_may_be_at_unread_center() {
+    for has_wan in [false, true] {
+        let mut ledger = Ledger::new();
+        let parameters = Parameters { has_wan, ..Parameters::default() };
+        ledger.apply_governance(GovernanceAction::SetParameters { parameters });
+        let burn = ledger.create_order(BURN_APID);
+        ledger.log_order(HOME, &burn, &[OPERATOR]);
+        let may_have_run = |ledger: &Ledger, unread_centers: &[NodeId]| {
+            let mut report = ledger.create_report(&burn);
+            report.unread_centers = unread_centers.to_vec();
+            report.may_have_run(ledger.now)
+        };
+        assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, !has_wan]);
+        log_uplink(&mut ledger, &burn);
+        assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, true]);
+    }
+}

@@ -122,3 +122,22 @@ fn report_cancellation_that_key_rotation_voids() {
     let obstacles = reports.map(|report| report.find_start_obstacle(&ledger.head.state, ledger.now));
     assert_eq!(obstacles, [StartObstacle::VoidedCancellation, StartObstacle::PendingCancellation].map(Some));
 }
+
+#[test]
+fn count_signatures_of_key_whose_rotation_was_logged_but_still_pending() {
+    let mut ledger = Ledger::new();
+    let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
+    ledger.apply_governance(change_approver(&ledger, |principal| principal.key = key));
+    let command = ledger.create_order(HOUSEKEEPING_APID);
+    ledger.log_order(HOME, &command, &[OPERATOR]);
+    ledger.log_order(HOME, &command.create_cancellation([0; 16]), &[APPROVER]);
+    let obstacle = ledger.create_report(&command).find_start_obstacle(&ledger.head.state, ledger.now);
+
+    let burn = ledger.log_burn(HOME);
+    ledger.finalize_logs();
+    let event = DeliveryEvent::Uplinked { satellite: SATELLITE };
+    let delivery = Delivery { command: burn.compute_id(), event, time: ledger.now };
+    ledger.log_entry(HOME, Entry::Delivery(Box::new(delivery)));
+    let may_have_run = ledger.create_report(&burn).may_have_run(ledger.now);
+    assert_eq!((obstacle, may_have_run), (Some(StartObstacle::VoidedCancellation), true));
+}
