@@ -195,8 +195,10 @@ async fn print_branches(session: &ClientSession, start: EntryLocation, mut remai
     {
         eprintln!("warning: {} may have further branches, which cannot be read: {error}", start.log);
     }
-    let is_contested = client.get_session().get_root_log(start.log).is_some_and(|state| !state.is_tail_orphaned());
-    let get_status = |index| if is_contested && index >= trees.anchor.size { "contested" } else { "orphaned" };
+    let get_status = |index| match client.get_session().get_branch_status(trees.anchor, index) {
+        orbital_protocol::EntryStatus::Contested => "contested",
+        _ => "orphaned",
+    };
     for branch in branches.into_iter().flatten() {
         let mut index = start.index.max(branch.first_index);
         while remaining_count > 0 && index < branch.tree.size {

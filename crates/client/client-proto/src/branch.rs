@@ -32,6 +32,8 @@ pub struct CertifiedTrees {
     pub anchor: Checkpoint,
     /// The largest first.
     pub trees: Vec<Checkpoint>,
+    /// The receipt of each of `trees`.
+    pub certificates: Vec<Arc<CheckpointCertificate>>,
     /// Whether a quorum of some center holds a copy of the log.
     pub has_quorum: bool,
     /// The centers that may hold a further tree, and of which no quorum has answered.
@@ -74,6 +76,12 @@ impl Session {
             || head.state.chain.logs.get(&log).is_some_and(|state| matches!(state.status, EpochStatus::Forked { .. }))
     }
 
+    /// Returns the status of the entry at `index` of a [`LogBranch`] that was found against `anchor`.
+    pub fn get_branch_status(&self, anchor: Checkpoint, index: u64) -> EntryStatus {
+        let is_tail_orphaned = self.get_root_log(anchor.log).is_some_and(|state| state.is_tail_orphaned());
+        if index < anchor.size || is_tail_orphaned { EntryStatus::Orphaned } else { EntryStatus::Contested }
+    }
+
     /// Returns whether `log` has a known fork, or has ended without an anchored closing entry.
     pub fn may_have_branches(&self, log: LogId) -> bool {
         let is_cut_off = self.get_head().state.chain.logs.get(&log).is_some_and(|state| {
@@ -92,9 +100,11 @@ impl Client {
             Some((slot.address, result?.ok()?))
         };
         let answers = Vec::from_iter(join_all(self.list_holders().map(fetch_trees)).await.into_iter().flatten());
-        let mut trees = Vec::from_iter(answers.iter().flat_map(|(_, (_, trees))| trees).flatten().copied());
-        trees.sort_by_key(|tree| (Reverse(tree.size), tree.root));
-        trees.dedup();
+        let mut certificates = Vec::from_iter(answers.iter().flat_map(|(_, (_, trees))| trees).flatten().cloned());
+        certificates
+            .sort_by_key(|certificate| (Reverse(certificate.get_checkpoint().size), certificate.get_checkpoint().root));
+        certificates.dedup_by_key(|certificate| *certificate.get_checkpoint());
+        let trees = Vec::from_iter(certificates.iter().map(|certificate| *certificate.get_checkpoint()));
         let keys = Vec::from_iter(answers.iter().map(|(_, (key, _))| *key));
         let copy_keys = Vec::from_iter(answers.iter().filter_map(|(_, (key, trees))| trees.as_ref().map(|_| *key)));
         let has_quorum = self.list_centers().into_iter().any(|center| self.is_center_quorum(center, &copy_keys));
@@ -105,7 +115,7 @@ impl Client {
             }
         }
         let unread_centers = self.list_unread_centers(log, &keys);
-        Ok(CertifiedTrees { anchor, trees, has_quorum, unread_centers, unread_validators })
+        Ok(CertifiedTrees { anchor, trees, certificates, has_quorum, unread_centers, unread_validators })
     }
 
     /// Finds where each tree leaves the anchor and the larger trees. A tree that nobody serves yields an error, as all do
@@ -278,12 +288,12 @@ impl Client {
         Ok(if slot.address.center == log.center { channel } else { channel.select_mirror(log) })
     }
 
-    /// Returns the validator's key, and its trees unless it is of another center and has no full copy.
+    /// Returns the validator's key, and its verified receipts unless it is of another center and has no full copy.
     async fn fetch_trees(
         &self,
         log: LogId,
         slot: &ValidatorSlot,
-    ) -> Result<(Ed25519PublicKey, Option<Vec<Checkpoint>>), ClientError> {
+    ) -> Result<(Ed25519PublicKey, Option<Vec<Arc<CheckpointCertificate>>>), ClientError> {
         let channel = self.connect_holder(log, slot).await?;
         let receipts = match channel.send_request(Request::ListBranches { log }).await {
             Ok(Response::Branches(receipts)) => receipts,
@@ -298,13 +308,13 @@ impl Client {
         }
         let verify_receipt = |receipt| {
             let verified = self.get_trust().verify_certificate(&CheckpointCertificate::Receipt(receipt))?;
-            Ok(*verified.certificate.get_checkpoint())
+            Ok(verified.certificate.clone())
         };
         Ok((channel.key, Some(receipts.into_iter().map(verify_receipt).collect::<Result<_, ClientError>>()?)))
     }
 }
 
-async fn fetch_batch(
+pub(crate) async fn fetch_batch(
     channel: &Channel,
     tree: Checkpoint,
     start_index: u64,

@@ -1,6 +1,6 @@
 //! The branches and the culprits of each forked log, for the overview.
 
-use orbital_client::{CertifiedTrees, Client, ClientError, EntryLocation, LogBranch, Refusal};
+use orbital_client::{CertifiedTrees, Client, ClientError, LogBranch, Refusal};
 use orbital_protocol::*;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -90,7 +90,7 @@ async fn follow_branches(client: Client, log: LogId, sender: watch::Sender<Branc
             match describe_branches(&client, &certified).await {
                 Ok(branches) => {
                     let culprits = list_double_signers(&client, certified.anchor, &branches);
-                    described_trees = branches.iter().all(|branch| !branch.signers.is_empty()).then_some(certified);
+                    described_trees = Some(certified);
                     sender.send_modify(|report| {
                         report.branches = branches;
                         report.culprits.extend(culprits);
@@ -111,21 +111,11 @@ async fn describe_branches(client: &Client, certified: &CertifiedTrees) -> Resul
             Err(ClientError::Refused(Refusal::Unavailable)) => continue,
             branch => branch?,
         };
-        let signers = fetch_signers(client, tree).await.unwrap_or_default();
+        let certificates = certified.certificates.iter().filter(|certificate| *certificate.get_checkpoint() == tree);
+        let signers = certificates.flat_map(|certificate| list_signers(client, certificate)).collect();
         branches.push(BranchOverview { size: tree.size, root: tree.root, signers, first_index: Some(first_index) });
     }
     Ok(branches)
-}
-
-/// Takes the certificate of `tree` from the proof of its last entry.
-async fn fetch_signers(client: &Client, tree: Checkpoint) -> Option<Vec<ValidatorId>> {
-    let last = client.read_branch_entries(tree, tree.size - 1, 1).await.ok()?;
-    let proven = client
-        .get_entry(EntryLocation { log: tree.log, index: tree.size - 1 }, Some(last.leaves[0].compute_hash()))
-        .await
-        .ok()?;
-    let certificate = &proven.proof.verdict.get_ground_certificate()?.certificate;
-    (*certificate.get_checkpoint() == tree).then(|| list_signers(client, certificate))
 }
 
 fn list_signers(client: &Client, certificate: &CheckpointCertificate) -> Vec<ValidatorId> {

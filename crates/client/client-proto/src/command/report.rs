@@ -170,8 +170,8 @@ struct Lookup<'a> {
     partial_branch_centers: Vec<NodeId>,
     catalog: CommandCatalog,
     home_error: Option<ClientError>,
-    /// The forked logs whose branches have been requested.
-    branch_logs: BTreeSet<LogId>,
+    /// The logs that have been checked for branches.
+    visited_logs: BTreeSet<LogId>,
 }
 
 impl<'a> Lookup<'a> {
@@ -185,7 +185,7 @@ impl<'a> Lookup<'a> {
             partial_branch_centers: Vec::new(),
             catalog: Default::default(),
             home_error: None,
-            branch_logs: BTreeSet::new(),
+            visited_logs: BTreeSet::new(),
         })
     }
 
@@ -280,12 +280,37 @@ impl<'a> Lookup<'a> {
         Ok(())
     }
 
+    /// Lists the forked logs that no earlier call has listed. Until the root has ruled, only their validators may know of
+    /// the fork, and a lookup that finds no entry there brings no evidence.
+    async fn list_unvisited_forked_logs(&mut self) -> Vec<LogId> {
+        let client = self.client;
+        let session = client.get_session();
+        let unread_centers = self.list_unread_centers();
+        let mut logs = Vec::from_iter(session.get_head().state.chain.logs.keys().copied());
+        logs.retain(|log| self.visited_logs.insert(*log));
+        let check_log = |log: LogId| {
+            let is_asked = session.is_log_open(log) && !unread_centers.contains(&log.center);
+            async move {
+                match is_asked {
+                    true => (log, client.limit_optional_read(log.center, Box::pin(client.fetch_fork_state(log))).await),
+                    false => (log, Ok(session.has_forked(log))),
+                }
+            }
+        };
+        let mut forked_logs = Vec::new();
+        for (log, result) in join_all(logs.into_iter().map(check_log)).await {
+            match result {
+                Ok(has_forked) => forked_logs.extend(has_forked.then_some(log)),
+                Err(_) => self.partial_branch_centers.push(log.center),
+            }
+        }
+        forked_logs
+    }
+
     /// Adds the orders that have lost a fork at any center, or may still lose it. Each log is read once, within `timeout`.
     async fn add_branch_orders(&mut self, timeout: Duration) {
         let client = self.client;
-        let session = client.get_session();
-        let mut logs = Vec::from_iter(session.get_head().state.chain.logs.keys().copied());
-        logs.retain(|log| session.has_forked(*log) && self.branch_logs.insert(*log));
+        let logs = self.list_unvisited_forked_logs().await;
         let read_orders = |log: LogId| async move {
             let read = Box::pin(async {
                 let certified = client.collect_certified_trees(log).await?;
