@@ -302,6 +302,7 @@ fn keep_logged_plan_when_only_gateway_without_its_changes_answers() {
             start_node("planner", "planner-1")
         });
         let _gateway = start_node("gateway", "gateway-1002");
+        assert!(wait_until(TIMEOUT, || cluster.run_client("plan status").status.success()));
         cluster.wait_for_plan(|passes| {
             for update in &read_updates()[update_count..] {
                 let [booked, cancelled] = [&update.booked, &update.cancelled]
