@@ -20,6 +20,9 @@
 | One whole log per branch | It copies the common prefix, which may exceed the disk |
 | Share the manifest | Its last branch is the active one, and an earlier release could not read another layout |
 
+The first version let a new disk wait also for a branch that it had no room for, so it never joined consensus. An independent tester (a model) found that. A failed write now ends
+the wait (`catch_up_with_peers_without_room_for_their_losing_branch_and_copy_it_later`).
+
 The archive holds the winner's bytes at the offsets of the copy's, so a copy has its own limit for released offsets.
 
 **Cost.** Two new transfer requests, which a validator of an earlier release answers by closing the connection; it then supplies no branch, and no repair to a

@@ -26,7 +26,7 @@ pub(super) struct BranchCopies {
     current: Option<(Arc<Receipt>, Option<CompactRange>)>,
     /// Whether every source has once listed its branches, or failed.
     has_surveyed: bool,
-    /// Whether as many peers as a quorum leaves out have once offered nothing more.
+    /// Whether as many peers as a quorum leaves out have once offered nothing more, or a copy has failed locally.
     pub has_caught_up_with_peers: bool,
 }
 
@@ -41,6 +41,12 @@ impl BranchCopies {
             *frontier = new_frontier;
             self.attempted_trees.retain(|tree| *tree != receipt.checkpoint);
         }
+    }
+
+    /// A disk that cannot take a losing branch keeps no validator out of consensus. The copy starts again later.
+    pub fn handle_failure(&mut self) {
+        self.has_caught_up_with_peers |= self.current.is_some();
+        self.set_frontier(None);
     }
 
     /// A validator serves no further branches, and a center that has forked can sign any number.

@@ -270,7 +270,7 @@ impl Replicator {
     }
 
     pub fn handle_write_failure(&mut self, now: Duration) {
-        self.branches.set_frontier(None);
+        self.branches.handle_failure();
         self.abandon_fetch(now + RETRY_DELAY);
     }
 

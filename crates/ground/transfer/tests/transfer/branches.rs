@@ -92,3 +92,15 @@ fn copy_no_more_branches_than_are_served() {
     }
     assert_eq!(network.copied_branches.len(), MAX_BRANCH_COUNT - 1);
 }
+
+#[test]
+fn catch_up_with_peers_without_room_for_their_losing_branch_and_copy_it_later() {
+    let (mut network, prefix) = create_forked_network(10);
+    network.set_logs(1..=6, &network.extend_log(&prefix, 5, 2));
+    network.has_room_for_branches = false;
+    network.run_for(SETTLING_TIME);
+    assert!(network.replicator.has_caught_up_with_peers(&network.local.log) && network.copied_branches.is_empty());
+    network.has_room_for_branches = true;
+    network.run_for(SETTLING_TIME);
+    assert_eq!(network.copied_branches.len(), 1);
+}

@@ -51,6 +51,7 @@ pub struct Network {
     /// The losing branches that the replicator has copied, and the unfinished copy.
     pub copied_branches: Vec<MemoryLog>,
     branch_copy: MemoryLog,
+    pub has_room_for_branches: bool,
     pub orphaned_receipts: Vec<Arc<Receipt>>,
     pub repairs: Vec<Vec<LogRecord>>,
     pub conflicting_receipts: Vec<Arc<Receipt>>,
@@ -94,6 +95,7 @@ impl Network {
             fork_indexes: Vec::new(),
             copied_branches: Vec::new(),
             branch_copy: MemoryLog::default(),
+            has_room_for_branches: true,
             orphaned_receipts: Vec::new(),
             repairs: Vec::new(),
             conflicting_receipts: Vec::new(),
@@ -186,6 +188,9 @@ impl Network {
                 self.local.log = self.local.log.copy_prefix(fork_index.saturating_sub(1));
             }
             Some(LogWrite::Repair(records)) => self.repairs.push(records),
+            Some(LogWrite::StartBranch { .. }) if !self.has_room_for_branches => {
+                self.replicator.handle_write_failure(self.now)
+            }
             Some(LogWrite::StartBranch { common_size }) => {
                 self.branch_copy = self.local.log.copy_prefix(common_size.saturating_sub(1));
                 let frontier = CompactRange::read(&self.branch_copy, 0, self.branch_copy.get_size());
