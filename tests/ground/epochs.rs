@@ -364,6 +364,36 @@ async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn list_no_branches_of_a_closed_epoch_before_it_is_fetched() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    commit_records(&center, 3, 100).await;
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+
+    NUMBERS.for_each(|number| center.supervisor.pause_process(get_process_id(number)).unwrap());
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    let validators = vec![ValidatorAddress { center: CENTER, number: ValidatorId(1), address: moved.config.listen }];
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+    wait_until("the new validator knows its epoch", async || {
+        let statuses = client.get_validator_statuses(CENTER, TIMEOUT).await.unwrap_or_default();
+        statuses.into_iter().any(|(_, status)| status.is_ok_and(|status| status.log == next_log))
+    })
+    .await;
+    assert_eq!(client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
+    NUMBERS.for_each(|number| center.supervisor.resume_process(get_process_id(number)).unwrap());
+    wait_until("the new validator lists the branches", async || {
+        client.collect_certified_trees(LOG).await.unwrap().unread_validators.is_empty()
+    })
+    .await;
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fetch_the_log_of_a_removed_center_from_replaced_mirrors() {
     let mut center = TestCenter::start_with_mirror_center().await;
     let mut gateway = TestGateway::start(&center);

@@ -1,14 +1,26 @@
 //! Serves every branch that a log has here, whatever the root has made of it.
 
-use super::{Plan, answer_in_job, batches::read_leaves, tree::describe_storage_failure};
+use super::{Plan, ReadPlanner, answer_in_job, batches::read_leaves, tree::describe_storage_failure};
 use crate::{BranchReader, EpochView};
 use orbital_merkle::RangeProof;
 use orbital_protocol::ledger::{MAX_BATCH_BYTES, MAX_LOCATION_COUNT, OrderPage, Refusal, Response, SubmissionRange};
 use orbital_protocol::{Checkpoint, Entry};
 use std::sync::Arc;
 
-pub(super) fn list_receipts(epoch: &EpochView<impl BranchReader>) -> Plan {
-    Ok(Response::Branches(epoch.list_branch_receipts().map(|receipt| (**receipt).clone()).collect()))
+impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
+    /// A client counts each answer as that of a holder, so a copy of a closed log answers only once it is fetched. One that
+    /// may be the last holder of a branch always does.
+    pub(super) fn list_receipts(&mut self, epoch: &EpochView<Reader>) -> Plan {
+        let receipts = Vec::from_iter(epoch.list_branch_receipts().map(|receipt| (**receipt).clone()));
+        let has_own_branch = !epoch.orphaned_branches.is_empty() || (epoch.own_id.is_some() && !receipts.is_empty());
+        if !epoch.get_root_log().status.is_active() && !has_own_branch {
+            self.require_settled_log(epoch)?;
+            if receipts.is_empty() {
+                self.require_complete_log(epoch)?;
+            }
+        }
+        Ok(Response::Branches(receipts))
+    }
 }
 
 pub(super) fn read_branch_entries(

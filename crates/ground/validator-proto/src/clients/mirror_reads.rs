@@ -41,7 +41,7 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ReadNonFinalEntries { log, start_index, max_count } => {
                 self.read_non_final_entries(&*get_epoch(log)?, start_index, max_count)
             }
-            Request::ListBranches { log } => branches::list_receipts(&*get_epoch(log)?),
+            Request::ListBranches { log } => self.list_receipts(&*get_epoch(log)?),
             Request::ReadBranchEntries { tree, start_index, max_count } => {
                 branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
             }
