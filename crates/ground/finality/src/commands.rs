@@ -1,6 +1,7 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
 mod deferral;
+mod outcomes;
 
 use crate::command_index::Fingerprint;
 use crate::{CommandIndex, Prover, SpillSet, SpillStorage, outcome_keys::OutcomeKeys};
@@ -98,6 +99,7 @@ pub(crate) struct CommandTracker {
     /// The latest `delivery_end` of an expired command.
     latest_expiry: Option<MissionTime>,
     outcome_keys: OutcomeKeys,
+    later_logs: BTreeMap<LogId, outcomes::LaterLog>,
 }
 
 impl CommandTracker {
@@ -142,20 +144,11 @@ impl CommandTracker {
                     self.defer_command(share_id, index, command.order.compute_cancelled_id());
                 }
             }
-            _ if let Some(&Outcome { command: id, satellite, kind, .. }) = entry.get_outcome() => {
-                for (_, index) in Vec::from_iter(self.indexes_by_id.range((id, 0)..=(id, u64::MAX)).copied()) {
-                    // Another satellite's word must not stop the delivery.
-                    if kind.is_terminal()
-                        && self.open.get(&index).is_some_and(|open| {
-                            open.satellite == satellite && (open.is_cancellable || kind != OutcomeKind::Cancelled)
-                        })
-                        && self.outcome_keys.is_authentic(verifier, registry, satellite, leaf)
-                    {
-                        self.remove_command(index);
-                    }
+            _ => {
+                for ended_index in self.list_ended_indexes(verifier, registry, &self.outcome_keys, leaf) {
+                    self.remove_command(ended_index);
                 }
             }
-            _ => {}
         }
     }
 
@@ -223,6 +216,7 @@ impl CommandTracker {
         }
         self.shares.entry(share_id).or_default().set_class(index, class);
         self.indexes_by_id.insert((id, index));
+        self.later_logs.clear();
         let is_cancellable = command.order.is_ended_by(OutcomeKind::Cancelled);
         let cancelled_id = command.order.compute_cancelled_id();
         if class.is_some() {

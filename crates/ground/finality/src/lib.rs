@@ -10,6 +10,7 @@
 //! - After each input, call [`Finality::poll_effects`] and read [`Finality::get_deadline`].
 //! - Effects may be lost. On each new connection, send [`Finality::list_peer_messages`] or
 //!   [`Finality::list_gateway_messages`].
+//! - Once the log is closed, pass the logs that take its commands' outcomes to [`Finality::follow_later_log`].
 //! - Serve reads on any thread from the newest [`Prover`].
 
 mod anchor_pool;

@@ -424,9 +424,25 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         }
     }
 
+    /// An outcome goes to the newest epoch of its command's center, or to other centers if that one has no open epoch.
+    fn assign_later_logs(&mut self) {
+        let state = &self.root.snapshot.state;
+        let is_active = |log: &LogId| state.chain.logs.get(log).is_some_and(|log_state| log_state.status.is_active());
+        let readers =
+            Vec::from_iter(self.epochs.iter().map(|(log, epoch)| (*log, epoch.view.active_branch.reader.clone())));
+        for (log, epoch) in self.epochs.iter_mut().filter(|(log, _)| !is_active(log)) {
+            let has_open_epoch = state.registry.get_current_log(log.center).is_some_and(|current| is_active(&current));
+            let is_later = |other: &LogId| if other.center == log.center { other > log } else { !has_open_epoch };
+            epoch.later_logs = readers.iter().filter(|(other, _)| is_later(other)).cloned().collect();
+        }
+    }
+
     fn poll_epochs(&mut self) {
         self.advance_gateway_survey();
         let has_root_changed = std::mem::take(&mut self.has_root_changed);
+        if has_root_changed {
+            self.assign_later_logs();
+        }
         let mut lacks_earlier_epoch = false;
         for epoch in self.epochs.values_mut() {
             if has_root_changed {

@@ -3,6 +3,7 @@
 use super::*;
 use CommandStatus::Executed;
 use orbital_fixtures::{TestFleet, create_stand_in_signer};
+use orbital_simulator::DiskState;
 use std::sync::Arc;
 
 const LATE_COMMAND: (f64, NodeId, u16) = (18.0, CENTERS[1], 1);
@@ -143,6 +144,56 @@ fn replace_validators_without_losing_ground_final_entry() {
     let report = simulation.finish_without_violation();
     assert_eq!((report.count_commands(Executed), report.telemetry_never_final_count), (commands.len(), 0));
     assert_eq!(simulation.get_client_head(log.center).state.chain.logs[&log].status, EpochStatus::Closed);
+}
+
+/// Closes the log of a command before its uplink, and empties the disks of the other gateways after its run.
+fn assert_no_repeated_command(is_retired: bool, mut faults: Vec<Fault>) {
+    faults.push(Fault { end_s: Some(12.0 * 3600.0), ..take_down(&[1], 0.0) });
+    let scenario = create_scenario(&[(3.0, CENTERS[1], 1)], faults);
+    let mut simulation =
+        Simulation::new(&scenario, &SimulationOptions { has_mirrors: true, ..SimulationOptions::default() });
+    let log = LogId { center: CENTERS[1], epoch: 1 };
+    let registry = &simulation.get_keys().genesis.registry;
+    let actions = if is_retired {
+        let retirement = registry.create_retirement_actions(&*simulation.get_keys().context.scheme, log.center);
+        [registry.create_closing_actions(log.center).unwrap(), retirement.unwrap()].concat()
+    } else {
+        let validators = simulation.get_keys().fleet.create_validator_set(log, 7);
+        vec![GovernanceAction::ReplaceValidators { center: log.center, validators }]
+    };
+    apply_operation(&mut simulation, actions);
+    let other_centers = [CENTERS[0], CENTERS[2]];
+    // No pass can return the outcome to a gateway between minutes 24 and 35.
+    for (hours, restarts_validators) in [(20.41, false), (22.41, true)] {
+        simulation.run_to_hour(hours);
+        for center in CENTERS {
+            simulation.restart_node(center, DiskState::Empty);
+        }
+        for center in other_centers.into_iter().filter(|_| restarts_validators) {
+            simulation.restart_validators(center, &list_validators(1..=7), DiskState::Intact).unwrap();
+        }
+        simulation.run_to_hour(hours + 0.15);
+        for center in other_centers {
+            let bundle_count = simulation.get_relay(center).unwrap().get_courier().get_status().bundle_count;
+            assert_eq!(bundle_count, 0, "gateway {center} holds an executed command at hour {hours}");
+        }
+    }
+    assert_eq!(list_statuses(&simulation.create_report()), [Executed]);
+}
+
+#[test]
+fn repeat_no_command_of_a_closed_log_whose_outcome_is_in_another() {
+    for is_retired in [false, true] {
+        let shutdown = create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 16.5, None);
+        assert_no_repeated_command(is_retired, vec![shutdown]);
+    }
+}
+
+/// They hold no log with the outcome. See `journal/bug-closed-epoch-reopens-commands.md`.
+#[test]
+#[should_panic(expected = "holds an executed command")]
+fn repeat_no_command_from_replaced_validators_that_still_run() {
+    assert_no_repeated_command(false, Vec::new());
 }
 
 #[test]

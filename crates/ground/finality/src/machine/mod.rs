@@ -3,6 +3,7 @@
 mod anchoring;
 mod branches;
 mod governance;
+mod later_logs;
 mod plan_changes;
 mod witnessed;
 

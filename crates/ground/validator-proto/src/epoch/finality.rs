@@ -39,6 +39,8 @@ pub(crate) struct FinalityContext<Reader> {
     pub progress: Progress<Reader>,
     pub anchor_limit: AnchorLimit,
     pub durable_size: u64,
+    /// The logs that take the outcomes of this log's commands once it is closed.
+    pub later_logs: Vec<(LogId, Reader)>,
 }
 
 /// The changes to the log that the stage has not seen yet. Its size is bounded.
@@ -230,6 +232,16 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         self.machine.rebuild_indexes(&self.reader, clocks.mission_time, storage, read_leaves)
     }
 
+    /// After a read error, a command is delivered again, and its target does not run it twice.
+    fn follow_later_logs(&mut self, now: MissionTime, later_logs: &[(LogId, Reader)]) {
+        for (later_log, reader) in later_logs {
+            let read_leaves = |from_index| Ok(reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?);
+            if let Err(error) = self.machine.follow_later_log(now, *later_log, read_leaves) {
+                tracing::warn!(log = %self.log, %later_log, %error, "cannot read the outcomes of a closed log's commands");
+            }
+        }
+    }
+
     fn is_mirror(&self) -> bool {
         self.log.center != self.config.center
     }
@@ -276,7 +288,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        FinalityContext { head, witnessed_anchors, progress, anchor_limit, durable_size }: Self::Context,
+        FinalityContext { head, witnessed_anchors, progress, anchor_limit, durable_size, later_logs }: Self::Context,
         inputs: Vec<FinalityInput>,
     ) -> FinalityOutput {
         let now = clocks.mission_time;
@@ -291,6 +303,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
         if let Some(anchor) = witnessed_anchors.get_anchor(self.log) {
             results.push(self.machine.handle_witnessed_anchor(&self.reader, now, anchor.clone()));
         }
+        self.follow_later_logs(now, &later_logs);
         for input in inputs {
             results.push(self.handle_input(now, input));
         }

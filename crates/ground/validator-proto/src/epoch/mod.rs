@@ -46,6 +46,8 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     progress: Progress<Log::Reader>,
     /// The gateways to which the next finality job of a mirror repeats its messages.
     requesting_gateways: BTreeSet<NodeId>,
+    /// See [`FinalityContext::later_logs`].
+    pub later_logs: Vec<(LogId, Log::Reader)>,
     finality_deadline: Deadline,
     transfer_deadline: Option<Duration>,
     /// Whether the first finality job, which reads the log's control entries, has finished.
@@ -107,6 +109,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             finality: StageSlot::new(finality),
             progress: Progress { new_branch: None, end, control_leaves: None, receipt },
             requesting_gateways: BTreeSet::new(),
+            later_logs: Vec::new(),
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
             is_indexed: false,
@@ -423,6 +426,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                 progress: std::mem::take(&mut self.progress),
                 anchor_limit: self.anchor_limit,
                 durable_size: self.durable_size,
+                later_logs: self.later_logs.clone(),
             };
             let job = self.finality.start_job(clocks, context);
             effects.jobs.push(Job(Work::Finality(log, job)));
