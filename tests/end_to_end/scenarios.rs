@@ -114,26 +114,35 @@ fn convict_forking_validators_and_resume_in_next_epoch() {
     assert_conviction(&run_fork(BranchOrder::Concurrent, |testbed| testbed.get_orphaned_count(FORKED_LOG) > 0));
 }
 
+/// Returns whether the root has orphaned the entry of the second branch, and has closed the log.
+fn has_second_branch_lost(testbed: &Testbed) -> bool {
+    let is_active = get_head(testbed, CENTERS[1]).state.chain.logs[&FORKED_LOG].status.is_active();
+    let ruling = testbed.get_second_branch(CENTERS[1]).ruling;
+    assert!(ruling.is_none_or(|status| status == EntryStatus::Orphaned), "the second branch reads {ruling:?}");
+    ruling.is_some() && !is_active
+}
+
 #[test]
 fn convict_forking_validators_whose_second_branch_follows_a_root_final_entry() {
-    let is_ruled = |testbed: &Testbed| {
-        let is_active = get_head(testbed, CENTERS[1]).state.chain.logs[&FORKED_LOG].status.is_active();
-        let ruling = testbed.get_second_branch(CENTERS[1]).ruling;
-        assert!(ruling.is_none_or(|status| status == EntryStatus::Orphaned), "the second branch reads {ruling:?}");
-        ruling.is_some() && !is_active
-    };
-    assert_conviction(&run_fork(BranchOrder::HiddenSecond, is_ruled));
+    assert_conviction(&run_fork(BranchOrder::HiddenSecond, has_second_branch_lost));
 }
 
 /// Its validators find a certificate beyond their logs at their start, so the second branch may never get a receipt.
 #[test]
 fn keep_promises_if_second_branch_starts_after_a_root_final_entry() {
+    let mut has_receipt = false;
     let report = run_fork(BranchOrder::LateSecond, |testbed| {
-        testbed
-            .get_second_branch(CENTERS[1])
-            .start_time
-            .is_some_and(|start| testbed.get_time() >= start.add_ms(1_800_000))
+        let second_branch = testbed.get_second_branch(CENTERS[1]);
+        has_receipt = second_branch.has_receipt;
+        if has_receipt {
+            return has_second_branch_lost(testbed);
+        }
+        let get_end = |start: MissionTime| start.add_ms(1_800_000).max(MissionTime::from_seconds(FORK_END_S));
+        second_branch.start_time.is_some_and(|start| testbed.get_time() >= get_end(start))
     });
+    if has_receipt {
+        assert_conviction(&report);
+    }
     let mut culprits = report.forks.iter().flat_map(|fork| &fork.culprits);
     assert!(culprits.all(|culprit| FAULTY_VALIDATORS.contains(culprit)), "{:?}", report.forks);
 }

@@ -45,7 +45,9 @@ pub enum BranchOrder {
 pub struct SecondBranch {
     /// When the root had finalized an entry of the first branch.
     pub start_time: Option<MissionTime>,
-    /// The root's ruling on the entry that the second branch logged after that.
+    /// Whether the second branch has acknowledged an entry after that.
+    pub has_receipt: bool,
+    /// The root's ruling on that entry.
     pub ruling: Option<EntryStatus>,
 }
 
@@ -193,6 +195,7 @@ impl Fork {
                 progress.lock().start_time = Some(context.clock.get_time());
                 start_switch.reconnect_node();
                 let key = submit_probe(&clients, 1, 0).await;
+                progress.lock().has_receipt = true;
                 switches.iter().for_each(IsolationSwitch::reconnect_node);
                 // P3 binds a validator only once it has the root's block, so the entry is not read before its ruling.
                 let answer = clients[1].wait_for_ruling(key).await;

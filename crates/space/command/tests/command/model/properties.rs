@@ -136,6 +136,7 @@ impl History {
             self.has_had_false_time = true;
             self.last_known_time = None;
         }
+        self.known_clock_error_ms.take_if(|error_ms| self.boot.find_known_clock_error_ms() != Some(*error_ms));
         if self.boot.suspects_clock() {
             self.last_known_time = None;
         }

@@ -4,7 +4,7 @@
 //!   root-final checkpoint that neither the base nor a certified block contradicts. The draft names every other
 //!   reported final block.
 //! - Resumption: the root resumes from the drafted base. If the intact satellite is locked outside that block's chain, it
-//!   may need a second draft, which overrides its locks and must always resume the root.
+//!   may need a second draft, which must resume the root whether it overrides the locks or discards the uncertified blocks.
 //!
 //! What follows the wipe depends only on the intact satellite, so it is computed once for each of its states. The
 //! signatures before the wipe decide what had to be kept, and which certificates the adversary can still present.
@@ -83,8 +83,12 @@ fn readmit_satellites(tree: &ModelTree<'_>, mut fleet: Resumption<'_>, kind: Dra
     let result = match fleet.resume_root(HONEST_TERM) {
         Ok(resumed) => Ok(Some(resumed.head)),
         Err(_) if may_be_refused => {
-            submit_readmission(tree, &mut fleet.gateway, DraftKind::LockOverride);
-            fleet.resume_root(2 * HONEST_TERM).map(|_| None)
+            let resume_after_draft = |kind| {
+                let mut fleet = fleet.clone();
+                submit_readmission(tree, &mut fleet.gateway, kind);
+                fleet.resume_root(2 * HONEST_TERM).map(drop)
+            };
+            [DraftKind::LockOverride, DraftKind::Discard].into_iter().try_for_each(resume_after_draft).map(|()| None)
         }
         Err(statuses) => Err(statuses),
     };
