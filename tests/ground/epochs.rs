@@ -394,6 +394,36 @@ async fn list_no_branches_of_a_closed_epoch_before_it_is_fetched() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn list_no_branches_at_a_new_validator_that_lacks_the_closing_head() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    let actions = vec![
+        GovernanceAction::ReplaceValidators { center: CENTER, validators },
+        GovernanceAction::CloseEpoch { log: LOG },
+    ];
+    let governance = center.fleet.sign_governance(0, actions);
+    let head = center
+        .fleet
+        .finalize_block(&center.head, |state| state.apply_governance(&center.fleet.context, &governance).unwrap());
+
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    let validators = vec![ValidatorAddress { center: CENTER, number: ValidatorId(1), address: moved.config.listen }];
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+    session.accept_head(head).unwrap();
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+    wait_until("the new validator answers", async || {
+        let statuses = client.get_validator_statuses(CENTER, TIMEOUT).await.unwrap_or_default();
+        statuses.into_iter().any(|(_, status)| status.is_ok())
+    })
+    .await;
+    assert_eq!(client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fetch_the_log_of_a_removed_center_from_replaced_mirrors() {
     let mut center = TestCenter::start_with_mirror_center().await;
     let mut gateway = TestGateway::start(&center);

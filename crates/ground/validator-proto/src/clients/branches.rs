@@ -13,7 +13,12 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     pub(super) fn list_receipts(&mut self, epoch: &EpochView<Reader>) -> Plan {
         let receipts = Vec::from_iter(epoch.list_branch_receipts().map(|receipt| (**receipt).clone()));
         let has_own_branch = !epoch.orphaned_branches.is_empty() || (epoch.own_id.is_some() && !receipts.is_empty());
-        if !epoch.get_root_log().status.is_active() && !has_own_branch {
+        let is_active = epoch.get_root_log().status.is_active();
+        // A new validator may not have the head that closes the log yet.
+        if is_active && !has_own_branch && epoch.own_id.is_none() && epoch.log.center == self.view.config.center {
+            return Err(Refusal::NotReady.into());
+        }
+        if !is_active && !has_own_branch {
             self.require_settled_log(epoch)?;
             if receipts.is_empty() {
                 self.require_complete_log(epoch)?;
