@@ -30,8 +30,8 @@ pub(crate) struct Outages {
     /// When each log may be probed again.
     probe_times: Mutex<BTreeMap<LogId, Duration>>,
     mirrored_logs: Mutex<BTreeSet<LogId>>,
-    /// By the last log of a retired center, a center that has all of its logs.
-    complete_mirrors: Mutex<BTreeMap<LogId, NodeId>>,
+    /// By the last log of a retired center, a center that has all of its logs, and when it last reported that.
+    complete_mirrors: Mutex<BTreeMap<LogId, (NodeId, Duration)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -238,7 +238,11 @@ impl Client {
     async fn find_complete_mirror(&self, retired_center: NodeId) -> Option<NodeId> {
         let session = self.get_session();
         let last_log = session.get_current_log(retired_center).ok()?;
-        if let Some(&mirror) = session.0.outages.complete_mirrors.lock().get(&last_log) {
+        let now = self.get_time();
+        // The mirror may since have been rebuilt or restored, and would then report the end of its partial copy.
+        if let Some(&(mirror, confirmed_at)) = session.0.outages.complete_mirrors.lock().get(&last_log)
+            && now.saturating_sub(confirmed_at) < self.get_timeouts().request
+        {
             return Some(mirror);
         }
         let head = session.get_head();
@@ -253,7 +257,7 @@ impl Client {
             let statuses =
                 self.get_validator_statuses(mirror, self.get_timeouts().failover * 10).await.unwrap_or_default();
             if statuses.iter().filter(|(_, status)| status.as_ref().is_ok_and(is_complete)).count() >= quorum_size {
-                session.0.outages.complete_mirrors.lock().insert(last_log, mirror);
+                session.0.outages.complete_mirrors.lock().insert(last_log, (mirror, now));
                 return Some(mirror);
             }
         }

@@ -259,6 +259,11 @@ fn keep_promises_to_clients_at_randomly_retired_centers() {
 }
 
 #[test]
+fn list_entries_of_retired_center_while_its_mirror_is_rebuilt() {
+    assert_seeds_pass_in_mode([3_000_038], FinalityMode::TwoPhase);
+}
+
+#[test]
 fn keep_two_copies_on_random_center_changes() {
     assert_seeds_pass_in_mode(3_000_003..3_000_004, FinalityMode::TwoPhase);
 }
