@@ -13,3 +13,4 @@ would have stopped all planning for as long as one is dead.
 **Cost.** A cycle reads the logs before the plan, instead of beside it, which takes up to 0.5 s. While a change is unlisted, each read has one more query.
 
 **Test.** `keep_logged_plan_when_only_gateway_without_its_changes_answers` on real processes. Its first version passed without the fix, because with a WAN the validators supply every gateway.
+It also showed that on a fast clock the service repeated an expired heartbeat at the working center, and took that center for failed. It no longer does.

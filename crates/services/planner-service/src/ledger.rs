@@ -76,6 +76,10 @@ impl Ledger {
     /// After a failure it tries one other center. Nodes keep one copy of a change that two centers have logged.
     pub async fn log_changes(&self, changes: &[PlanChange]) -> anyhow::Result<()> {
         if let Err(error) = self.log_at_next_center(changes).await {
+            // No gateway takes an expired change, so the other center would count as failed too.
+            if changes.iter().any(|change| change.expires_at <= self.clock.get_time()) {
+                return Err(error);
+            }
             tracing::warn!("{error:#}");
             self.log_at_next_center(changes).await?;
         }
