@@ -125,16 +125,21 @@ def test_answer_repeated_submission_of_closed_epoch_with_its_entry(two_center_de
 
 def test_name_cause_when_epoch_is_closed_during_submissions(two_center_deployment):
     deployment = two_center_deployment
+    has_closed = threading.Event()
 
     def submit_until_error(name):
         client = deployment.create_client(name, center=1002, timeout_s=5)
         while True:
+            was_closed = has_closed.is_set()
             try:
                 client.submit_entries([create_operator_action("note")])
             except ApiError as error:
-                return error.code
+                # While the epoch is open, the other clients of the key can take every sequence number for timeout_s.
+                if was_closed or error.code != "sequence-conflict":
+                    return error.code
 
     with ThreadPoolExecutor(8) as pool:
         codes = pool.map(submit_until_error, ["operator-1", "operator-2"] * 4)
         deployment.apply_operation("close-epoch", 1002, 0)
+        has_closed.set()
     assert set(codes) <= {"epoch-closed", "forked", "orphaned", "retry"}
