@@ -110,6 +110,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 
 - [The planner service cancelled every pass of a new satellite](bug-added-satellite-loses-passes.md)
 - [An adopted queue starved, and was dropped at a stop](bug-adopted-queue-starves.md)
+- [A burn that had run read "It needs an approval"](bug-approval-at-unread-center.md)
 - [The approver was shown something other than a packet meant](bug-approver-sees-other-meaning.md)
 - [An archive that had lost objects kept a hole in silence](bug-archive-hole.md)
 - [Starting, submitting, anchoring, repairing and stopping waited for the archive](bug-archive-on-critical-path.md)
@@ -123,6 +124,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A cancellation was void once its epoch had ended](bug-cancellation-of-ended-epoch.md)
 - [A current client logs nothing at a center of 10e8ad4](bug-client-before-center.md)
 - [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)
+- [Commands that ran after their epoch had closed were uplinked again](bug-closed-epoch-reopens-commands.md)
 - [Acknowledged entries of an epoch that closed during a crash were denied](bug-closed-epoch-write-ahead-log.md)
 - [A closed output turned a failure into exit code 0](bug-closed-output-hides-failure.md)
 - [A validator with an empty disk voted before it held a closing epoch](bug-closing-epoch-on-empty-disk.md)
@@ -133,6 +135,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A command overtook a cancellation that its validator had deferred](bug-command-overtakes-deferred-cancellation.md)
 - [One approver can give both signatures through a mission gate](bug-command-port-has-no-sender.md)
 - [Two commands expired although a pass could have delivered them](bug-commands-expire-under-load.md)
+- [A load with a complete image read "57% sent", and as not run after its run](bug-complete-image-reads-unsent.md)
 - [The console misstated what would become of commands](bug-console-misstates-commands.md)
 - [The console misstated passes, forks and lags](bug-console-misstates-fleet.md)
 - [Pages of the manual contradicted each other](bug-contradicting-pages.md)
@@ -197,6 +200,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Incomplete elements were accepted, and ordinary files refused](bug-planning-inputs.md)
 - [A predecessor started a cancelled burn before its cancellation arrived](bug-predecessor-overtakes-cancellation.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
+- [During a fork, a range read ended at the anchor](bug-range-ends-at-contested-entries.md)
 - [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
 - [A rebuilt center denied entries that its mirror held](bug-rebuilt-center-denies-tail.md)
 - [A stored recovery command ran at any restart](bug-recovery-command-after-restart.md)
@@ -207,6 +211,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A full disk kept its segments although they were archived](bug-release-needs-free-space.md)
 - [`relog` copied an entry that a fork's culprits had invented](bug-relog-copies-invented-entry.md)
 - [`relog` skipped orphaned entries and exited with 0](bug-relog-skips-entries.md)
+- [`relog` took validators that had not fetched the epoch for holders without a tail](bug-relog-trusts-unfetched-copy.md)
 - [The copies of a removed center failed the audit](bug-removed-center-audit.md)
 - [Validator keys in another order stopped the center](bug-reordered-validator-keys.md)
 - [A repeated edit reverted another planner's concurrent change](bug-repeated-edit-reverts-concurrent-change.md)
@@ -236,6 +241,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A log had one mirror, so root-final entries could have one copy](bug-single-mirror.md)
 - [Backup, restore and audit skipped epochs, and exited with 0](bug-skipped-epochs.md)
 - [Staged images kept an urgent software load from its satellite](bug-staged-images-block-urgent-load.md)
+- [A rebuilt mirror reported the end of a retired center's log](bug-stale-complete-mirror.md)
 - [Reads and checkpoints took a log's size from validators that were behind](bug-stale-log-size.md)
 - [The planner service sent a stale plan to the stations](bug-stale-plan-reaches-stations.md)
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
@@ -243,6 +249,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
 - [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
+- [After a takeover, a pass read `booked` that its station had cancelled](bug-takeover-omits-imminent-passes.md)
 - [A planner instance that takes over gets a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
 - [A terminal `withdrawn` changed to `cancelled`](bug-terminal-stage-of-unapproved-command.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
