@@ -13,3 +13,7 @@ If neither the center nor a mirror answers, `is_run_unknown` can therefore still
 **Cost.** Without a WAN, an unapproved burn that is due awaits `outcome` and has no forecast while a center is unread. It can still be approved.
 
 **Test.** `prospects::count_possible_run_of_burn_whose_approval_may_be_at_unread_center` in `orbital-history`.
+
+**Open.** With a WAN, a burn that was approved and executed reads `awaiting-approval` with `is_run_unknown: false` if only the unread center has logged its approval, uplink and outcome.
+A review suspected it. The expected-failure test `prospects::count_possible_run_of_burn_approved_at_unread_center_with_wan` confirms it on constructed logs; it was not run on a cluster.
+A report does not say whether a mirror has answered for an unread center, which a fix needs. None was attempted beyond the rejected rule.

@@ -212,3 +212,26 @@ fn count_possible_run_of_burn_whose_approval_may_be_at_unread_center() {
         assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, true]);
     }
 }
+
+/// See `journal/bug-approval-at-unread-center.md`.
+#[test]
+#[should_panic(expected = "is_run_unknown is false for an executed burn")]
+fn count_possible_run_of_burn_approved_at_unread_center_with_wan() {
+    let mut ledger = Ledger::new();
+    let parameters = Parameters { has_wan: true, ..Parameters::default() };
+    ledger.apply_governance(GovernanceAction::SetParameters { parameters });
+    let burn = ledger.create_order(BURN_APID);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    let approval = ledger.log_order(OTHER, &burn, &[OPERATOR, APPROVER]);
+    ledger.finalize_logs();
+    let outcome = ledger.create_outcome(&burn, Executed);
+    let link = ledger.sign_link(ChainEvent::Outcome { outcome, copy: None });
+    let execution = ledger.log_entry(OTHER, link);
+    assert_eq!(get_stage(&ledger, &burn), (Reported(Executed), true));
+
+    ledger.entries.retain(|entry| ![approval, execution].contains(&entry.location));
+    let mut report = ledger.create_report(&burn);
+    report.unread_centers = vec![OTHER.center];
+    assert_eq!(report.get_stage_at(ledger.now), (AwaitingApproval, false));
+    assert!(report.is_run_unknown(RunEvidence::default(), ledger.now), "is_run_unknown is false for an executed burn");
+}
