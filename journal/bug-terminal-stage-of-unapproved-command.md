@@ -17,3 +17,11 @@ between the read and the clock for each cancelled command.
 
 **Tests.** `prospects::keep_withdrawn_burn_open_until_its_cancellation_is_answered_or_overdue`, `keep_terminal_stage_of_unapproved_burn_that_is_cancelled_afterwards` and
 `keep_unapproved_burn_open_while_unread_center_may_have_its_approval` in `orbital-history`.
+
+**Open.** Two terminal stages of an unapproved command still change. A review suspected both, and expected-failure tests in `prospects` confirm them on constructed logs.
+The new stage is terminal too, and still says that the command did not run. No fix was attempted.
+
+| Change | Trigger and cause | Test |
+|---|---|---|
+| `orphaned` to `cancelled` | The target answers a cancellation before the last start time, and an outcome takes precedence over the entry's status | `keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered` |
+| `withdrawn` to `window-ended` | The canceller's key is replaced, and the newest registry judges an unanswered cancellation even after the window | `keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller` |

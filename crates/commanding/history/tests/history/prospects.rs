@@ -235,3 +235,41 @@ fn count_possible_run_of_burn_approved_at_unread_center_with_wan() {
     assert_eq!(report.get_stage_at(ledger.now), (AwaitingApproval, false));
     assert!(report.is_run_unknown(RunEvidence::default(), ledger.now), "is_run_unknown is false for an executed burn");
 }
+
+/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
+#[test]
+#[should_panic(expected = "the terminal stage orphaned has changed to cancelled")]
+fn keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+    ledger.entries[0].status = EntryStatus::Orphaned;
+    assert_eq!(get_stage(&ledger, &burn), (Orphaned, true));
+
+    ledger.log_outcome(&burn, Cancelled);
+    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+    let (stage, is_terminal) = get_stage(&ledger, &burn);
+    assert!(is_terminal);
+    assert_eq!(stage, Orphaned, "the terminal stage orphaned has changed to {stage}");
+}
+
+/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
+#[test]
+#[should_panic(expected = "the terminal stage withdrawn has changed to window-ended")]
+fn keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+    ledger.now = burn.not_after.add_ms(OUTCOME_TIMEOUT_MS + 1);
+    assert_eq!(get_stage(&ledger, &burn), (Withdrawn, true));
+
+    let mut principal = ledger.head.state.registry.principals[&OPERATOR].clone();
+    principal.key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
+    ledger.apply_governance(GovernanceAction::SetPrincipal { id: OPERATOR, principal });
+    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+    let (stage, is_terminal) = get_stage(&ledger, &burn);
+    assert!(is_terminal);
+    assert_eq!(stage, Withdrawn, "the terminal stage withdrawn has changed to {stage}");
+}
