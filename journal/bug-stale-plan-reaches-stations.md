@@ -8,6 +8,9 @@
 follows for the commands, so a new instance has them too. It logs those that stay unlisted again at its working center, so that the gateways fly what the stations hold. Waiting for the gateways instead
 would have stopped all planning for as long as one is dead.
 
+**A regression.** A second tester (a model) removed a planner's role and granted it again. A restarted service then logged its voided changes again, because it judged them under the newest registry only. A logged change now counts
+only if no registry since its entry has voided it. Only that tester's script checks this.
+
 **What remains.** A new process knows nothing of a change while its center, its mirrors and every gateway that has it are unreachable.
 
 **Cost.** A cycle reads the logs before the plan, instead of beside it, which takes up to 0.5 s. While a change is unlisted, each read has one more query.

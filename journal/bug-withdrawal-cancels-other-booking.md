@@ -6,6 +6,8 @@
 
 **Fix.** A cancellation of exactly a requested pass concerns only a pass that meets that request. An overlapped request still names and protects its pass while the plan has it, and is not booked again.
 
+**A wrong guess.** The first fix looked only at the newest request, so a second tester withdrew the first of two.
+
 **Cost.** None. No format changes.
 
 **Test.** `keep_booked_pass_when_overlapping_request_is_withdrawn`.

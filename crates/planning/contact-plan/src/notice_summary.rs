@@ -3,7 +3,7 @@
 use crate::{ContactPlan, Heartbeat, MissionTime, NodeId, NodePeriod, Notice, Pass, PassBooking};
 use orbital_protocol::{PlanChangeSet, PrincipalId};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default)]
 pub struct NoticeSummary {
@@ -86,6 +86,7 @@ impl NoticeSummary {
     pub fn from_changes(changes: &PlanChangeSet, now: MissionTime) -> Self {
         let mut summary = Self::default();
         let mut heartbeats = Vec::new();
+        let mut requested_passes = BTreeSet::new();
         for change in changes.list_changes().map(|(_, signed)| &signed.change).filter(|change| now < change.expires_at)
         {
             let Some((notice, issued_at)) = Notice::from_change(change) else { continue };
@@ -98,12 +99,8 @@ impl NoticeSummary {
                 Notice::OutageWithdrawal(period) => summary.withdraw_outage(period),
                 Notice::Book(bookings) | Notice::Cancel(bookings) => {
                     for booking in bookings.into_iter().filter(|booking| now < booking.pass.end) {
-                        let requests = summary.requests.entry(booking.pass.get_nodes()).or_default();
-                        let is_withdrawal = is_cancellation
-                            && requests.iter().any(|earlier| {
-                                earlier.booking.pass == booking.pass
-                                    && (earlier.is_withdrawal || !earlier.is_cancellation)
-                            });
+                        let is_withdrawal = is_cancellation && requested_passes.contains(&booking.pass);
+                        requested_passes.extend((!is_cancellation).then_some(booking.pass));
                         let principal = change.planner;
                         summary.add_request(BookingRequest {
                             booking,

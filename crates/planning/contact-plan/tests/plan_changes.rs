@@ -537,11 +537,12 @@ fn keep_booked_pass_when_overlapping_request_is_withdrawn() {
     insert_notice(&mut fixture, Notice::Book(vec![booked]), 1);
     insert_notice(&mut fixture, Notice::Book(vec![refused]), 2);
     assert_eq!(list_states(&fixture), [(BookingState::Booked, true), (BookingState::Requested, true)]);
-    for time_ms in [3, 4] {
+    insert_notice(&mut fixture, Notice::Book(create_plan(1, 0, 1450).list_bookings()), 3);
+    for time_ms in [4, 5] {
         insert_notice(&mut fixture, Notice::Cancel(vec![refused]), time_ms);
         assert_eq!(list_states(&fixture), [(BookingState::Booked, true), (BookingState::Cancelled, true)]);
     }
-    insert_notice(&mut fixture, Notice::Cancel(vec![booked]), 5);
+    insert_notice(&mut fixture, Notice::Cancel(vec![booked]), 6);
     assert_eq!(list_states(&fixture), [(BookingState::CancellationRequested, true)]);
 }
 

@@ -36,7 +36,7 @@ impl CommandWatcher {
         for unread in self.follower.read_logs(READ_TIMEOUT).await {
             tracing::debug!(log = %unread.log, reason = unread.reason, "commands of this log may be missing");
         }
-        self.follower.take_plan_changes()
+        self.follower.take_plan_changes().await
     }
 
     pub async fn list_open_commands(&mut self, now: MissionTime, reports: &LinkReports) -> Vec<OpenCommand> {

@@ -34,8 +34,14 @@ pub struct CommandFollower {
     catalog: Arc<futures::lock::Mutex<CommandCatalog>>,
     logs: Arc<Mutex<BTreeMap<LogId, LogProgress>>>,
     /// The plan changes that were read and not taken yet, if the caller has asked for them.
-    plan_changes: Option<Arc<Mutex<Vec<Arc<SignedPlanChange>>>>>,
+    plan_changes: Option<Arc<Mutex<Vec<LoggedPlanChange>>>>,
 }
+
+/// The time of the entry, and its change.
+type LoggedPlanChange = (MissionTime, Arc<SignedPlanChange>);
+
+/// Bounds the plan changes that wait for a complete history of the registry.
+const MAX_WAITING_CHANGE_COUNT: usize = 8 * MAX_PLAN_CHANGE_COUNT;
 
 #[derive(Default)]
 struct LogProgress {
@@ -83,9 +89,31 @@ impl CommandFollower {
         Self { plan_changes: Some(Arc::default()), ..self }
     }
 
-    /// Their planners' signatures are not verified.
-    pub fn take_plan_changes(&self) -> Vec<Arc<SignedPlanChange>> {
-        self.plan_changes.as_ref().map(|changes| std::mem::take(&mut *changes.lock())).unwrap_or_default()
+    /// Omits the changes that any registry since their entry has voided, so it returns none until every operation up to the
+    /// head is known. Their planners' signatures are not verified.
+    pub async fn take_plan_changes(&self) -> Vec<Arc<SignedPlanChange>> {
+        let Some(changes) = &self.plan_changes else { return Vec::new() };
+        let client = self.client.clone();
+        let catalog = self.catalog.clone().lock_owned().await;
+        let update_history = move || client.update_registry_history(catalog.list_operations().cloned());
+        let history = self.client.run_computation(update_history).await;
+        let mut changes = changes.lock();
+        if !history.is_complete() {
+            let excess_count = changes.len().saturating_sub(MAX_WAITING_CHANGE_COUNT);
+            changes.drain(..excess_count);
+            return Vec::new();
+        }
+        let is_in_force = |(time, signed): &LoggedPlanChange| {
+            let get_authority = |registry: &Registry| {
+                let planner = registry.principals.get(&signed.change.planner);
+                let key = planner.filter(|planner| planner.roles.contains(&Role::Planner)).map(|planner| planner.key);
+                (key, registry.contact_plan.digest)
+            };
+            let expected = get_authority(history.get_registry_at(*time));
+            let mut later_versions = history.get_versions().iter().filter(|version| version.earliest_time > *time);
+            later_versions.all(|version| get_authority(&version.registry) == expected)
+        };
+        changes.drain(..).filter(is_in_force).map(|(_, signed)| signed).collect()
     }
 
     /// Reads every log of the session's head to its end, and returns those for which that failed or took longer than
@@ -181,7 +209,7 @@ impl CommandFollower {
                 }
                 progress.next_index = location.index + 1;
                 if let (Some(changes), Entry::PlanChange(signed)) = (&self.plan_changes, &proven.entry.leaf.entry) {
-                    changes.lock().push(Arc::new(SignedPlanChange::clone(signed)));
+                    changes.lock().push((proven.entry.leaf.time, Arc::new(SignedPlanChange::clone(signed))));
                 }
                 catalog.add_entry(proven.entry.into());
             }
