@@ -198,6 +198,15 @@ async fn leave_old_segments_in_own_archive_during_restore() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fetch_log_that_exceeds_the_disk_into_new_archive() {
+    fetch_log_that_exceeds_the_disk(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_partly_lost_log_that_exceeds_the_disk_into_new_archive() {
+    fetch_log_that_exceeds_the_disk(true).await;
+}
+
+async fn fetch_log_that_exceeds_the_disk(is_end_lost: bool) {
     let mut center = TestCenter::start_processes().await;
     let mut gateway = TestGateway::start(&center);
     center.kill_process(7);
@@ -206,14 +215,37 @@ async fn fetch_log_that_exceeds_the_disk_into_new_archive() {
         submitter.submit_entries(vec![Entry::OperatorAction { bytes: vec![7; 64_000] }; 4]).await.unwrap();
     }
     gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 1280).await;
+    if is_end_lost {
+        for number in 1..=6 {
+            wait_for_status(&center, number, 1279, None, Ok(EntryStatus::RootFinal)).await;
+        }
+        let mut records = wait_for_value("the log is synced", async || {
+            read_stored_records(&center, 1).filter(|records| records.len() == 320)
+        })
+        .await;
+        let signed = center.sign_submission(LOG, CLIENTS[1], 0, 1, 0);
+        records.push(LogRecord { first_index: 1280, time: records[319].time, signed });
+        let lost_log = replace_log(&mut center, 7, &records);
+        center.head = center.fleet.finalize_log(&center.head, &lost_log, LOG);
+        let validators = center.fleet.fleet.create_validator_set(LOG, 7);
+        let actions = vec![
+            GovernanceAction::ReplaceValidators { center: CENTER, validators },
+            GovernanceAction::CloseEpoch { log: LOG },
+        ];
+        let governance = center.fleet.sign_governance(0, actions);
+        let context = &center.fleet.context;
+        center.head =
+            center.fleet.finalize_block(&center.head, |state| state.apply_governance(context, &governance).unwrap());
+        gateway.heads.send_replace(center.head.clone());
+    }
 
-    // The log has 82 MB, and the write-ahead log takes 20 MiB of the disk.
+    // The log has 82 MB, and each write-ahead log takes 20 MiB of the disk.
     let disk = orbital_faulty_disk::FaultyDisk::new(0);
     let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
     let mut log = EntryLog::open(&disk.open_directory("/data/epoch-0/log"), LOG, options).unwrap();
     log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
     log.get_syncer().sync_log().unwrap();
-    disk.set_free_bytes(Some(70 << 20));
+    disk.set_free_bytes(Some(if is_end_lost { 90 << 20 } else { 70 << 20 }));
     let archive = ArchiveConfig { location: create_location(&center).into(), retained_bytes: 0 };
     ValidatorConfig::update_file(&get_config_path(&center, 7), |config| config.archive = Some(archive)).unwrap();
     center.start_thread(7, &disk);

@@ -43,11 +43,21 @@ pub(crate) struct StoredLog {
     reader: LogReader,
     proposed_batches: VecDeque<Arc<ProposedBatch>>,
     branch_copy: Option<BranchCopy>,
+    /// The length of the record stream at the last sync by [`EpochLog::reserve_space`].
+    synced_length: u64,
 }
 
 impl StoredLog {
     pub fn new(node: Arc<Node>, epoch: Arc<Epoch>, writer: EntryLog) -> Self {
-        Self { node, epoch, reader: writer.get_reader(), writer, proposed_batches: VecDeque::new(), branch_copy: None }
+        Self {
+            node,
+            epoch,
+            reader: writer.get_reader(),
+            writer,
+            proposed_batches: VecDeque::new(),
+            branch_copy: None,
+            synced_length: 0,
+        }
     }
 
     /// Keeps data that another center has written, or that has lost a fork, from filling the disk.
@@ -155,8 +165,12 @@ impl EpochLog for StoredLog {
         if self.epoch.is_mirror {
             self.check_free_space()?;
         }
-        if self.writer.get_unwritten_bytes() >= LOG_SYNC_BYTES {
+        // Only synced segments are released, and a fetch can fill the disk between two periodic syncs.
+        let length = self.reader.get_record_stream_length();
+        let delays_release = self.node.archive.is_some() && length.abs_diff(self.synced_length) >= LOG_SYNC_BYTES;
+        if delays_release || self.writer.get_unwritten_bytes() >= LOG_SYNC_BYTES {
             self.writer.get_syncer().sync_log()?;
+            self.synced_length = length;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Proves that a log which is still being fetched is a prefix of the root's anchor, so that its segments can be released.
 
-use crate::{node::Node, transfer::SourceLinks};
+use crate::node::{Node, run_blocking};
+use crate::transfer::SourceLinks;
 use orbital_protocol::{Checkpoint, LogId, MAX_VALIDATOR_COUNT, ValidatorId};
 use orbital_transfer::{LogRequest, LogResponse, SourceId};
 use std::sync::Arc;
@@ -17,19 +18,14 @@ impl PrefixProver {
         Self { links: Arc::new(SourceLinks::new(log)), source: None }
     }
 
-    /// Returns whether some validator has proven that `anchor` extends `prefix`. Without a known source, all are asked.
+    /// Returns whether some validator has proven that `anchor`, or an older one, extends `prefix`. Without a known source, all are asked.
     pub fn prove_prefix(&mut self, node: &Arc<Node>, prefix: Checkpoint, anchor: Checkpoint) -> bool {
         let mut requests = JoinSet::new();
         for source in self.source.map_or_else(|| list_sources(node), |source| vec![source]) {
             let links = self.links.clone();
             let task_node = node.clone();
-            let request = LogRequest::Prefix { prefix_size: prefix.size, tree_size: anchor.size };
-            let request_proof = async move {
-                let LogResponse::Prefix(proof) = links.send_request(&task_node, source, request).await?.response else {
-                    return None;
-                };
-                (proof.compute_prefix_root(prefix.size, anchor.size, anchor.root) == Ok(prefix.root)).then_some(source)
-            };
+            let request_proof =
+                async move { request_proof(&links, task_node, source, prefix, anchor).await.map(|()| source) };
             requests.spawn_on(request_proof, &node.runtime);
         }
         let find_source = async {
@@ -42,6 +38,31 @@ impl PrefixProver {
         self.source = node.runtime.block_on(node.stop_signal.run_until_cancelled(find_source)).flatten();
         self.source.is_some()
     }
+}
+
+/// A source that lacks the end of the log proves `prefix` against the anchor of its own, older head.
+async fn request_proof(
+    links: &SourceLinks,
+    node: Arc<Node>,
+    source: SourceId,
+    prefix: Checkpoint,
+    mut anchor: Checkpoint,
+) -> Option<()> {
+    let create_request = |anchor: Checkpoint| LogRequest::Prefix { prefix_size: prefix.size, tree_size: anchor.size };
+    let mut response = links.send_request(&node, source, create_request(anchor)).await?.response;
+    if response == LogResponse::Unavailable {
+        let reply = links.send_request(&node, source, LogRequest::MatchingHead).await?;
+        let LogResponse::MatchingHead(head) = reply.response else { return None };
+        anchor = head.state.chain.logs.get(&prefix.log)?.get_checkpoint(prefix.log);
+        if anchor.size <= prefix.size {
+            return None;
+        }
+        let verifier = node.verifier.clone();
+        run_blocking(move || verifier.verify_snapshot(&head)).await.ok()?;
+        response = links.send_request(&node, source, create_request(anchor)).await?.response;
+    }
+    let LogResponse::Prefix(proof) = response else { return None };
+    (proof.compute_prefix_root(prefix.size, anchor.size, anchor.root) == Ok(prefix.root)).then_some(())
 }
 
 fn list_sources(node: &Node) -> Vec<SourceId> {
