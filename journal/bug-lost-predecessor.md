@@ -13,3 +13,6 @@ returned outcome, also on earlier images. It also takes the record from `list_pa
 **Cost.** One outcome per pass and waiting successor, only after a start from an old disk. No format changes.
 
 **Tests.** `recovery::execute_successor_of_command_whose_record_is_lost` in `orbital-byzantine`, and `restart::start_successor_of_lost_predecessor_that_flight_software_remembers` in `orbital-command`.
+
+**Expected failure.** `recovery::execute_successor_of_command_whose_outcome_the_gateways_have_dropped` shows the limit: after 1,200 further commands and an old disk, the successor is accepted
+and expires. After 100 further commands it runs. The test does not cover the status, which reads as on time meanwhile.

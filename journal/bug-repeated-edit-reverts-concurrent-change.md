@@ -11,3 +11,6 @@
 **Cost.** With a full share, an update takes one more change. No format changes.
 
 **Test.** `apply_concurrent_cancellation_of_pass_that_another_planner_repeats`.
+
+**Expected failure.** `apply_cancellation_that_is_delayed_across_two_updates_of_planner_with_full_share` shows what remains. One planner drafts the cancellation of one of 40 passes, and another
+completes two updates before it arrives. The cancellation is accepted, and the pass stays in the plan.

@@ -20,3 +20,6 @@ of earlier releases judge under the newest registry. So the command still runs i
 **Cost.** One more request to each gateway per status or page with a waiting command.
 
 **Tests.** `voiding::report_cancellation_that_key_rotation_voids` and `count_signatures_of_key_whose_rotation_was_logged_but_still_pending` in `orbital-history`, and `warn_of_pending_operation_that_voids_a_later_cancellation` on real processes.
+
+**Expected failure.** `cancellation::apply_cancellation_that_is_logged_before_key_rotation_of_its_signer_is_final` in `orbital-command` shows what remains: the cancellation has a receipt,
+the rotation becomes root-final before its uplink, and the gate executes the command. Without the rotation the command is cancelled.

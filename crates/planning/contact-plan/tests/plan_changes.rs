@@ -566,3 +566,29 @@ fn apply_concurrent_cancellation_of_pass_that_another_planner_repeats() {
         fixture.update_plan(&plan.current.merge_plan(&addition), PLANNERS[0], now).unwrap();
     }
 }
+
+/// See `journal/bug-repeated-edit-reverts-concurrent-change.md`.
+#[test]
+#[should_panic(expected = "a repeated edit has reverted the delayed cancellation")]
+fn apply_cancellation_that_is_delayed_across_two_updates_of_planner_with_full_share() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 32);
+    let now = MissionTime::ZERO;
+    for pass_count in 1..=40 {
+        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], now).unwrap();
+    }
+    let plan = fixture.get_plan();
+    for pass_count in 41..=42 {
+        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], now).unwrap();
+    }
+    let updated = fixture.get_plan();
+    for booking in plan.current.list_bookings() {
+        let cancelled = ContactPlan::from_bookings([booking]);
+        for change in plan.draft_changes(&plan.current.subtract_plan(&cancelled), PLANNERS[1], now).unwrap() {
+            assert_eq!(fixture.insert_signed_change(change, PLANNERS[1]), Ok(true));
+        }
+        let current = fixture.get_plan().current;
+        assert!(current != updated.current, "a repeated edit has reverted the delayed cancellation of {cancelled:?}");
+        assert_eq!(current, updated.current.subtract_plan(&cancelled));
+        fixture.changes = updated.changes.clone();
+    }
+}

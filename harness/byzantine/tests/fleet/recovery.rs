@@ -221,3 +221,31 @@ fn execute_successor_of_command_whose_record_is_lost() {
         fleet.wait_for_outcome(TARGET, successor, Executed);
     }
 }
+
+/// See `journal/bug-lost-predecessor.md`.
+#[test]
+#[should_panic(expected = "the successor of an executed command has the outcomes [Accepted, Expired]")]
+fn execute_successor_of_command_whose_outcome_the_gateways_have_dropped() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(HOUR_MS);
+    let old_disk = fleet.disks[&TARGET].clone();
+    let predecessor = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, predecessor, Executed);
+    // The outcomes of these commands exceed the 256 KiB that a gateway keeps for each satellite.
+    for _ in 0..12 {
+        for _ in 0..100 {
+            let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+            fleet.submit_order(&order);
+        }
+        fleet.run_for(3 * HOUR_MS);
+    }
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.start_node(TARGET);
+    fleet.run_for(12 * HOUR_MS);
+    let not_after = fleet.now.add_ms(12 * HOUR_MS);
+    let order = CommandOrder { predecessor: Some(predecessor), not_after, ..fleet.create_order(TARGET, BURN_APID) };
+    let successor = fleet.submit_order(&order);
+    fleet.run_for(16 * HOUR_MS);
+    let outcomes = fleet.ground.list_outcomes(TARGET, successor);
+    assert!(outcomes.contains(&Executed), "the successor of an executed command has the outcomes {outcomes:?}");
+}

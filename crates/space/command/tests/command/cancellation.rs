@@ -139,3 +139,30 @@ fn apply_cancellation_with_receipt_of_ended_epoch() {
         assert_eq!(satellite.list_outcomes(burn), [Accepted, Cancelled]);
     }
 }
+
+/// See `journal/bug-rotation-voids-cancellation.md`.
+#[test]
+#[should_panic(expected = "is_key_rotated true: the cancelled command has the outcomes [Accepted, Executed]")]
+fn apply_cancellation_that_is_logged_before_key_rotation_of_its_signer_is_final() {
+    for is_key_rotated in [false, true] {
+        let mut satellite = create_satellite();
+        let order = CommandOrder { execute_at: Some(from_hours(2)), ..create_routine(1) };
+        let command = satellite.uplink_order(&order);
+        let cancellation = satellite.ledger.log_order(&order.create_cancellation([0; 16]), &[THIRD_OPERATOR]);
+        if is_key_rotated {
+            let ledger = &mut satellite.ledger;
+            let mut principal = ledger.head.state.registry.principals[&THIRD_OPERATOR].clone();
+            principal.key = ledger.keys.create_signer(KeyOwner::Principal(PrincipalId(500))).get_ed25519_key();
+            ledger.apply_governance(GovernanceAction::SetPrincipal { id: THIRD_OPERATOR, principal });
+        }
+        let result = satellite.uplink_bundle(&cancellation);
+        assert!(is_key_rotated || result.is_ok(), "{result:?}");
+        satellite.run_gate_until(from_hours(3));
+        let outcomes = satellite.list_outcomes(command);
+        assert_eq!(
+            outcomes,
+            [Accepted, Cancelled],
+            "is_key_rotated {is_key_rotated}: the cancelled command has the outcomes {outcomes:?}"
+        );
+    }
+}
