@@ -21,7 +21,8 @@
 | Share the manifest | Its last branch is the active one, and an earlier release could not read another layout |
 
 The first version let a new disk wait also for a branch that it had no room for, so it never joined consensus. An independent tester (a model) found that. A failed write now ends
-the wait (`catch_up_with_peers_without_room_for_their_losing_branch_and_copy_it_later`).
+the wait (`catch_up_with_peers_without_room_for_their_losing_branch_and_copy_it_later`). The tester also moved a center while the branches were being copied, since
+`orbital_validator_incomplete` was 0. It now covers them (`report_an_epoch_as_incomplete_until_its_losing_branch_is_copied`).
 
 The archive holds the winner's bytes at the offsets of the copy's, so a copy has its own limit for released offsets.
 

@@ -130,3 +130,22 @@ async fn restore_a_losing_branch_from_an_archive_and_from_a_backup() {
         center.kill_process(number);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_an_epoch_as_incomplete_until_its_losing_branch_is_copied() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    roll_back_commands(&mut center, &gateway).await;
+    center.kill_process(4);
+    center.cluster.wipe_data(get_process_id(4)).unwrap();
+    for (min_free_bytes, is_incomplete) in [(1 << 60, true), (0, false)] {
+        let config_path = center.cluster.get_config_path(get_process_id(4));
+        ValidatorConfig::update_file(&config_path, |config| config.mirror.min_free_bytes = min_free_bytes).unwrap();
+        center.start_process(4);
+        wait_for_status(&center, 4, 0, None, Ok(EntryStatus::RootFinal)).await;
+        center.wait_until_ready([4]).await;
+        let has_expected_status = async || center.get_status(4).await.has_incomplete_epoch() == is_incomplete;
+        wait_until("the status tells whether a branch is missing", has_expected_status).await;
+        center.kill_process(4);
+    }
+}

@@ -61,6 +61,8 @@ pub struct EpochView<Reader> {
     pub(crate) settled_record: Option<EpochRecord>,
     /// Whether, under `settled_record`, every mirror that could hold further entries has answered.
     pub(crate) has_whole_tail: bool,
+    /// Whether a source may hold a losing branch that is not stored here.
+    pub(crate) may_lack_branch: bool,
     pub(crate) lag: CopyLag,
     /// What other centers hold of a log that this validator anchors. Its time is monotonic.
     pub(crate) mirror_progress: Option<MirrorProgress>,

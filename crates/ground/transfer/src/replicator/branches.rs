@@ -26,6 +26,8 @@ pub(super) struct BranchCopies {
     current: Option<(Arc<Receipt>, Option<CompactRange>)>,
     /// Whether every source has once listed its branches, or failed.
     has_surveyed: bool,
+    /// Whether every source has listed its branches or failed, and all that they offer is stored.
+    is_complete: bool,
     /// Whether as many peers as a quorum leaves out have once offered nothing more, or a copy has failed locally.
     pub has_caught_up_with_peers: bool,
 }
@@ -64,6 +66,11 @@ impl Replicator {
     /// Takes the tree at which the copy of [`LogWrite::StartBranch`] starts.
     pub fn handle_branch_start(&mut self, frontier: CompactRange) {
         self.branches.set_frontier(Some(frontier));
+    }
+
+    /// Returns whether a source may hold a losing branch that is not stored here.
+    pub fn may_lack_branch(&self) -> bool {
+        self.has_forked() && !self.branches.is_complete
     }
 
     /// Follows the reply to a poll. `had_summary` tells whether the source had answered the previous one.
@@ -112,6 +119,7 @@ impl Replicator {
         let peer_count = self.list_peers().filter(offers_nothing).count();
         let branches = &mut self.branches;
         branches.has_caught_up_with_peers |= peer_count >= self.rotation.get_fault_count(self.config.own_center);
+        branches.is_complete = receipts.is_empty() && self.sources.has_all_branch_lists();
         // Otherwise a prefix of a branch would be stored before the whole.
         branches.has_surveyed |= self.sources.has_all_branch_lists();
         let Some(first_receipt) = receipts.first().filter(|_| branches.has_surveyed) else { return Ok(()) };

@@ -100,7 +100,9 @@ fn catch_up_with_peers_without_room_for_their_losing_branch_and_copy_it_later() 
     network.has_room_for_branches = false;
     network.run_for(SETTLING_TIME);
     assert!(network.replicator.has_caught_up_with_peers(&network.local.log) && network.copied_branches.is_empty());
+    assert!(network.replicator.may_lack_branch());
     network.has_room_for_branches = true;
     network.run_for(SETTLING_TIME);
+    assert!(!network.replicator.may_lack_branch());
     assert_eq!(network.copied_branches.len(), 1);
 }

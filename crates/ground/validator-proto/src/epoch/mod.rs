@@ -95,6 +95,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             is_disk_full: false,
             settled_record: None,
             has_whole_tail: false,
+            may_lack_branch: false,
             lag: CopyLag::Unknown,
             mirror_progress: None,
             tree_cache: Arc::default(),
@@ -356,6 +357,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         let view = self.edit_view();
         view.settled_record = output.settled_record;
         view.has_whole_tail = output.has_whole_tail;
+        view.may_lack_branch = output.may_lack_branch;
         view.lag = output.lag;
         view.mirror_progress = output.mirror_progress;
     }

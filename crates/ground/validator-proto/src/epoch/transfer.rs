@@ -62,6 +62,7 @@ pub(crate) struct TransferOutput<Reader> {
     pub events: Vec<TransferEvent<Reader>>,
     pub settled_record: Option<EpochRecord>,
     pub has_whole_tail: bool,
+    pub may_lack_branch: bool,
     pub has_caught_up_with_peers: bool,
     pub lag: CopyLag,
     pub mirror_progress: Option<MirrorProgress>,
@@ -332,6 +333,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         TransferOutput {
             events: std::mem::take(&mut self.events),
             settled_record: self.machine.is_settled().then(|| record.clone()),
+            may_lack_branch: self.machine.may_lack_branch(),
             has_whole_tail: self.machine.has_whole_tail(),
             has_caught_up_with_peers: self.machine.has_caught_up_with_peers(&self.reader),
             lag,
