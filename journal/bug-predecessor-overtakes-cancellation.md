@@ -8,6 +8,8 @@ and then the burn. The next pass carried the predecessor before the operator's n
 **Fix.** `courier/triggers.rs` withholds all three until the target has signed for the cancellation, which goes first among its operator's. If the command is not known to be on board,
 they follow once the cancellation is sent. The ground does this alone, so it also protects earlier images.
 
+**The first fix was incomplete.** An independent tester (a model) started cancelled burns through the confirmation of their held predecessor. A predecessor's confirmations and image wait too.
+
 **Rejected.** All cancellations before all commands: one operator's flood would delay every burn, and a lost frame would still reverse the order. Letting the gate wait on a briefing:
 one faulty peer could stop any command. Waiting for a signature in every case: with only an uplink, cancelling the end of a campaign would make its start miss.
 

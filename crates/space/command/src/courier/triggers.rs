@@ -1,5 +1,5 @@
-//! Withholds the *triggers* of a cancelled command: its predecessors, its confirmations and its image. If the command is on
-//! board, a trigger that overtakes the cancellation starts it.
+//! Withholds the *triggers* of a cancelled command: its predecessors, and their and its own confirmations and images. If the
+//! command is on board, a trigger that overtakes the cancellation starts it.
 
 use super::bundles::Priority;
 use super::{Courier, Tag};
@@ -48,11 +48,7 @@ impl Courier {
         let mut visited = BTreeSet::new();
         for (&command, &signed) in &cancelled {
             let order = &signed.order;
-            let controls = self.bundles.list_control_orders(command);
-            let confirmations = controls.filter(|(_, held)| held.priority != Priority::Cancellation);
-            let mut commands = Vec::from_iter(confirmations.map(|(id, _)| id));
-            let image = self.bundles.find_bundle(command).and_then(|held| held.get_image());
-            let image = image.filter(|_| order.satellite == peer);
+            let has_own_trigger = self.add_confirmations_and_image(peer, command, &mut triggers);
             // A lone operator must not be able to delay another's command by naming it as a predecessor.
             let operator = signed.find_operator(self.config.verifier.get_context(), &self.root.registry).ok();
             let lone_operator = operator.filter(|_| !order.needs_two_signers(&self.root.registry));
@@ -61,19 +57,32 @@ impl Courier {
                 && let Some(predecessor) = self.find_open_command(order.satellite, id)
             {
                 let is_signer = |operator| predecessor.signatures.iter().any(|(signer, _)| *signer == operator);
-                commands.extend(lone_operator.is_none_or(is_signer).then_some(id));
+                if lone_operator.is_none_or(is_signer) {
+                    triggers.commands.insert(id);
+                    self.add_confirmations_and_image(peer, id, &mut triggers);
+                }
                 next = predecessor.order.predecessor;
             }
             let has_predecessor = (order.predecessor).is_some_and(|id| {
                 !cancelled.contains_key(&id) && self.find_open_command(order.satellite, id).is_some()
             });
-            if has_predecessor || image.is_some() || !commands.is_empty() {
+            if has_predecessor || has_own_trigger {
                 triggers.triggered_commands.insert(command);
             }
-            triggers.commands.extend(commands);
-            triggers.images.extend(image);
         }
         triggers
+    }
+
+    /// Returns whether `command` has a confirmation, or an image for `peer`.
+    fn add_confirmations_and_image(&self, peer: NodeId, command: CommandId, triggers: &mut WithheldTriggers) -> bool {
+        let controls = self.bundles.list_control_orders(command);
+        let confirmations = controls.filter(|(_, held)| held.priority != Priority::Cancellation);
+        let confirmations = Vec::from_iter(confirmations.map(|(id, _)| id));
+        let held = self.bundles.find_bundle(command).filter(|held| held.get_order().satellite == peer);
+        let image = held.and_then(|held| held.get_image());
+        triggers.commands.extend(&confirmations);
+        triggers.images.extend(image);
+        image.is_some() || !confirmations.is_empty()
     }
 
     /// Lists the open commands that [`Self::is_withheld`] keeps from `peer`, whether or not this node still holds them.

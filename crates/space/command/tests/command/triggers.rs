@@ -110,3 +110,25 @@ fn withhold_image_of_cancelled_software_load() {
         assert_eq!(messages.any(|message| matches!(message, CourierMessage::Chunk { .. })), !is_cancelled);
     }
 }
+
+#[test]
+fn withhold_confirmation_and_image_of_predecessor_of_cancelled_command() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+    let image = gateway.upload_blob(START, OWNER, &[7; 100]).unwrap();
+    let load_order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) };
+    let burn_order = create_successor(create_burn(2), &load_order);
+    let confirmation_order = load_order.create_confirmation([0; 16], create_current_boot(), CommandClass::Hazardous);
+    let [load, burn, confirmation] =
+        [&load_order, &burn_order, &confirmation_order].map(|order| ledger.finalize_order(order));
+    let cancellation = log_cancellation(&mut ledger, &burn_order, OWNER);
+    for bundle in [&load, &burn, &confirmation, &cancellation] {
+        gateway.insert_bundle(START, Source::Local, bundle.clone()).unwrap();
+    }
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&load, &burn]);
+    open_pass(&mut gateway, SessionKind::TwoWayPass);
+    gateway.handle_message(START, TARGET, CourierMessage::BlobRequests(vec![(image, 1)]), true);
+    let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Normal)));
+    assert_eq!(crate::courier::list_sent_indexes(&messages).concat(), [cancellation.index]);
+    assert!(!messages.iter().any(|message| matches!(message, CourierMessage::Chunk { .. })));
+}
