@@ -162,6 +162,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
 - [Valid operations could end governance for good](bug-governance-lockout.md)
 - [The server's root head went back at a restart](bug-head-goes-back-after-restart.md)
+- [A client accused an honest validator of withholding a head](bug-head-replaces-witnessed-anchor.md)
 - [`/health` was 200 while the center committed nothing](bug-health-without-commits.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)

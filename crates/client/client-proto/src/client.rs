@@ -125,6 +125,22 @@ impl Client {
     /// Takes the validator's root head and witnessed anchors, as far as they are newer than the session's.
     pub(crate) async fn fetch_head(&self, channel: &Channel) -> Result<(), ClientError> {
         let _single_fetch = channel.head_lock.lock().await;
+        let get_position = || self.get_session().get_head().head.header.get_position();
+        self.fetch_final_head(channel).await?;
+        // A head that reaches the validator between two requests replaces the witnessed anchors that it covers.
+        loop {
+            let position = get_position();
+            if !self.fetch_witnessed_anchors(channel).await? {
+                return Ok(());
+            }
+            self.fetch_final_head(channel).await?;
+            if get_position() == position {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn fetch_final_head(&self, channel: &Channel) -> Result<(), ClientError> {
         let known = self.get_session().get_head();
         let request = Request::GetHead {
             known_position: known.head.header.get_position(),
@@ -133,11 +149,11 @@ impl Client {
         if let Some(update) = expect_response!(channel, request, Head) {
             self.get_trust().accept_head(update.into_snapshot(&known))?;
         }
-        self.fetch_witnessed_anchors(channel).await
+        Ok(())
     }
 
-    /// Sends no request unless a witnessed anchor can exist, since validators of earlier releases do not know it.
-    async fn fetch_witnessed_anchors(&self, channel: &Channel) -> Result<(), ClientError> {
+    /// Returns `false` without a request unless a witnessed anchor can exist, since validators of earlier releases do not know it.
+    async fn fetch_witnessed_anchors(&self, channel: &Channel) -> Result<bool, ClientError> {
         let VerifiedRoot { head, witnessed_anchors } = self.get_trust().get_root();
         let committee = &head.state.registry.committee;
         let mut known_sizes = Vec::new();
@@ -147,7 +163,7 @@ impl Client {
             }
         }
         if known_sizes.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         for anchor in expect_response!(channel, Request::GetWitnessedAnchors { known_sizes }, WitnessedAnchors) {
             // The validator may have learned of a new committee between the two requests.
@@ -155,7 +171,7 @@ impl Client {
                 self.get_trust().accept_witnessed_anchor(anchor)?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Ensures that the session knows the head or the witnessed anchor that `proof` names, so that no later answer can

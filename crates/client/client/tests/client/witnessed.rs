@@ -2,7 +2,8 @@
 
 use crate::mock::*;
 use orbital_client::{Client, ClientError, EntryLocation};
-use orbital_protocol::*;
+use orbital_protocol::{ledger::Response, *};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Tells the validators of `center` that the whole of branch 0 is witnessed.
 fn witness_branch(fleet: &MockFleet, center: NodeId) {
@@ -132,4 +133,24 @@ async fn rewind_subscription_that_resumes_after_its_skipped_tail_became_root_fin
     fleet.append_entries(NEXT_LOG, 0, create_entries([4]));
     let mut subscription = fleet.resume_subscription(subscription.get_cursor()).await;
     assert_eq!(receive_entries(&mut subscription).await, Ok(create_entries([4])));
+}
+
+#[tokio::test]
+async fn fetch_head_that_replaces_witnessed_anchor_between_two_requests() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries(0..3));
+    fleet.set_head(CENTER, &fleet.finalize_branch(0));
+    for number in 1..=7 {
+        // The head arrives just before the request for witnessed anchors, and the validator drops the anchor that it covers.
+        let has_head = AtomicBool::new(false);
+        let delay_head = change_results(move |result| match result {
+            Ok(Response::Head(update)) if !has_head.load(Relaxed) => *update = None,
+            Ok(Response::WitnessedAnchors(_)) => has_head.store(true, Relaxed),
+            _ => {}
+        });
+        fleet.set_behavior([number], delay_head);
+    }
+    let client = fleet.create_client(OPERATOR);
+    client.refresh_head(CENTER).await.unwrap();
+    assert_eq!(client.get_session().get_root_final_size(LOG), 3);
 }
