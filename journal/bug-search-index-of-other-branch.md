@@ -21,3 +21,7 @@ upgrade indexes each log again, and searches answer `retry` meanwhile.
 **Tests.** `test_answer_like_new_server_after_crashes_and_fork` in `python/tests`,
 `search_winning_branch_after_restart_with_index_of_another` in `tests/ground`, `keep_only_blocks_that_name_their_tree` in
 `orbital-api` and `restore_root_of_last_block_after_restart_and_truncation` in `orbital-search`.
+
+**A wrong test.** A later fix made a center stop at a certificate beyond its log. In the Python test's case that keeps the server's certificates, the server's report then stops
+the center, and `is_current: false` is the true answer. The test timed out unless its searches preceded that report. It now also compares pages whose index has reached the
+winning entry and has dropped the losing branch. An index that keeps the losing branch still fails it, by its answers or by the timeout.

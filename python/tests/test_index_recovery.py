@@ -18,13 +18,18 @@ LOSING_ENTRY = create_telemetry(1, b"losing branch")
 FILTERS = ("limit=1", "satellite=1", "satellite=2", f"packet_digest={WINNING_DIGEST}")
 
 
-def list_answers(deployment: Deployment) -> list[list[tuple[str, str]]]:
-    """Return the first page of matches for each filter and order."""
+def list_answers(deployment: Deployment, stopped_sizes: range = range(0)) -> list[list[tuple[str, str]]]:
+    """Return the first page of matches for each filter and order.
+
+    It waits until the index is current, or has one of `stopped_sizes`: that of a stopped center is never current.
+    """
     http = deployment.open_http("auditor")
 
     def get_page(query: str) -> Any:
         page = http.get(f"/v1/centers/1001/entries?kind=telemetry&{query}").json()
-        return page if page.get("is_current") else None
+        if "items" not in page:
+            return None
+        return page if page["is_current"] or int(page["indexed_until"].removeprefix("0:")) in stopped_sizes else None
 
     answers = []
     for query in map("&".join, itertools.product(FILTERS, ("order=ascending", "order=descending"))):
@@ -63,13 +68,16 @@ def test_answer_like_new_server_after_crashes_and_fork(
     deployment.run_orbital("cluster", "up")
     telemetry = ("telemetry", "--satellite", 2, "--digest", WINNING_DIGEST)
     result = deployment.run_orbital("submit", *telemetry, "--as", "submitter-1", "--timeout", "120s", "--json")
-    deployment.run_orbital("get", json.loads(result.stdout)["index"], "--as", "submitter-1", "--wait")
+    winning_index = json.loads(result.stdout)["index"]
+    deployment.run_orbital("get", winning_index, "--as", "submitter-1", "--wait")
+    # The server reports its certificate of the lost branch, which stops the center.
+    stopped_sizes = range(winning_index + 1, SUBMISSION_SIZE) if keeps_certificates else range(0)
 
     deployment.start_main_server()
-    answers = list_answers(deployment)
+    answers = list_answers(deployment, stopped_sizes)
     deployment.stop_main_server()
     shutil.rmtree(search_directory)
     deployment.start_main_server()
-    expected = list_answers(deployment)
+    expected = list_answers(deployment, stopped_sizes)
     assert [len(matches) for matches in expected] == [1, 1, 0, 0, 1, 1, 1, 1]
     assert answers == expected
