@@ -22,6 +22,7 @@ upgrade indexes each log again, and searches answer `retry` meanwhile.
 `search_winning_branch_after_restart_with_index_of_another` in `tests/ground`, `keep_only_blocks_that_name_their_tree` in
 `orbital-api` and `restore_root_of_last_block_after_restart_and_truncation` in `orbital-search`.
 
-**A wrong test.** A later fix made a center stop at a certificate beyond its log. In the Python test's case that keeps the server's certificates, the server's report then stops
-the center, and `is_current: false` is the true answer. The test timed out unless its searches preceded that report. It now also compares pages whose index has reached the
-winning entry and has dropped the losing branch. An index that keeps the losing branch still fails it, by its answers or by the timeout.
+**A wrong test.** The Python test had a second case, which kept the server's certificates. A later fix made a center stop at a certificate beyond its log, so the server's report
+stops it, and `is_current: false` is the true answer. That case timed out unless its searches preceded the report. A first replacement waited for the index to drop the losing branch, and
+timed out too: by reading, the comparison needs a statement of absence, which a stopped center does not give. `test_give_no_false_page_while_saved_certificate_stops_center` now requires
+that no page has a losing entry, that a current page is exact, and that all pages are current unless the center has stopped.

@@ -5,7 +5,6 @@ import json
 import shutil
 from typing import Any
 
-import pytest
 from conftest import Deployment, wait_until
 
 from orbital_ledger import create_telemetry
@@ -16,33 +15,30 @@ SUBMISSION_SIZE = 4000
 WINNING_DIGEST = "ab" * 32
 LOSING_ENTRY = create_telemetry(1, b"losing branch")
 FILTERS = ("limit=1", "satellite=1", "satellite=2", f"packet_digest={WINNING_DIGEST}")
+PATHS = [
+    f"/v1/centers/1001/entries?kind=telemetry&{query}&order={order}"
+    for query, order in itertools.product(FILTERS, ("ascending", "descending"))
+]
+MATCH_COUNTS = [1, 1, 0, 0, 1, 1, 1, 1]
 
 
-def list_answers(deployment: Deployment, stopped_sizes: range = range(0)) -> list[list[tuple[str, str]]]:
-    """Return the first page of matches for each filter and order.
-
-    It waits until the index is current, or has one of `stopped_sizes`: that of a stopped center is never current.
-    """
+def list_answers(deployment: Deployment) -> list[list[tuple[str, str]]]:
+    """Return the first page of matches for each filter and order."""
     http = deployment.open_http("auditor")
 
-    def get_page(query: str) -> Any:
-        page = http.get(f"/v1/centers/1001/entries?kind=telemetry&{query}").json()
-        if "items" not in page:
-            return None
-        return page if page["is_current"] or int(page["indexed_until"].removeprefix("0:")) in stopped_sizes else None
+    def get_page(path: str) -> Any:
+        page = http.get(path).json()
+        return page if page.get("is_current") else None
 
     answers = []
-    for query in map("&".join, itertools.product(FILTERS, ("order=ascending", "order=descending"))):
-        items = wait_until(lambda query=query: get_page(query))["items"]
+    for path in PATHS:
+        items = wait_until(lambda path=path: get_page(path))["items"]
         answers.append([(item["position"], item["leaf_hash"]) for item in items])
     return answers
 
 
-@pytest.mark.parametrize("keeps_certificates", [False, True])
-def test_answer_like_new_server_after_crashes_and_fork(
-    private_deployment: Deployment, keeps_certificates: bool
-) -> None:
-    deployment = private_deployment
+def replace_indexed_branch(deployment: Deployment) -> str:
+    """Index one branch, stop the server, and make another branch root-final. Return the position of its entry."""
     deployment.stop_main_server()
     deployment.run_orbital("cluster", "down")
     data_paths = list(deployment.directory.glob("cluster/validator-*/data"))
@@ -62,22 +58,43 @@ def test_answer_like_new_server_after_crashes_and_fork(
     for path in data_paths:
         shutil.rmtree(path)
         path.with_name("snapshot").rename(path)
-    (search_directory,) = deployment.directory.glob("cluster/clients/**/search")
-    if not keeps_certificates:
-        search_directory.with_name("client-state").unlink(missing_ok=True)
     deployment.run_orbital("cluster", "up")
     telemetry = ("telemetry", "--satellite", 2, "--digest", WINNING_DIGEST)
     result = deployment.run_orbital("submit", *telemetry, "--as", "submitter-1", "--timeout", "120s", "--json")
-    winning_index = json.loads(result.stdout)["index"]
-    deployment.run_orbital("get", winning_index, "--as", "submitter-1", "--wait")
-    # The server reports its certificate of the lost branch, which stops the center.
-    stopped_sizes = range(winning_index + 1, SUBMISSION_SIZE) if keeps_certificates else range(0)
+    index = json.loads(result.stdout)["index"]
+    deployment.run_orbital("get", index, "--as", "submitter-1", "--wait")
+    return f"0:{index}"
+
+
+def test_answer_like_new_server_after_crashes_and_fork(private_deployment: Deployment) -> None:
+    deployment = private_deployment
+    replace_indexed_branch(deployment)
+    (search_directory,) = deployment.directory.glob("cluster/clients/**/search")
+    search_directory.with_name("client-state").unlink(missing_ok=True)
 
     deployment.start_main_server()
-    answers = list_answers(deployment, stopped_sizes)
+    answers = list_answers(deployment)
     deployment.stop_main_server()
     shutil.rmtree(search_directory)
     deployment.start_main_server()
-    expected = list_answers(deployment, stopped_sizes)
-    assert [len(matches) for matches in expected] == [1, 1, 0, 0, 1, 1, 1, 1]
+    expected = list_answers(deployment)
+    assert [len(matches) for matches in expected] == MATCH_COUNTS
     assert answers == expected
+
+
+def test_give_no_false_page_while_saved_certificate_stops_center(private_deployment: Deployment) -> None:
+    """The server reports its certificate of the lost branch. That stops the center, and then no index is current."""
+    deployment = private_deployment
+    position = replace_indexed_branch(deployment)
+    deployment.start_main_server()
+    http = deployment.open_http("auditor")
+
+    def check_pages() -> bool:
+        """Return whether every page is current."""
+        pages = [http.get(path).json() for path in PATHS]
+        for page, match_count in zip(pages, MATCH_COUNTS, strict=True):
+            positions = [item["position"] for item in page.get("items", [])]
+            assert positions == [position] * match_count or not (positions or page.get("is_current")), page
+        return all(page.get("is_current") for page in pages)
+
+    wait_until(lambda: check_pages() or "cannot acknowledge" in http.get("/health").text)
