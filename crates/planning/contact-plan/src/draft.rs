@@ -9,6 +9,7 @@ use orbital_protocol::{
     Hash, MAX_PLAN_CHANGE_COUNT, PlanChange, PlanChangeSet, PrincipalId, Registry, SignedPlanChange,
 };
 use std::collections::BTreeSet;
+use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -209,16 +210,17 @@ impl FleetPlan {
     }
 
     /// The last difference has the earliest contacts and gets the greatest sequence number, so nodes send it first.
-    /// Repeated edits get lower numbers than any planner's concurrent new ones, which they must not revert.
+    /// Repetitions directly follow the differences that they replace, and so precede the new edits of every draft that has seen
+    /// those, even one that has not arrived yet.
     fn wrap_differences(
         &self,
-        SplitEdits { repeated, requested }: SplitEdits,
+        SplitEdits { repeated, replaced_count, requested }: SplitEdits,
         planner: PrincipalId,
         now: MissionTime,
     ) -> Result<Vec<PlanChange>, DraftError> {
-        let newest = self.list_differences().next_back();
-        let (last_sequence, last_planner) = newest.map_or((0, planner), |change| (change.sequence, change.planner));
-        let wrap_difference = |(difference, offset): (PlanDifference, u64)| {
+        let wrap_difference = |difference: PlanDifference, predecessor: Option<&PlanChange>, offset: u64| {
+            let (last_sequence, last_planner) =
+                predecessor.map_or((0, planner), |change| (change.sequence, change.planner));
             let contacts = [difference.removed.get_contacts(), difference.added.get_contacts()];
             let last_end = contacts.into_iter().flatten().map(|contact| contact.end).fold(now, MissionTime::max);
             Ok(PlanChange {
@@ -229,8 +231,14 @@ impl FleetPlan {
                 difference: difference.encode(),
             })
         };
-        let requested = requested.into_iter().zip(MAX_PLAN_CHANGE_COUNT as u64 + 1..);
-        repeated.into_iter().zip(1..).chain(requested).map(wrap_difference).collect()
+        let last_replaced =
+            self.list_differences().filter(|change| change.planner == planner).take(replaced_count).last();
+        let newest = self.list_differences().next_back();
+        let repeated =
+            zip(repeated, 1..).map(|(difference, offset)| wrap_difference(difference, last_replaced, offset));
+        let requested = zip(requested, MAX_PLAN_CHANGE_COUNT as u64 + 1..)
+            .map(|(difference, offset)| wrap_difference(difference, newest, offset));
+        repeated.chain(requested).collect()
     }
 }
 

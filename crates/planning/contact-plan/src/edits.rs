@@ -40,6 +40,8 @@ impl Edits {
 #[derive(Default)]
 pub(crate) struct SplitEdits {
     pub repeated: Vec<PlanDifference>,
+    /// How many of the planner's oldest differences `repeated` replaces.
+    pub replaced_count: usize,
     pub requested: Vec<PlanDifference>,
 }
 
@@ -47,6 +49,9 @@ pub(crate) struct SplitEdits {
 ///
 /// The plan may rely on the planner's newest `capacity` differences. `held` has one element for each that it has logged,
 /// oldest first, with the edits that would be lost with it.
+///
+/// Repetitions are the planner's oldest needed differences. They therefore replace half of `capacity` at once, so that the
+/// following updates do not have to repeat them.
 pub(crate) fn split_edits(requested: &Edits, held: Vec<Edits>, capacity: usize) -> Option<SplitEdits> {
     let mut split = SplitEdits::default();
     let mut edits = VecDeque::from(requested.list_pass_edits());
@@ -60,8 +65,9 @@ pub(crate) fn split_edits(requested: &Edits, held: Vec<Edits>, capacity: usize) 
     loop {
         let difference_count = split.requested.len() + split.repeated.len() + usize::from(!edits.is_empty());
         let kept_count = capacity.checked_sub(difference_count)?;
-        if held.len() > kept_count {
+        if held.len() > kept_count || !edits.is_empty() && held.len() > capacity / 2 {
             edits.extend(held.pop_front()?.list_pass_edits());
+            split.replaced_count += 1;
         } else if edits.is_empty() {
             return Some(split);
         } else {

@@ -322,8 +322,8 @@ fn keep_plan_after_each_change_of_update_with_full_share() {
     let mut target = fixture.base.clone();
     for index in 0..20 {
         target = target.merge_plan(&ContactPlan::new(create_pass(300 + 600 * index, 1)));
-        // Beyond 6 differences, a second change repeats the displaced edits.
-        let expected_count = if index < 6 { 1 } else { 2 };
+        // Beyond 6 differences, every other update has a second change, which repeats the displaced edits.
+        let expected_count = if index < 6 || index % 2 == 1 { 1 } else { 2 };
         assert_eq!(fixture.update_plan(&target, PLANNERS[0], MissionTime::ZERO).unwrap().len(), expected_count);
     }
     target = target.merge_plan(&create_plan(2500, 600, 100_000));
@@ -567,18 +567,17 @@ fn apply_concurrent_cancellation_of_pass_that_another_planner_repeats() {
     }
 }
 
-/// See `journal/bug-repeated-edit-reverts-concurrent-change.md`.
-#[test]
-#[should_panic(expected = "a repeated edit has reverted the delayed cancellation")]
-fn apply_cancellation_that_is_delayed_across_two_updates_of_planner_with_full_share() {
+/// One planner adds `pass_count` passes in as many updates. The other drafts the cancellation of each, which arrives after
+/// `delay_count` further updates. A share has room for 12 differences.
+fn check_delayed_cancellations(pass_count: u16, delay_count: u16) {
     let mut fixture = Fixture::new(ContactPlan::default(), 32);
     let now = MissionTime::ZERO;
-    for pass_count in 1..=40 {
-        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], now).unwrap();
+    for count in 1..=pass_count {
+        fixture.update_plan(&create_plan(count, 600, 0), PLANNERS[0], now).unwrap();
     }
     let plan = fixture.get_plan();
-    for pass_count in 41..=42 {
-        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], now).unwrap();
+    for count in pass_count + 1..=pass_count + delay_count {
+        fixture.update_plan(&create_plan(count, 600, 0), PLANNERS[0], now).unwrap();
     }
     let updated = fixture.get_plan();
     for booking in plan.current.list_bookings() {
@@ -591,4 +590,23 @@ fn apply_cancellation_that_is_delayed_across_two_updates_of_planner_with_full_sh
         assert_eq!(current, updated.current.subtract_plan(&cancelled));
         fixture.changes = updated.changes.clone();
     }
+}
+
+#[test]
+fn apply_cancellation_that_is_delayed_across_two_updates_of_planner_with_full_share() {
+    check_delayed_cancellations(40, 2);
+}
+
+#[test]
+fn apply_cancellation_that_is_delayed_across_half_of_the_differences_of_a_share() {
+    for pass_count in 1..=30 {
+        check_delayed_cancellations(pass_count, 6);
+    }
+}
+
+/// Nodes order and evict changes by the same number; see `journal/bug-repeated-edit-reverts-concurrent-change.md`.
+#[test]
+#[should_panic(expected = "a repeated edit has reverted the delayed cancellation")]
+fn apply_cancellation_that_is_delayed_across_a_whole_share_of_updates() {
+    check_delayed_cancellations(40, 16);
 }
