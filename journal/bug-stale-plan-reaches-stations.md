@@ -9,7 +9,7 @@ follows for the commands, so a new instance has them too. It logs those that sta
 would have stopped all planning for as long as one is dead.
 
 **A regression.** A second tester (a model) removed a planner's role and granted it again. A restarted service then logged its voided changes again, because it judged them under the newest registry only. A logged change now counts
-only if no registry since its entry has voided it. Only that tester's script checks this.
+only if no registry since its entry has voided it. `revive_no_plan_change_whose_planner_has_lost_and_regained_its_role` fails without that filter.
 
 **What remains.** A new process knows nothing of a change while its center, its mirrors and every gateway that has it are unreachable.
 
