@@ -23,7 +23,7 @@ impl TestCluster {
     }
 
     fn create_with_planners() -> Self {
-        Self::create_with_options("")
+        Self::create_with_options(" --speed 600")
     }
 
     /// `options` are further ones of `cluster init`, each after a space.
@@ -41,7 +41,7 @@ impl TestCluster {
         cluster.write_file("offered.ionrc", offered.format_ionrc());
         cluster.write_file("plan.ionrc", plan.format_ionrc());
         get_stdout(cluster.run_orbital(&format!(
-            "cluster init --finality witness --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc --speed 600{options}",
+            "cluster init --finality witness --satellite-count 4 --center-count 2 --plan plan.ionrc --opportunities offered.ionrc{options}",
         )));
         cluster
     }
@@ -276,7 +276,7 @@ fn stay_at_center_that_gives_receipts() {
 fn keep_logged_plan_when_only_gateway_without_its_changes_answers() {
     for is_restarted in [false, true] {
         // With a WAN, the validators of 1001 would give their changes to the other gateway.
-        let cluster = TestCluster::create_with_options(" --no-wan");
+        let cluster = TestCluster::create_with_options(" --speed 600 --no-wan");
         get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1001,emulator,planner-1"));
         cluster.write_file(
             "added.ionrc",
@@ -313,4 +313,59 @@ fn keep_logged_plan_when_only_gateway_without_its_changes_answers() {
             is_expected(passes)
         });
     }
+}
+
+#[test]
+fn keep_allowance_of_urgent_passes_through_restart() {
+    let cluster = TestCluster::create_with_options(" --speed 60 --planner-count 1");
+    let directory = cluster.directory.path().join("cluster/planner-1");
+    let config_path = directory.join("node.toml");
+    let config = PlannerConfig { urgent_passes_per_day: Some(2), ..read_toml(&config_path).unwrap() };
+    std::fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway,emulator,satellite"));
+    let log_path = directory.join("output.log");
+    let start_planner = || {
+        let mut command = create_command(&directory, "planner --config node.toml");
+        command.stderr(std::fs::File::options().create(true).append(true).open(&log_path).unwrap());
+        ChildProcess::spawn_command(command).unwrap()
+    };
+    let count_urgent_passes = || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        let mut passes = BTreeSet::new();
+        for line in log.lines().filter(|line| line.contains("changed a booking")) {
+            let Some((pass, reason)) = line.split_once("satellite=").and_then(|(_, rest)| rest.split_once("reason="))
+            else {
+                continue;
+            };
+            if line.contains("action=Book") && reason.contains("Deadline") {
+                passes.insert(pass);
+            } else {
+                passes.remove(pass);
+            }
+        }
+        passes.len()
+    };
+    let issue_urgent_burns = || {
+        for satellite in 1..=4 {
+            cluster.approve_new_command(&format!(
+                "--satellite {satellite} --apid 0x100 --data 01 --execute-at +90min --tolerance 24h"
+            ));
+        }
+    };
+    let planner = start_planner();
+    assert!(wait_until(TIMEOUT, || {
+        issue_urgent_burns();
+        wait_until(Duration::from_secs(15), || count_urgent_passes() == 2)
+    }));
+    drop(planner);
+
+    issue_urgent_burns();
+    let _planner = start_planner();
+    cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 80..88));
+    // The cycle that applies a second outage follows the log lines of the first.
+    cluster.run_json("plan outage 1001 --from 396000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 110..118));
+    let pass_count = count_urgent_passes();
+    assert!(pass_count <= 2, "the restarted service has spent the allowance again: pass_count is {pass_count}");
 }

@@ -97,6 +97,7 @@ impl PlannerService {
             commands: &list_open_commands(context, ground, space, relay),
             pinned: &[],
             excluded: &[],
+            urgent_bookings: &[],
         })
     }
 

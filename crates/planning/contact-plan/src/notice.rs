@@ -14,6 +14,7 @@ const FIRST_SEQUENCE: u64 = 1 << 52;
 /// This many passes fit in one plan change.
 pub const MAX_NOTICE_PASS_COUNT: usize = 512;
 const MAX_LEAD_DAY_COUNT: u64 = 366;
+const URGENT_NOTICE_LIFETIME_MS: u64 = 5 * 60_000;
 
 /// Where notices of operators overlap, the later one holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -28,6 +29,10 @@ pub enum Notice {
     Cancel(Vec<PassBooking>),
     #[serde(skip_deserializing)]
     Heartbeat(Heartbeat),
+    /// The planner service has charged these passes to its allowance of urgent ones. Nodes soon discard the notice, and the
+    /// service's instances read it from the logs.
+    #[serde(skip_deserializing)]
+    UrgentBookings(Vec<Pass>),
 }
 
 #[derive(
@@ -115,6 +120,7 @@ impl Notice {
                 bookings.iter().map(|booking| booking.pass.end).max().unwrap_or(issued_at)
             }
             Self::Heartbeat(heartbeat) => heartbeat.expires_at,
+            Self::UrgentBookings(_) => issued_at.add_ms(URGENT_NOTICE_LIFETIME_MS),
         };
         let sequence = FIRST_SEQUENCE.saturating_add(issued_at.0);
         PlanChange {
@@ -135,7 +141,7 @@ impl Notice {
                 }
                 passes.iter().try_for_each(|pass| pass.validate_fields(registry, now))
             }
-            Self::Heartbeat(_) => Ok(()),
+            Self::Heartbeat(_) | Self::UrgentBookings(_) => Ok(()),
         }
     }
 }

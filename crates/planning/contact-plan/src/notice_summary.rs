@@ -115,6 +115,7 @@ impl NoticeSummary {
                     summary.service.retained_until = change.expires_at.max(summary.service.retained_until);
                     heartbeats.push(heartbeat);
                 }
+                Notice::UrgentBookings(_) => {}
             }
         }
         summary.outages.retain(|outage| outage.start.max(now) < outage.end);

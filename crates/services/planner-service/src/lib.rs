@@ -13,6 +13,7 @@ mod service;
 mod settlement;
 mod stations;
 mod unlisted_changes;
+mod urgent_bookings;
 
 pub use service::run_service;
 

@@ -8,15 +8,19 @@ use crate::requests::RequestContext;
 use crate::settlement::PlanEdit;
 use crate::stations::{RequestScope, Stations};
 use crate::unlisted_changes::UnlistedChanges;
+use crate::urgent_bookings::UrgentBookings;
 use crate::{MAX_REPORT_TEXT_BYTES, truncate_text};
 use anyhow::ensure;
 use orbital_client::{Client, LinkReports};
 use orbital_config::{ClientProfile, PlannerConfig};
-use orbital_contact_plan::{ContactPlan, FleetPlan, InstanceReport, NoticeSummary, Pass, UtcScale};
+use orbital_contact_plan::{
+    ContactPlan, FleetPlan, InstanceReport, MAX_NOTICE_PASS_COUNT, Notice, NoticeSummary, Pass, UtcScale,
+};
 use orbital_planner::{
     BookingAction, BookingChange, BookingReason, BookingRules, Decision, OpenCommand, Planner, PlannerInput,
     PlannerOptions,
 };
+use orbital_protocol::{Hash, PlanChange, PrincipalId, SignedPlanChange};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -31,6 +35,8 @@ const MIN_WALL_TRANSIT: Duration = Duration::from_millis(200);
 /// A search makes a bounded number of moves, so it may take this much longer than a step that waits for something.
 const MAX_WALL_SEARCH: Duration = Duration::from_secs(600);
 const MAX_SEARCH_MARGIN_MS: u64 = 3_600_000;
+/// Logging succeeds only if a gateway lists the change before it expires, also after a timeout at the first center.
+const MIN_WALL_NOTICE_LIFETIME: Duration = Duration::from_secs(40);
 
 struct Service {
     ledger: Arc<Ledger>,
@@ -48,6 +54,7 @@ struct Service {
     stations: Stations,
     commands: CommandWatcher,
     unlisted_changes: UnlistedChanges,
+    urgent_bookings: UrgentBookings,
 }
 
 /// Fails only at the start. It must run in a multi-threaded runtime, whose end stops its tasks.
@@ -70,6 +77,7 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
         stations: Stations::new(config.endpoints.clone(), utc)?,
         commands: CommandWatcher::new(client),
         unlisted_changes: UnlistedChanges::default(),
+        urgent_bookings: UrgentBookings::default(),
     };
     tracing::info!(instance = config.instance, "started as a standby");
     service.run_cycle().await;
@@ -127,7 +135,8 @@ impl Service {
 
     async fn update_plan(&mut self) -> anyhow::Result<()> {
         // A standby reads the commands too, so that it has them when it takes over.
-        self.ledger.add_logged_changes(self.commands.read_logs().await);
+        let logged = self.commands.read_logs().await;
+        self.add_logged_changes(logged);
         let plan = self.ledger.read_plan().await?;
         self.record_progress(Duration::ZERO);
         block_in_place(|| self.refresh_inputs(&plan.current));
@@ -175,9 +184,44 @@ impl Service {
             return Ok(());
         }
         self.check_lease(term)?;
-        self.ledger.log_changes(&newest.draft_changes(&edit.target, self.ledger.client.get_principal()?, now)?).await?;
+        let planner = self.ledger.client.get_principal()?;
+        // The notices go first, so that an interruption leaves no urgent pass uncounted.
+        let mut changes = self.draft_urgent_notices(&edit, &decision, planner, newest.get_base_digest());
+        changes.extend(newest.draft_changes(&edit.target, planner, now)?);
+        self.ledger.log_changes(&changes).await?;
         self.log_edit(&edit, &decision);
         Ok(())
+    }
+
+    fn add_logged_changes(&mut self, changes: Vec<Arc<SignedPlanChange>>) {
+        let session = self.ledger.client.get_session();
+        let registry = &session.get_head().state.registry;
+        self.urgent_bookings.add_logged_changes(
+            session.get_context(),
+            registry,
+            self.ledger.clock.get_time(),
+            &changes,
+        );
+        self.ledger.add_logged_changes(changes);
+    }
+
+    fn draft_urgent_notices(
+        &self,
+        edit: &PlanEdit<'_>,
+        decision: &Decision,
+        planner: PrincipalId,
+        base_plan: Hash,
+    ) -> Vec<PlanChange> {
+        let urgent = decision.changes.iter().filter(|change| change.is_urgent_booking());
+        let booked = edit.list_bookings();
+        let passes = Vec::from_iter(urgent.map(|change| change.pass).filter(|pass| booked.contains(pass)));
+        let now = self.ledger.clock.get_time();
+        let min_expiry = now.add_ms(self.ledger.extend_duration_ms(0, MIN_WALL_NOTICE_LIFETIME));
+        let draft_notice = |passes: &[Pass]| {
+            let change = Notice::UrgentBookings(passes.to_vec()).create_change(planner, base_plan, now);
+            PlanChange { expires_at: change.expires_at.max(min_expiry), ..change }
+        };
+        passes.chunks(MAX_NOTICE_PASS_COUNT).map(draft_notice).collect()
     }
 
     fn refresh_inputs(&mut self, plan: &ContactPlan) {
@@ -241,6 +285,7 @@ impl Service {
             commands,
             pinned: &pinned,
             excluded: &excluded,
+            urgent_bookings: &self.urgent_bookings.list_bookings(),
         });
         if !decision.changes.is_empty() {
             let search_ms = self.ledger.clock.get_time().get_ms_since(now);

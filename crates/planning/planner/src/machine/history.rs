@@ -26,7 +26,7 @@ pub(super) struct History {
     /// The centers whose gateways answered the last time.
     reporting_centers: BTreeSet<NodeId>,
     unreachable_since: BTreeMap<NodeId, MissionTime>,
-    /// When and why this instance booked each pass.
+    /// When and why each pass was booked. Of other instances' bookings, it has only the urgent ones.
     bookings: BTreeMap<Pass, (MissionTime, BookingReason)>,
 }
 
@@ -40,6 +40,11 @@ impl History {
         let contacts = input.plan.get_contacts_from(self.now).iter().take_while(|contact| contact.start < now);
         self.started_passes.extend(contacts.map(Pass::from).filter(|pass| pass.satellite.is_satellite()));
         self.now = now;
+        for &(pass, time) in input.urgent_bookings {
+            if self.get_booking(&pass).is_none_or(|(known_time, _)| known_time < time) {
+                self.bookings.insert(pass, (time, BookingReason::Deadline));
+            }
+        }
         self.reporting_centers.clear();
         for (&center, report) in input.reports {
             match report {

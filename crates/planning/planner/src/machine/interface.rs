@@ -66,6 +66,8 @@ pub struct PlannerInput<'a> {
     pub pinned: &'a [Pass],
     /// Never booked: passes that an operator has cancelled, or that a station has refused.
     pub excluded: &'a [Pass],
+    /// The passes that any instance has booked for [`BookingReason::Deadline`], each with the time of its booking.
+    pub urgent_bookings: &'a [(Pass, MissionTime)],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,6 +100,13 @@ pub struct BookingChange {
     #[serde(flatten)]
     pub pass: Pass,
     pub reason: BookingReason,
+}
+
+impl BookingChange {
+    /// The driver must store such a change for [`PlannerInput::urgent_bookings`].
+    pub fn is_urgent_booking(&self) -> bool {
+        (self.action, self.reason) == (BookingAction::Book, BookingReason::Deadline)
+    }
 }
 
 /// The driver asks the stations for `changes`, removes those that they refuse, and logs [`Self::apply_changes`].

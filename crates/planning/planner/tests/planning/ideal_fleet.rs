@@ -67,6 +67,7 @@ impl IdealFleet {
                 commands: &commands,
                 pinned: &self.pinned,
                 excluded: &self.excluded,
+                urgent_bookings: &self.list_urgent_bookings(),
             });
             if !decision.changes.is_empty() {
                 self.plan = decision.apply_changes(&self.plan, &self.opportunities);
@@ -74,6 +75,12 @@ impl IdealFleet {
             }
             self.now = self.now.add_ms(STEP_MS);
         }
+    }
+
+    /// Returns what the service logs of the reasons for its decisions.
+    fn list_urgent_bookings(&self) -> Vec<(Pass, MissionTime)> {
+        let urgent = self.changes.iter().filter(|(_, change)| change.is_urgent_booking());
+        urgent.map(|(time, change)| (change.pass, *time)).collect()
     }
 
     /// Returns the contacts of the plan that occur.

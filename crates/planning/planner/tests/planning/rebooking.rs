@@ -151,9 +151,7 @@ fn book_passes_within_allowance_for_command_that_would_be_late() {
     }
 }
 
-/// The ledger does not say why a pass was booked; see `journal/bug-takeover-resets-urgent-allowance.md`.
 #[test]
-#[should_panic(expected = "the successor has spent the allowance again")]
 fn keep_allowance_of_urgent_passes_through_takeover() {
     let (opportunities, baseline) = create_problem(1);
     let kept = Vec::from_iter(baseline.list_passes().into_iter().step_by(4));
