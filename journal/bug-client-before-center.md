@@ -2,7 +2,7 @@
 
 **Found by** a review of the documented limits. **It is open.** Centers of 59c83e23 are not affected.
 
-**Symptom.** `orbital submit` fails after its timeout with "the peer closed the connection". Reads work. Nothing is confirmed, so nothing is lost, and a durable submitter keeps its entries.
+**Symptom.** `orbital submit` logs nothing. It used to fail only after its timeout, with "the peer closed the connection". Reads work. Nothing is confirmed, so nothing is lost, and a durable submitter keeps its entries.
 
 **Cause.** Each submission names a [stream](shared-keys.md). A validator of 10e8ad4 cannot decode that, and closes the connection.
 
@@ -12,4 +12,8 @@
 | Omit it until governance says that all centers are upgraded | Every existing fleet of 59c83e23 would lose those two guarantees until it acts |
 | Only the client's own center decides | An upgraded center's mirror on 10e8ad4 cannot decode the entries either, so the [order of the upgrade](../docs/upgrade.md) is needed anyway |
 
-**Test.** `log_entry_of_current_client_at_released_center` is expected to fail. It needs the binary of 10e8ad4.
+**What is fixed.** A submitter now fails at once, and says that the center must be upgraded. After as many closed connections in a row as the center has validators, it asks each further one for its status before it submits.
+It gives up once another round has answered that and then closed. Counting closed connections alone would be wrong: a validator at its limit of connections closes them too. `orbital serve` tries each validator once for a
+relayed submission, and still reports a temporary failure.
+
+**Tests.** `tell_current_client_to_upgrade_released_center`. `log_entry_of_current_client_at_released_center` is expected to fail. Both need the binary of 10e8ad4.

@@ -162,13 +162,24 @@ fn upgrade_flying_fleet_to_witness_votes() {
 /// The documented order has the centers first; see `journal/bug-client-before-center.md`.
 #[test]
 #[ignore = "needs ORBITAL_RELEASED_BINARY"]
+fn tell_current_client_to_upgrade_released_center() {
+    let error = format!("{:?}", submit_entry_at_released_center().unwrap_err());
+    assert!(error.contains("upgrade the center before its clients") && !error.contains("no receipt within"), "{error}");
+}
+
+#[test]
+#[ignore = "needs ORBITAL_RELEASED_BINARY"]
 #[should_panic(expected = "the released center has logged nothing")]
 fn log_entry_of_current_client_at_released_center() {
+    let result = submit_entry_at_released_center();
+    assert!(result.is_ok(), "the released center has logged nothing: {result:?}");
+}
+
+fn submit_entry_at_released_center() -> Result<String, String> {
     let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: false.into() };
     fleet.run_client("cluster init --satellite-count 4 --center-count 1");
     let mut nodes = BTreeMap::new();
     fleet.restart_nodes(&mut nodes, "validator", &get_released_binary());
     fleet.run_json("submit action released");
-    let result = fleet.data.try_orbital("submit action current --as operator-2");
-    assert!(result.is_ok(), "the released center has logged nothing: {result:?}");
+    fleet.data.try_orbital("submit action current --as operator-2 --timeout 2min")
 }

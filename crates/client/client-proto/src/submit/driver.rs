@@ -3,12 +3,13 @@
 use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection, ValidatorLink};
 use super::pipeline::Position;
 use super::{Acknowledgement, SharedState, SubmissionLookup};
+use crate::channel::expect_response;
 use crate::machine::wait_until;
 use crate::query::Agreement;
 use crate::{Client, ClientError};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
-use orbital_protocol::ledger::Refusal;
+use orbital_protocol::ledger::{Refusal, Request};
 use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot, Submission};
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};
@@ -50,6 +51,8 @@ pub(super) struct Driver<'a> {
     was_registered: bool,
     /// A root head from before every signed submission that has no result.
     signing_head: Arc<RootSnapshot>,
+    /// How many connections in a row were closed while `stalled_submission` was the oldest.
+    closed_connection_count: usize,
 }
 
 pub(super) async fn run_driver(shared: Arc<SharedState>) {
@@ -81,14 +84,24 @@ pub(super) async fn run_driver(shared: Arc<SharedState>) {
 impl<'a> Driver<'a> {
     pub fn new(shared: &'a SharedState, route: Route) -> Self {
         let signing_head = shared.client.get_session().get_head();
-        Self { shared, route, refusals: None, stalled_submission: None, was_registered: false, signing_head }
+        Self {
+            shared,
+            route,
+            refusals: None,
+            stalled_submission: None,
+            was_registered: false,
+            signing_head,
+            closed_connection_count: 0,
+        }
     }
 
     /// Uses one validator for as long as it works. A timeout or connection error is retried; any other error ends
     /// every pending submission.
     async fn run_attempt(&mut self) -> Result<(), ClientError> {
         let oldest = self.shared.pipeline.lock().get_first_signed().map(|oldest| (oldest.log, oldest.sequence));
-        self.stalled_submission.take_if(|(stalled, _)| Some(*stalled) != oldest);
+        if self.stalled_submission.take_if(|(stalled, _)| Some(*stalled) != oldest).is_some() {
+            self.closed_connection_count = 0;
+        }
         self.stalled_submission =
             self.stalled_submission.or(oldest.map(|oldest| (oldest, self.shared.client.get_time())));
         let log = self.synchronize_position().await?.log;
@@ -104,6 +117,12 @@ impl<'a> Driver<'a> {
             None => Self::connect_validator(shared, candidates, timeout.get_timeout()).await?,
         };
         let slots = session.get_slots(log.center)?;
+        let closed_count = std::mem::take(&mut self.closed_connection_count);
+        if closed_count >= slots.len() {
+            // A validator at its limit of connections closes them too, but answers no request first.
+            let fetch_status = async { Ok(expect_response!(link.channel, Request::GetStatus, Status)) };
+            shared.client.limit_request(log.center, timeout.get_timeout(), fetch_status).await?;
+        }
         let end = loop {
             let end = SubmitConnection::run_connection(shared, &slots[link.index], &mut link, log, timeout).await;
             if shared.is_relay || !matches!(end, ConnectionEnd::Slow) {
@@ -133,6 +152,13 @@ impl<'a> Driver<'a> {
         };
         session.0.statistics.lock().failover_count += 1;
         session.record_failure(&slot.address, &error);
+        let has_stream = shared.pipeline.lock().get_first_signed().is_some_and(|oldest| oldest.stream.id != 0);
+        if has_stream && matches!(error, ClientError::Connection(_)) {
+            if closed_count >= 2 * slots.len() {
+                return Err(ClientError::OutdatedCenter(log.center));
+            }
+            self.closed_connection_count = closed_count + 1;
+        }
         *self.shared.last_failure.lock() = Some(error);
         match end {
             ConnectionEnd::Failed(error @ ClientError::ConflictingHeads { .. }) => Err(error),
