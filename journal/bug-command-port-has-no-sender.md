@@ -1,19 +1,26 @@
-# One approver can give both signatures through a mission gate
+# One approver could give both signatures through a mission gate
 
-**Found by** a review of the documented limits. **It is open.**
+**Found by** a review of the documented limits.
 
-**Symptom.** Whoever can send to a command port gets the gate's signature on a burn, and can then approve it with their own key.
+**Symptom.** Whoever could send to a command port got the gate's signature on a burn, and could then approve it with their own key.
 
-**Cause.** A bare packet names no sender. Take two runs: in one the gate's operator sends a burn through mission control, in the other the approver
-does. The gate receives the same bytes from the same socket, and the ledger the same two signatures. Whatever refuses the second run refuses the first.
+**Cause.** A bare packet names no sender, yet the gate's signature counted as a person's. Take two runs: in one the gate's operator sends a burn through mission control, in the other the approver
+does. The gate receives the same bytes from the same socket. So no fix keeps the old steps, one packet and one `approve`.
 
-| Option, none built | Assessment |
+| Option | Assessment |
 |---|---|
 | Authenticate each packet | Mission control would have to change, which the gate exists to avoid |
-| Count the gate's signature as nobody's | Sound, but each burn needs two approvers, and satellites in flight release it after one |
-| Accept only local sockets of the gate's own user | Keeps out other users of the machine, but not those of mission control or of a tunnel. A datagram carries no user, and a script's socket is closed before the gate can look it up |
-| Log a hazardous packet unsigned, until the operator has approved it too | Sound on every satellite, but the documented steps, one packet and one `approve`, would then execute no burn. As an option it would not be the default |
+| Count the gate's signature as nobody's | Satellites in flight would still count it |
+| Accept only local sockets of the gate's own user | Keeps out other users of the machine, but not those of mission control or of a tunnel |
+| Log a hazardous packet unsigned, and let any two people sign it | An existing script's single `approve` would succeed, and release nothing |
+| **Log it unsigned, and let its owner sign first** | Chosen, and the only one built. Such a script fails with the cause |
 
-The flight software's port is similar. It belongs to another program, so only that program or its host can restrict who sends to it.
+**Fix.** The gate logs a hazardous packet without a signature. Its operator, the order's owner, signs with `approve`, and then an approver does. Satellites of every release enforce this, because the
+first signature does not exist until then.
 
-**Test.** `refuse_approval_by_sender_of_telecommand` is expected to fail.
+**Cost.** One more step and entry per hazardous packet, and an upgrade step. A site whose approvers cannot reach the port can keep the old steps with `sign_hazardous_commands = true`. No format changes.
+
+**The flight software's port** has no fix in this project. A datagram goes from its sender through the kernel to another program, and no code of Orbital sees it. Only that program or its host can refuse
+it, by binding to the loopback address. Flight software that implements `FlightSoftware` needs no port.
+
+**Tests.** `refuse_approval_by_sender_of_telecommand`, `release_burn_after_one_approval_if_gate_signs_hazardous_commands`, and over HTTP `test_release_packet_of_mission_gate_after_owner_and_approver`.

@@ -18,8 +18,8 @@ survive a source that has no identity.
 Remote UDP commands need a second switch, `allow_remote_udp`, because a list of hosts does not stop forged source
 addresses. Turning it on gains only the absence of a tunnel.
 
-The remaining weakness is organizational: a person who can send through a gate that has someone else's key, and who
-also holds an approver's key, gives both signatures alone. No check in the gate can see that, so the manual says it.
+A person who can send through a gate that has someone else's key, and who also holds an approver's key, would give both
+signatures alone. No check in the gate can see that, so it [signs no hazardous packet](bug-command-port-has-no-sender.md).
 
 ## Other decisions
 

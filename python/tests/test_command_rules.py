@@ -1,7 +1,11 @@
 """HTTP, Python and the CLI give one answer to who may sign."""
 
+import json
+import socket
+import subprocess
+
 import pytest
-from conftest import BURN, CAMPAIGN_PATH, Deployment, wait_until
+from conftest import BINARY, BURN, CAMPAIGN_PATH, Deployment, wait_until
 
 from orbital_ledger import ApiError, Client
 
@@ -52,3 +56,27 @@ def test_cancel_campaign_as_its_signer(deployment: Deployment, operator: Client)
         assert [operator.cancel_campaign(campaign_id) for _ in range(2)] == [12, 0]
         with pytest.raises(ApiError, match="cancellation-requested"):
             approver.approve_campaign(campaign_id)
+
+
+def test_release_packet_of_mission_gate_after_owner_and_approver(deployment: Deployment, operator: Client) -> None:
+    (deployment.directory / "gate.toml").write_text(
+        'version = 1\ncommand = [{satellite = 3, input.udp = "127.0.0.1:0"}]'
+    )
+    command = [BINARY, "mission-gate", "--config", "gate.toml", "--json", "--timeout", "2min"]
+    with subprocess.Popen(command, cwd=deployment.directory, stdout=subprocess.PIPE) as gate:
+        try:
+            host, port = json.loads(gate.stdout.readline())["ports"]["command"][0]["input"]["udp"].split(":")
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                sender.sendto(BURN, (host, int(port)))
+            command_id = json.loads(gate.stdout.readline())["id"]
+        finally:
+            gate.terminate()
+    with deployment.create_client("operator-2") as approver:
+        assert approver.get_command(command_id).actions["approve"]["reason"] == "unsigned"
+        with pytest.raises(ApiError, match="forbidden.*must approve it first"):
+            approver.approve_command(command_id)
+        assert operator.get_command(command_id).actions["approve"]["effect"] == "request-approval"
+        operator.approve_command(command_id)
+        assert operator.get_command(command_id).actions["approve"]["reason"] == "already-signed"
+        approver.approve_command(command_id)
+    wait_until(lambda: operator.get_command(command_id).stage == "executed")

@@ -1,6 +1,6 @@
 //! `orbital mission-gate` through crashes, pauses and stops of the gate.
 
-use super::{ALL_NODES, TestCluster, create_command, get_stdout};
+use super::{ALL_NODES, TestCluster, create_command, get_error, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
 use orbital_mission_gate::{Endpoint, GateConfig};
 use orbital_protocol::{BURN_APID, HOUSEKEEPING_APID, Hash, create_telecommand_packet};
@@ -470,7 +470,6 @@ fn report_orphaned_telecommand_and_issue_unsubmitted_ones_after_crash_and_end_of
 
 /// A bare packet names no sender; see `journal/bug-command-port-has-no-sender.md`.
 #[test]
-#[should_panic(expected = "the sender of the burn has approved it")]
 fn refuse_approval_by_sender_of_telecommand() {
     let cluster = TestCluster::start_cluster("validator");
     let gate = TestGate::start_gate(&cluster);
@@ -480,4 +479,22 @@ fn refuse_approval_by_sender_of_telecommand() {
     let id = gate.end_gate(Signal::TERM)[0]["id"].take();
     let approval = cluster.run_client(&format!("command approve {} --as operator-2", id.as_str().unwrap()));
     assert!(!approval.status.success(), "the sender of the burn has approved it");
+    assert!(get_error(approval).contains(r#"its owner "operator-1" must approve it first"#));
+    // Without a signature in the log, an approver who bypasses the client's checks has only their own.
+    let run_action = |action: &str| cluster.run_json(&format!("command {action} {}", id.as_str().unwrap()));
+    assert_eq!(run_action("status")["command"]["signatures"], serde_json::json!([]));
+    assert_eq!(run_action("approve --as operator-1")["stage"], "awaiting-approval");
+    assert_eq!(run_action("approve --as operator-2")["stage"], "awaiting-root");
+}
+
+#[test]
+fn release_burn_after_one_approval_if_gate_signs_hazardous_commands() {
+    let cluster = TestCluster::start_cluster("validator");
+    let gate = TestGate::start_gate_with(&cluster, "sign_hazardous_commands = true", "2min");
+    gate.socket.send_to(&create_telecommand_packet(BURN_APID, &[1]).unwrap(), gate.command_address).unwrap();
+    gate.wait_for_event("command-logged");
+    let event = gate.end_gate(Signal::TERM).swap_remove(0);
+    assert_eq!(event["is_signed"], true);
+    let status = cluster.run_json(&format!("command approve {} --as operator-2", event["id"].as_str().unwrap()));
+    assert_eq!(status["stage"], "awaiting-root");
 }

@@ -188,6 +188,9 @@ fn forward_routine_commands_and_hold_hazardous_ones() {
 
     [0, 1, 5].into_iter().for_each(|index| assert_executed(&mut testbed, &events[index]));
     assert_eq!(wait_for_stage(&mut testbed, &events[4], |_| true), CommandStage::AwaitingApproval);
+    assert!(!approve_command(&testbed, APPROVER, &events[4]).status.success());
+    assert!(approve_command(&testbed, GATE_PRINCIPAL, &events[4]).status.success());
+    assert_eq!(wait_for_stage(&mut testbed, &events[4], |_| true), CommandStage::AwaitingApproval);
     assert!(!approve_command(&testbed, GATE_PRINCIPAL, &events[4]).status.success());
     assert!(approve_command(&testbed, APPROVER, &events[4]).status.success());
     assert_executed(&mut testbed, &events[4]);
@@ -283,6 +286,8 @@ fn execute_burn_from_yamcs_after_approval() {
         );
     }
     assert_eq!(read_digests(&mut testbed, 1)[0], (NodeId(1), get_digest("telemetry_hex")));
-    assert!(approve_command(&testbed, APPROVER, &events[0]).status.success());
+    for principal in [GATE_PRINCIPAL, APPROVER] {
+        assert!(approve_command(&testbed, principal, &events[0]).status.success());
+    }
     events.iter().for_each(|event| assert_executed(&mut testbed, event));
 }

@@ -519,7 +519,7 @@ components:
         reason: { $ref: "#/components/schemas/RefusalReason" }
     RefusalReason:
       description: Why the caller may not approve, cancel or confirm.
-      enum: [null, missing-role, already-signed, already-approved, part-of-campaign, author-revoked, orphaned, expired, wrong-incarnation,
+      enum: [null, missing-role, already-signed, already-approved, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
              invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel]
     Actions:
       description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` now.
@@ -532,7 +532,7 @@ components:
           is_allowed: { type: boolean }
           effect:
             description: What the signature does. The order of a request must have `needs_approver`.
-            enum: [null, release, cancel, confirm, request-cancellation, request-confirmation]
+            enum: [null, release, cancel, confirm, request-cancellation, request-confirmation, request-approval]
           request: { type: [string, "null"], description: Another person's request. Approve it instead of issuing a new order. }
           reason: { $ref: "#/components/schemas/RefusalReason" }
           code: { type: [string, "null"], description: The error code with which the server would refuse the submission. }

@@ -36,6 +36,8 @@ enum Action {
     /// Sign a command and log it. A hazardous one then needs `approve` from a second operator.
     Issue(Box<IssueArguments>),
     /// Add the second signature. The identifier is the hash of the order, so check the order with `status` first.
+    ///
+    /// A hazardous packet from a mission gate needs this twice: from the gate's operator, and then from an approver.
     Approve(TrackArguments),
     /// Ask the satellite not to execute a command. That holds only once the satellite has signed the cancellation.
     ///

@@ -101,6 +101,7 @@ impl From<CommandRefusal> for ApiError {
             CommandRefusal::MissingRole { .. }
             | CommandRefusal::AlreadySigned(_)
             | CommandRefusal::AuthorRevoked(_)
+            | CommandRefusal::Unsigned { .. }
             | CommandRefusal::NotASigner(_) => Self::from_forbidden(&refusal),
             CommandRefusal::Finished { .. } | CommandRefusal::Expired(_) | CommandRefusal::NothingToCancel(_) => {
                 create_conflict("too-late")

@@ -22,6 +22,7 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) struct QueueAdopter<'a> {
     pub client: &'a Client,
     pub center: NodeId,
+    pub sign_hazardous_commands: bool,
     pub stop: &'a CancellationToken,
     pub report_event: &'a dyn Fn(&GateEvent),
     /// Reports an event, and logs it through this gate's own queue.
@@ -56,9 +57,10 @@ impl QueueAdopter<'_> {
 
     /// Returns once everything in `queue` is root-final or reported. After the stop, a receipt is enough.
     async fn finish_queue(&self, queue: Queue) -> Result<(), OutboxError> {
-        let Self { client, report_event, .. } = *self;
+        let Self { client, report_event, sign_hazardous_commands, .. } = *self;
         let submitter = queue.open_submitter(client, self.center, report_event);
-        let issuer = CommandIssuer { client, submitter: &submitter, queue: &queue, report_event };
+        let issuer =
+            CommandIssuer { client, submitter: &submitter, queue: &queue, report_event, sign_hazardous_commands };
         let drain_queue = async {
             drop(submitter.lock_route().await);
             queue.update_state(|update| {

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 
-/// The ports of one gate. Whoever may send to one of them acts as the gate's principal.
+/// The ports of one gate. Whoever may send to one of them logs entries and issues routine commands as the gate's principal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GateConfig {
@@ -16,6 +16,11 @@ pub struct GateConfig {
     /// The disk space for digests that are not root-final. Default: 128 GiB.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_queue_bytes: Option<NonZeroU64>,
+    /// Gives a hazardous packet the operator's signature at once, which saves that operator's `approve`. Off by default,
+    /// because an approver who can send to a command port then gives both signatures; turn it on only if none can. See
+    /// `journal/bug-command-port-has-no-sender.md`.
+    #[serde(default)]
+    pub sign_hazardous_commands: bool,
     #[serde(default, rename = "command")]
     pub command_ports: Vec<CommandPort>,
     #[serde(default, rename = "telemetry")]

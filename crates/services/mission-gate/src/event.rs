@@ -15,6 +15,8 @@ pub enum GateEvent {
         id: CommandId,
         satellite: NodeId,
         class: CommandClass,
+        /// `false`: it first awaits the signature of the gate's own operator.
+        is_signed: bool,
         packet_digest: Hash,
         source: SocketAddr,
         location: EntryLocation,

@@ -56,6 +56,7 @@ pub struct MissionGate {
     /// The unfinished queues of gates for other centers.
     unclaimed_queues: Vec<GateEvent>,
     max_queue_bytes: Option<NonZeroU64>,
+    sign_hazardous_commands: bool,
     command_ports: Vec<(CommandPort, Input)>,
     telemetry_ports: Vec<(TelemetryPort, Input, Option<Forwarder>)>,
     stop: CancellationToken,
@@ -114,6 +115,7 @@ impl MissionGate {
             queue_directory,
             unclaimed_queues,
             max_queue_bytes: config.max_queue_bytes,
+            sign_hazardous_commands: config.sign_hazardous_commands,
             command_ports,
             telemetry_ports,
             stop: CancellationToken::new(),
@@ -125,6 +127,7 @@ impl MissionGate {
         GateConfig {
             version: Default::default(),
             max_queue_bytes: self.max_queue_bytes,
+            sign_hazardous_commands: self.sign_hazardous_commands,
             command_ports: self.command_ports.iter().map(|(port, _)| port.clone()).collect(),
             telemetry_ports: self.telemetry_ports.iter().map(|(port, ..)| port.clone()).collect(),
         }
@@ -208,7 +211,8 @@ impl MissionGate {
         report_event: &dyn Fn(&GateEvent),
         log_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
-        let issuer = CommandIssuer { client: &self.client, submitter, queue: &self.queue, report_event };
+        let Self { ref client, center, sign_hazardous_commands, .. } = *self;
+        let issuer = CommandIssuer { client, submitter, queue: &self.queue, report_event, sign_hazardous_commands };
         let recovered_count = self.queue.read_state(|state| state.commands.len());
         let has_recovered = Cell::new(false);
         let issue_commands = async {
@@ -217,7 +221,7 @@ impl MissionGate {
             issuer.issue_commands(recovered_count).await
         };
         let adopter =
-            QueueAdopter { client: &self.client, center: self.center, stop: &self.stop, report_event, log_event };
+            QueueAdopter { client, center, sign_hazardous_commands, stop: &self.stop, report_event, log_event };
         let drain_queue = async {
             let (own_result, adoption_result) =
                 tokio::join!(issue_commands, adopter.adopt_queues(&self.queue_directory));

@@ -10,19 +10,26 @@ use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
 use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, SubmissionRoute,
 };
-use orbital_protocol::{CommandClass, Hash};
+use orbital_protocol::{CommandClass, Entry, Hash};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// The location and the leaf hash of a command, or the reason for its failure.
-type IssueResult = Result<(EntryLocation, Hash), String>;
+/// The error is the reason for the command's failure.
+type IssueResult = Result<CommandEntry, String>;
+
+struct CommandEntry {
+    location: EntryLocation,
+    leaf_hash: Hash,
+    is_signed: bool,
+}
 
 pub(crate) struct CommandIssuer<'a> {
     pub client: &'a Client,
     pub submitter: &'a DurableSubmitter,
     pub queue: &'a Queue,
     pub report_event: &'a dyn Fn(&GateEvent),
+    pub sign_hazardous_commands: bool,
 }
 
 impl CommandIssuer<'_> {
@@ -110,8 +117,20 @@ impl CommandIssuer<'_> {
             }
             self.queue.wait_until_commands_durable().await?;
             let submitter = route.get_submitter();
-            let result = match route.run_with_failover(submitter.issue_command(command.order.clone())).await {
-                Some(Ok(receipt)) => Some(Ok((receipt.get_location(0), receipt.first_leaf_hash))),
+            // The sender of a packet may be an approver, so the gate's key must not count as one of two people.
+            let is_signed = self.sign_hazardous_commands || self.classify_command(&command) == CommandClass::Routine;
+            let submit_order = async {
+                match is_signed {
+                    true => submitter.issue_command(command.order.clone()).await,
+                    false => submitter.log_unsigned_command(command.order.clone()).await,
+                }
+            };
+            let result = match route.run_with_failover(submit_order).await {
+                Some(Ok(receipt)) => Some(Ok(CommandEntry {
+                    location: receipt.get_location(0),
+                    leaf_hash: receipt.first_leaf_hash,
+                    is_signed,
+                })),
                 Some(Err(error)) => Some(Err(error.to_string())),
                 None => self.refuse_repetition(&command),
             };
@@ -128,7 +147,7 @@ impl CommandIssuer<'_> {
         result: IssueResult,
     ) -> Result<(), OutboxError> {
         match result {
-            Ok((location, leaf_hash)) => {
+            Ok(CommandEntry { location, leaf_hash, is_signed }) => {
                 let id = command.order.compute_id();
                 let satellite = command.order.satellite;
                 let packet_digest = command.compute_packet_digest();
@@ -138,6 +157,7 @@ impl CommandIssuer<'_> {
                     id,
                     satellite,
                     class,
+                    is_signed,
                     packet_digest,
                     source,
                     location,
@@ -197,8 +217,9 @@ impl CommandIssuer<'_> {
             }
             Ok(report) => {
                 let leaf = self.client.get_entry(report.location, None).await?.entry.leaf;
+                let is_signed = matches!(&leaf.entry, Entry::Command(logged) if !logged.signatures.is_empty());
                 Some(match leaf.entry.get_order() == Some(&command.order) {
-                    true => Ok((report.location, leaf.compute_hash())),
+                    true => Ok(CommandEntry { location: report.location, leaf_hash: leaf.compute_hash(), is_signed }),
                     false => Err(format!("it is on a losing branch of {}", report.location.log)),
                 })
             }

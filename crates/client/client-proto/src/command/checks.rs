@@ -1,7 +1,7 @@
 //! Collects what the rules of [`SignerContext`] need.
 
 use crate::{Client, ClientError};
-use orbital_history::SignerContext;
+use orbital_history::{SignatureEffect, SignerContext};
 use orbital_protocol::*;
 
 impl Client {
@@ -31,14 +31,13 @@ impl Client {
         center: NodeId,
         signer: &SignerContext,
         id: CommandId,
-    ) -> Result<(), ClientError> {
+    ) -> Result<SignatureEffect, ClientError> {
         let report = self.get_command_report(center, id).await?;
         let target = match report.command.order.compute_target_id() {
             Some(id) => Some(self.get_command_report(center, id).await?),
             None => None,
         };
-        signer.check_approval(&report, target.as_ref())?;
-        Ok(())
+        Ok(signer.check_approval(&report, target.as_ref())?.effect)
     }
 
     /// Applies [`crate::CommandReport::check_successor`], if the predecessor of `order` is found in time. That of a

@@ -192,6 +192,9 @@ impl Explainer<'_> {
     fn await_approval(&self, introduction: &str) -> Explanation {
         let deadline = self.format_time(self.report.command.order.get_start_deadline());
         let mut text = format!("{introduction} approval, and cannot start after {deadline}.");
+        if self.report.find_awaited_owner(&self.state.registry).is_some() {
+            text += " It has no signature, so its owner must approve it first.";
+        }
         if !self.report.unread_centers.is_empty() {
             text += &format!(" {UNREAD_APPROVAL_TEXT}");
         }

@@ -43,13 +43,23 @@ impl Submitter {
         self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
     }
 
-    /// Adds this client's signature to a command that another operator has logged, and logs it again with both.
+    /// Logs a packet whose sender is unknown, without a signature. Its owner and then an approver must each call
+    /// [`Self::approve_command`].
+    pub async fn log_unsigned_command(&self, order: CommandOrder) -> Result<Acknowledgement, ClientError> {
+        let command = SignedCommand::create_unsigned(order);
+        command.check_limits(&self.get_client().get_session().get_head().state.registry)?;
+        self.submit_entries(vec![Entry::Command(Box::new(command))]).await
+    }
+
+    /// Adds this client's signature to a command that another operator or a mission gate has logged, and logs it again.
     /// Fails unless [`Client::check_approval`] passes.
     pub async fn approve_command(&self, command: SignedCommand) -> Result<Acknowledgement, ClientError> {
         let now = self.get_client().read_mission_time(self.get_center()).await?;
         let signer = self.fetch_signer_context(now).await?;
-        self.get_client().check_approval(self.get_center(), &signer, command.order.compute_id()).await?;
-        self.submit_entries(vec![Entry::Command(Box::new(self.sign_approval(command)?))]).await
+        let effect = self.get_client().check_approval(self.get_center(), &signer, command.order.compute_id()).await?;
+        let command =
+            if effect.needs_approver() { self.sign_new_order(command.order)? } else { self.sign_approval(command)? };
+        self.submit_entries(vec![Entry::Command(Box::new(command))]).await
     }
 
     /// Logs a cancellation of the command in `report` and returns the cancellation's own identifier.

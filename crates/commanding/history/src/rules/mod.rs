@@ -22,14 +22,22 @@ pub struct SignerContext {
 
 impl SignerContext {
     /// Checks the second signature on the order in `report`. For a cancellation or confirmation, `target` is the report
-    /// of the command that it names.
+    /// of the command that it names. The owner of an unsigned packet gives the first signature in the same way.
     pub fn check_approval<'a>(
         &self,
         report: &'a CommandReport,
         target: Option<&'a CommandReport>,
     ) -> Result<Permission<'a>, CommandRefusal> {
-        self.check_second_signature(report)?;
         let order = &report.command.order;
+        if report.find_awaited_owner(&self.state.registry) == Some(self.principal) {
+            report.check_approvability(&self.state, self.now)?;
+            let effect = match order.needs_two_signers(&self.state.registry) {
+                true => SignatureEffect::RequestApproval,
+                false => SignatureEffect::Release,
+            };
+            return Ok(Permission { effect, report, request: None });
+        }
+        self.check_second_signature(report)?;
         if order.extensions.campaign.is_some() {
             return Err(CommandRefusal::PartOfCampaign(report.id));
         }
@@ -130,6 +138,10 @@ impl SignerContext {
 
     fn check_second_signature(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
         report.check_approvability(&self.state, self.now)?;
+        if let Some(owner) = report.find_awaited_owner(&self.state.registry) {
+            let owner_name = self.state.registry.principals[&owner].name.clone();
+            return Err(CommandRefusal::Unsigned { command: report.id, owner_name });
+        }
         if self.is_signer(&report.signers) {
             return Err(CommandRefusal::AlreadySigned(report.id));
         }
@@ -208,6 +220,17 @@ impl CommandReport {
         Ok(())
     }
 
+    /// Returns the operator who must sign first, if this is a packet that a mission gate has logged without a signature.
+    pub fn find_awaited_owner(&self, registry: &Registry) -> Option<PrincipalId> {
+        let SignedCommand { order, signatures } = &self.command;
+        let owner = order.extensions.owner?;
+        let is_awaited = signatures.is_empty()
+            && matches!(order.action, CommandAction::Packet { .. })
+            && order.extensions.campaign.is_none()
+            && registry.principals.get(&owner)?.roles.contains(&Role::Operator);
+        is_awaited.then_some(owner)
+    }
+
     /// Checks what an approval needs whoever signs it.
     pub fn check_approvability(&self, state: &RootState, now: MissionTime) -> Result<(), CommandRefusal> {
         let Self { id: command, stage, .. } = *self;
@@ -231,7 +254,7 @@ impl CommandReport {
         if self.is_for_earlier_incarnation(state) && order.compute_cancelled_id().is_none() {
             return Err(CommandRefusal::WrongIncarnation { command, satellite: order.satellite });
         }
-        if !has_operator(&state.registry, &self.signers) {
+        if !has_operator(&state.registry, &self.signers) && self.find_awaited_owner(&state.registry).is_none() {
             return Err(CommandRefusal::AuthorRevoked(command));
         }
         Ok(())

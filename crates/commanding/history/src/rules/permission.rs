@@ -14,11 +14,13 @@ pub enum SignatureEffect {
     /// The order has `needs_approver`, and no effect until a second person signs it.
     RequestCancellation,
     RequestConfirmation,
+    /// The owner's signature on a hazardous packet that was logged without one.
+    RequestApproval,
 }
 
 impl SignatureEffect {
     pub fn needs_approver(self) -> bool {
-        matches!(self, Self::RequestCancellation | Self::RequestConfirmation)
+        matches!(self, Self::RequestCancellation | Self::RequestConfirmation | Self::RequestApproval)
     }
 }
 
@@ -38,6 +40,7 @@ impl fmt::Display for Permission<'_> {
         const CONFIRMATION_NOTE: &str = " If the command ran before the restart, it runs again.";
         let (verb, note) = match self.effect {
             SignatureEffect::Release => ("releases", ""),
+            SignatureEffect::RequestApproval => ("issues", ""),
             SignatureEffect::Cancel => ("cancels", CANCELLATION_NOTE),
             SignatureEffect::Confirm => ("confirms held", CONFIRMATION_NOTE),
             SignatureEffect::RequestCancellation => ("requests the cancellation of", CANCELLATION_NOTE),

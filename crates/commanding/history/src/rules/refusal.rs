@@ -17,6 +17,10 @@ pub enum CommandRefusal {
     CampaignBlocked(Box<CommandRefusal>),
     #[error("command {0} has no valid signature of an operator, whose key or role was revoked; issue a new one")]
     AuthorRevoked(CommandId),
+    #[error(
+        "command {command} has no signature, because a mission gate cannot tell who has sent a packet; its owner {owner_name:?} must approve it first"
+    )]
+    Unsigned { command: CommandId, owner_name: String },
     #[error("command {command} is {stage} and is never replayed; issue a new one")]
     Orphaned { command: CommandId, stage: CommandStage },
     #[error("the validity window of command {0} has ended, or its execution time and tolerance have passed")]
@@ -63,6 +67,7 @@ impl CommandRefusal {
             Self::PartOfCampaign(_) => "part-of-campaign",
             Self::CampaignBlocked(cause) => cause.get_reason(),
             Self::AuthorRevoked(_) => "author-revoked",
+            Self::Unsigned { .. } => "unsigned",
             Self::Orphaned { .. } => "orphaned",
             Self::Expired(_) => "expired",
             Self::WrongIncarnation { .. } => "wrong-incarnation",

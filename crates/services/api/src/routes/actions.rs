@@ -167,7 +167,8 @@ async fn check_command(
 ) -> ApiResult<()> {
     if let [_, .., (approver, _)] = &command.signatures[..] {
         let approver = SignerContext { principal: *approver, ..signer.clone() };
-        return Ok(state.client.check_approval(center, &approver, command.order.compute_id()).await?);
+        state.client.check_approval(center, &approver, command.order.compute_id()).await?;
+        return Ok(());
     }
     state.client.check_predecessor(center, &command.order).await?;
     let Some(target_id) = command.order.compute_target_id() else { return Ok(()) };

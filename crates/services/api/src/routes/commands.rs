@@ -195,8 +195,11 @@ pub(super) async fn approve_command(
         return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
     }
     let check = async {
-        request.state.client.check_approval(request.get_center(), &request.create_signer_context(), id).await?;
-        request.authorize_command(command).map_err(ApiError::from_forbidden)
+        let signer = request.create_signer_context();
+        let effect = request.state.client.check_approval(request.get_center(), &signer, id).await?;
+        let result =
+            if effect.needs_approver() { request.authorize_order(command) } else { request.authorize_command(command) };
+        result.map_err(ApiError::from_forbidden)
     };
     request.relay_submission(check).await
 }
