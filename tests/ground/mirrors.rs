@@ -7,7 +7,7 @@ use orbital_config::{ArchiveConfig, ConfigFile, ValidatorAddress, ValidatorConfi
 use orbital_net::{Endpoint, Service};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};
-use orbital_transfer::{LogRequest, LogResponse};
+use orbital_transfer::{LogRequest, LogResponse, LogSummary};
 use orbital_validator::{get_log_directory, get_mirror_directory};
 use std::{fs, path::PathBuf};
 
@@ -73,24 +73,56 @@ async fn mirror_both_epochs_through_kills_and_a_change_of_validators() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn sync_a_mirror_before_it_reports_its_size_to_the_center() {
+/// Logs 300 entries, and kills the mirror at its first summary for which `is_reported` holds.
+async fn kill_mirror_after_summary(is_reported: impl Fn(&LogSummary) -> bool) -> TestCenter {
     let mut center = TestCenter::start_with_mirror_center().await;
     let _gateway = TestGateway::start(&center);
     start_mirror(&mut center, |_| {});
     let address = center.cluster.get_address(MIRROR).unwrap();
     let keys = center.get_secret_keys(KeyOwner::Validator(LOG, ValidatorId(2)));
     let endpoint = Endpoint::new(&keys, center.fleet.context.genesis_hash);
-    let request_size = async || {
+    let request_summary = async || {
         let mut connection = endpoint.connect_address(address, None, Service::CatchUp).await.ok()?;
         connection.writer.write_message(&(LOG, LogRequest::Summary)).await.ok()?;
         let LogResponse::Summary(summary) = connection.reader.read_message().await.ok()? else { return None };
-        Some(summary.size)
+        Some(summary)
     };
     let records = commit_records(&center, 3, 100).await;
-    wait_until("the mirror reports the entries", async || request_size().await == Some(300)).await;
+    let reports_entries = async || request_summary().await.is_some_and(|summary| is_reported(&summary));
+    wait_until("the mirror reports the entries", reports_entries).await;
     center.supervisor.kill_process(MIRROR);
     assert!(read_log_records(&get_mirror_log_path(&center, LOG)) == Some(records));
+    center
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sync_a_mirror_before_it_reports_its_size_to_the_center() {
+    kill_mirror_after_summary(|summary| summary.size == 300).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn store_a_receipt_before_a_mirror_reports_it_to_the_center() {
+    let is_last_receipt = |receipt: &Receipt| receipt.checkpoint.size == 300;
+    let center = kill_mirror_after_summary(|summary| summary.receipt.as_deref().is_some_and(is_last_receipt)).await;
+    let directory = get_mirror_directory(&center.cluster.get_data_directory(MIRROR), CENTER);
+    let state = orbital_validator::read_stored_state(&directory, LOG).unwrap();
+    assert!(state.is_some_and(|(_, receipts)| receipts.iter().any(is_last_receipt)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn mirror_the_certified_branch_in_place_of_records_without_a_receipt() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let records = commit_records(&center, 3, 100).await;
+    let mut other_records = records[..2].to_vec();
+    other_records[1].signed = center.sign_submission(LOG, CLIENTS[0], 1, 150, 1);
+    let path = get_mirror_log_path(&center, LOG);
+    let mut log = EntryLog::open(&Directory::open(&path).unwrap(), LOG, LogOptions::default()).unwrap();
+    log.append_records(&other_records, &[], |_| true).unwrap();
+    log.get_syncer().sync_log().unwrap();
+    drop(log);
+    start_mirror(&mut center, |_| {});
+    wait_for_mirrored_receipt(&center, 300).await;
+    wait_for_mirrored_records(&center, LOG, &records).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -22,8 +22,8 @@ impl<Reader: BranchReader> NodeView<Reader> {
         response.unwrap_or(LogResponse::Unavailable)
     }
 
-    /// Returns whether the driver must sync the copy of `log` between [`Self::answer_log_request`] and sending the answer,
-    /// because the log's center anchors the size that a mirror reports.
+    /// Returns whether the driver must sync the copy of `log`, with its receipt, between [`Self::answer_log_request`] and
+    /// sending the answer, because the log's center anchors the size that a mirror reports.
     pub fn needs_sync_before_answer(&self, key: &Ed25519PublicKey, log: LogId, request: &LogRequest) -> bool {
         let is_mirror = log.center != self.config.center && self.copies.contains_key(&log);
         *request == LogRequest::Summary && is_mirror && self.identify_validator(log.center, key).is_some()

@@ -113,9 +113,13 @@ impl<Reader: BranchReader> EpochView<Reader> {
 
     /// Returns whether the log holds the largest anchor that the validator knows to be root-final.
     pub fn holds_root_final_anchor(&self) -> bool {
+        self.get_held_anchor_size() >= self.prover.get_root_final_size()
+    }
+
+    /// Returns the size of the largest root-final anchor that the log holds, by a final head or by witness votes.
+    pub(crate) fn get_held_anchor_size(&self) -> u64 {
         let witnessed_anchor = self.prover.get_knowledge().matching_witnessed_anchor.as_ref();
-        let matching_size = self.get_matching_size().max(witnessed_anchor.map_or(0, RootAnchor::get_size));
-        matching_size >= self.prover.get_root_final_size()
+        self.get_matching_size().max(witnessed_anchor.map_or(0, RootAnchor::get_size))
     }
 
     pub fn is_running_consensus(&self) -> bool {

@@ -30,11 +30,17 @@ pub(super) struct BranchCopies {
     is_complete: bool,
     /// Whether as many peers as a quorum leaves out have once offered nothing more, or a copy has failed locally.
     pub has_caught_up_with_peers: bool,
+    /// Whether the root has anchored a branch that was set aside here. Its other holders may have set it aside too.
+    pub holds_missing_anchor: bool,
 }
 
 impl BranchCopies {
     pub fn has_stored_branch(&self) -> bool {
         !self.stored_views.is_empty()
+    }
+
+    pub fn holds_tree(&self, tree: &Checkpoint) -> Result<bool, MerkleError> {
+        self.stored_views.iter().try_fold(false, |is_held, view| Ok(is_held || holds_checkpoint(&**view, tree)?))
     }
 
     /// Takes the tree after a write to the unfinished copy, or `None` once there is no such copy.
@@ -52,7 +58,7 @@ impl BranchCopies {
     }
 
     /// A validator serves no further branches, and a center that has forked can sign any number.
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.stored_views.len() + 1 >= MAX_BRANCH_COUNT
     }
 }
@@ -134,7 +140,7 @@ impl Replicator {
         branches.attempted_trees.push(target.tree);
         branches.current.take_if(|(current, _)| current.checkpoint != target.tree);
         match branches.current.get_or_insert((receipt.clone(), None)) {
-            (_, Some(frontier)) => self.fetch = Some(Fetch::new(FetchGoal::Branch, frontier.clone(), target)),
+            (_, Some(frontier)) => self.fetch = Some(Fetch::new(FetchGoal::Branch, frontier.clone(), target, None)),
             _ if view.get_size() == 0 => self.finish_step(now, Some(LogWrite::StartBranch { common_size: 0 })),
             _ => self.start_fetch(view, view.get_size(), FetchGoal::BranchSearch, target)?,
         }
@@ -157,14 +163,12 @@ impl Replicator {
         let mut missing_receipts = Vec::new();
         for receipt in receipts {
             let tree = receipt.checkpoint;
-            let holds_tree =
-                |is_held, view: &BranchView| Ok::<_, MerkleError>(is_held || holds_checkpoint(&**view, &tree)?);
             if holds_checkpoint(view, &tree)? {
                 if tree.size > self.certified_size.max(self.get_anchor().size) {
                     self.certified_size = tree.size;
                     self.effects.receipt = Some(receipt);
                 }
-            } else if self.branches.stored_views.iter().try_fold(false, holds_tree)? {
+            } else if self.branches.holds_tree(&tree)? {
                 self.effects.orphaned_receipts.push(receipt);
             } else {
                 if !self.branches.is_full() && self.is_offered(&FetchGoal::Branch, &tree) {

@@ -30,7 +30,7 @@ const MIN_SAMPLE_BYTES: usize = CHUNK_BYTES / 8;
 pub(super) enum FetchGoal {
     /// A root-final tree, for which a differing local branch is set aside.
     Anchor,
-    /// Ground-final trees, which must extend the local log.
+    /// Ground-final trees, which must extend the certified part of the local log.
     Receipts,
     /// A tree that consensus has committed, which must extend the local log.
     CatchUp,
@@ -162,11 +162,8 @@ pub(super) struct Fetch {
 }
 
 impl Fetch {
-    pub fn new(goal: FetchGoal, frontier: CompactRange, target: FetchTarget) -> Self {
-        let search = match goal {
-            FetchGoal::Anchor | FetchGoal::BranchSearch => ForkSearch::start_search(frontier.get_end(), target.tree),
-            _ => None,
-        };
+    /// `search` is for a `frontier` that may not be a prefix of `target`.
+    pub fn new(goal: FetchGoal, frontier: CompactRange, target: FetchTarget, search: Option<ForkSearch>) -> Self {
         assert!(
             search.is_some() || frontier.get_end() < target.tree.size,
             "target size {} leaves nothing to fetch",
@@ -288,10 +285,12 @@ impl Fetch {
         indexes.min_by_key(|index| self.attempts[*index].copies.is_empty())
     }
 
-    /// Takes the reply of `source`, and returns the size of its chunk if that is still needed.
+    /// Takes the reply of `source`, and returns the size of its chunk if that is still needed. The target must agree
+    /// with the first `protected_size` entries of `view`.
     pub fn handle_reply(
         &mut self,
         view: &dyn LogView,
+        protected_size: u64,
         source: SourceId,
         reply: Option<SourceReply>,
     ) -> Result<(Option<ChunkSize>, Option<LogWrite>), TransferError> {
@@ -304,6 +303,9 @@ impl Fetch {
         let Some((attempt, position)) = found else { return Ok((None, None)) };
         if let Some(search) = &mut self.search {
             let step = search.handle_response(view, response)?;
+            if matches!(step, SearchStep::Finished(Some(fork_index)) if fork_index < protected_size) {
+                return Err(SourceFault::TreeMismatch { tree_size: attempt.target.tree.size }.into());
+            }
             self.attempts.clear();
             let SearchStep::Finished(fork_index) = step else { return Ok((None, None)) };
             self.search = None;

@@ -5,7 +5,8 @@
 //! 1. the end of a damaged span;
 //! 2. the root's anchor, after setting a losing branch aside;
 //! 3. the anchor of an older root head, if the newest one is lost;
-//! 4. the largest receipt, and each larger one that appears meanwhile;
+//! 4. the largest receipt, and each larger one that appears meanwhile, after setting aside differing records that no
+//!    certificate covers here;
 //! 5. once the root has recorded a fork, each losing branch, which is stored beside the log.
 //!
 //! A log that consensus writes gets only the first, and the tree to which its ledger catches up. Its validator must not
@@ -115,6 +116,10 @@ pub struct Replicator {
     older_head: Option<Arc<RootSnapshot>>,
     /// The size of the largest receipt that was found to match the log.
     certified_size: u64,
+    /// See [`Self::set_stored_certificate_size`].
+    stored_certificate_size: u64,
+    /// A receipt within the log's size that differs from it, perhaps only in records that no certificate covers.
+    conflicting_receipt: Option<Arc<Receipt>>,
     /// The receipts of trees that were just fetched. Their sources may have replaced them by larger ones meanwhile.
     fetched_receipts: Vec<Arc<Receipt>>,
     /// The tree before a damaged span, and the tree after it.
@@ -156,6 +161,8 @@ impl Replicator {
             matching_size: 0,
             older_head: None,
             certified_size: 0,
+            stored_certificate_size: 0,
+            conflicting_receipt: None,
             fetched_receipts: Vec::new(),
             damage: None,
             catch_up_target: None,
@@ -178,6 +185,11 @@ impl Replicator {
     /// `shared_time` advances like `now`, and is about equal at the center's validators. A difference costs only bytes.
     pub fn set_shared_time(&mut self, now: Duration, shared_time: Duration) {
         self.stripes.set_shared_time(now, shared_time);
+    }
+
+    /// Takes the size of the largest certificate that the validator has for its active branch, from any origin.
+    pub fn set_stored_certificate_size(&mut self, size: u64) {
+        self.stored_certificate_size = size;
     }
 
     /// Adds the sources that are not known yet. Their first turns are in this order.
@@ -377,6 +389,15 @@ impl Replicator {
 
     fn get_anchor(&self) -> Checkpoint {
         self.get_log_state().get_checkpoint(self.config.log)
+    }
+
+    /// Returns the size of the prefix that no receipt of another branch replaces. A kill or an unfinished fetch leaves records
+    /// beyond it, which prove nothing without their receipt.
+    fn get_protected_size(&self) -> u64 {
+        if !self.holds_anchor() || self.branches.is_full() {
+            return u64::MAX;
+        }
+        self.certified_size.max(self.stored_certificate_size).max(self.matching_size)
     }
 
     fn is_written_by_consensus(&self) -> bool {

@@ -6,7 +6,7 @@ use super::{
     holds_checkpoint,
     sources::Source,
 };
-use crate::{LogRequest, SourceId};
+use crate::{ForkSearch, LogRequest, SourceId};
 use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::{Checkpoint, CheckpointCertificate, LogView, Receipt, ledger::list_assigned_mirrors};
 use std::time::Duration;
@@ -18,7 +18,8 @@ impl Replicator {
         match self.damage.clone().filter(|(_, end)| self.is_offered(&FetchGoal::Repair(Vec::new()), end)) {
             _ if is_repairing => {}
             Some((start, end)) if self.fetch.is_none() && !self.defers_repair => {
-                self.fetch = Some(Fetch::new(FetchGoal::Repair(Vec::new()), start, FetchTarget::from_tree(now, end)));
+                self.fetch =
+                    Some(Fetch::new(FetchGoal::Repair(Vec::new()), start, FetchTarget::from_tree(now, end), None));
             }
             Some(_) => {
                 self.defers_repair = false;
@@ -42,6 +43,8 @@ impl Replicator {
         let mut branch_trees = source.list_branch_receipts().map(|receipt| receipt.checkpoint);
         match goal {
             FetchGoal::BranchSearch | FetchGoal::Branch => branch_trees.any(|branch_tree| branch_tree == *tree),
+            // No source lists a branch for which it has no receipt.
+            FetchGoal::Anchor if self.branches.holds_missing_anchor => source.summary.is_some(),
             _ if source.get_size() >= tree.size => true,
             _ => self.may_target_orphaned_branch(goal) && branch_trees.any(|branch_tree| branch_tree.size >= tree.size),
         }
@@ -51,7 +54,8 @@ impl Replicator {
         match goal {
             FetchGoal::BranchSearch | FetchGoal::Branch => true,
             FetchGoal::Repair(_) => self.branches.has_stored_branch(),
-            FetchGoal::Anchor | FetchGoal::Receipts | FetchGoal::CatchUp => false,
+            FetchGoal::Anchor => self.branches.holds_missing_anchor,
+            FetchGoal::Receipts | FetchGoal::CatchUp => false,
         }
     }
 
@@ -86,6 +90,7 @@ impl Replicator {
             self.start_fetch(view, view.get_size(), FetchGoal::Anchor, anchor)?;
         } else if let Some(receipt) = self.select_receipt(view) {
             let target = FetchTarget::from_certificate(now, CheckpointCertificate::Receipt(receipt.clone()));
+            self.conflicting_receipt = None;
             self.start_fetch(view, view.get_size(), FetchGoal::Receipts, target)?;
         } else if self.sources.is_survey_finished(now) {
             self.request_older_head(now);
@@ -101,7 +106,13 @@ impl Replicator {
         goal: FetchGoal,
         target: FetchTarget,
     ) -> Result<(), MerkleError> {
-        let fetch = self.fetch.insert(Fetch::new(goal, CompactRange::read(view, 0, size)?, target));
+        let may_differ = match goal {
+            FetchGoal::Anchor | FetchGoal::BranchSearch => true,
+            FetchGoal::Receipts => size > self.get_protected_size(),
+            FetchGoal::CatchUp | FetchGoal::Repair(_) | FetchGoal::Branch => false,
+        };
+        let search = if may_differ { ForkSearch::start_search(size, target.tree) } else { None };
+        let fetch = self.fetch.insert(Fetch::new(goal, CompactRange::read(view, 0, size)?, target, search));
         fetch.stride = self.stride;
         Ok(())
     }
@@ -110,6 +121,8 @@ impl Replicator {
         if !self.holds_anchor() && holds_checkpoint(view, &self.get_anchor())? {
             self.matching_size = self.get_anchor().size;
         }
+        self.branches.holds_missing_anchor =
+            !self.holds_anchor() && self.branches.holds_tree(&self.get_anchor()) == Ok(true);
         if let Some(anchor) = self.get_older_anchor()
             && holds_checkpoint(view, &anchor)?
         {
@@ -129,6 +142,7 @@ impl Replicator {
         let fetched = self.fetched_receipts.drain(..).filter(|receipt| receipt.checkpoint.size <= size);
         for receipt in reached.chain(fetched) {
             if !holds_checkpoint(view, &receipt.checkpoint)? {
+                self.conflicting_receipt = Some(receipt.clone());
                 self.effects.conflicting_receipts.push(receipt);
             } else if receipt.checkpoint.size > self.certified_size {
                 self.certified_size = receipt.checkpoint.size;
@@ -162,7 +176,9 @@ impl Replicator {
         if may_have_lost || !self.may_have_tail() {
             return None;
         }
-        self.sources.find_largest_receipt()
+        let conflicting = self.conflicting_receipt.as_deref();
+        let conflicting = conflicting.filter(|receipt| receipt.checkpoint.size > self.get_protected_size());
+        self.sources.find_largest_receipt().or(conflicting)
     }
 
     /// No source offers a target. If the newest anchor is lost, an older head can still prove a part of the log.

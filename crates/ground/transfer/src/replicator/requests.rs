@@ -31,6 +31,10 @@ impl Replicator {
         reply: Option<SourceReply>,
         duration: Duration,
     ) -> Result<(), TransferError> {
+        let protected_size = match self.fetch.as_ref().map(|fetch| &fetch.goal) {
+            Some(FetchGoal::Receipts) => self.get_protected_size(),
+            _ => 0,
+        };
         let Some(fetch) = &mut self.fetch else { return reply.map(drop).ok_or(SourceFault::Unavailable.into()) };
         if fetch.awaits_source(id) {
             let byte_count = match reply.as_ref().map(|reply| &reply.response) {
@@ -39,7 +43,7 @@ impl Replicator {
             };
             self.window.record_request(now, duration, byte_count);
         }
-        let (size, write) = fetch.handle_reply(view, id, reply)?;
+        let (size, write) = fetch.handle_reply(view, protected_size, id, reply)?;
         if size.is_some() && id.center != self.config.own_center {
             self.stripes.record_remote_chunk(duration, size == Some(ChunkSize::Full));
         }

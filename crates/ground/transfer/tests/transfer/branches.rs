@@ -106,3 +106,58 @@ fn catch_up_with_peers_without_room_for_their_losing_branch_and_copy_it_later() 
     assert!(!network.replicator.may_lack_branch());
     assert_eq!(network.copied_branches.len(), 1);
 }
+
+/// Starts a mirror that was killed before it stored the receipt of its last 3 submissions. The sources have
+/// `submission_count` others instead. Returns the mirror's branch and theirs.
+fn start_mirror_without_receipt(submission_count: u64) -> (Network, [MemoryLog; 2]) {
+    let mut network = Network::new(Role::Mirror);
+    let prefix = network.extend_log(&MemoryLog::default(), 10, 0);
+    let branches = [network.extend_log(&prefix, 3, 1), network.extend_log(&prefix, submission_count, 2)];
+    network.replicator.set_stored_certificate_size(prefix.get_size());
+    network.local.log = branches[0].clone();
+    network.set_logs(1..=7, &branches[1]);
+    (network, branches)
+}
+
+#[test]
+fn follow_certified_branch_after_restart_with_other_branch_without_receipt() {
+    for submission_count in [1, 3, 5] {
+        let (mut network, [_, certified]) = start_mirror_without_receipt(submission_count);
+        network.run_for(Duration::from_secs(2));
+        assert_eq!(network.receipt.map(|receipt| receipt.checkpoint), Some(compute_checkpoint(&certified)));
+        assert_eq!((network.fork_indexes, network.faults), (vec![40], vec![]));
+    }
+}
+
+#[test]
+fn keep_branch_whose_stored_receipt_covers_the_fork() {
+    for submission_count in [1, 2, 5] {
+        let (mut network, [_, other]) = start_mirror_without_receipt(submission_count);
+        network.replicator.set_stored_certificate_size(44);
+        network.run_for(SETTLING_TIME);
+        assert!(network.fork_indexes.is_empty());
+        assert_eq!(network.conflicting_receipts[0].checkpoint, compute_checkpoint(&other));
+    }
+}
+
+#[test]
+fn keep_records_without_receipt_below_an_anchor_that_no_source_offers() {
+    let (mut network, [own, _]) = start_mirror_without_receipt(5);
+    network.finalize_log(&network.extend_log(&own, 10, 1));
+    network.run_for(SETTLING_TIME);
+    assert!(network.fork_indexes.is_empty());
+}
+
+#[test]
+fn return_to_anchored_branch_that_every_holder_has_detached() {
+    for submission_count in [1, 5] {
+        let (mut network, [anchored, _]) = start_mirror_without_receipt(submission_count);
+        network.run_for(SETTLING_TIME);
+        network.replicator.handle_orphaned_branches(vec![Box::new(anchored.clone())]);
+        network.detached_log = anchored.clone();
+        network.finalize_log(&anchored);
+        network.run_for(SETTLING_TIME);
+        assert_eq!(network.fork_indexes, [40, 40]);
+        assert!(list_records(&network.local.log) == list_records(&anchored));
+    }
+}

@@ -41,6 +41,8 @@ pub struct Network {
     pub local: Replica,
     /// By validator number. A missing one refuses connections.
     pub sources: BTreeMap<u8, Replica>,
+    /// A branch that every source has set aside, without a receipt.
+    pub detached_log: MemoryLog,
     /// The copies at the validators of other centers.
     pub remote_sources: BTreeMap<SourceId, Replica>,
     /// Whether further sources of other centers, which have no copy of the log, accept connections.
@@ -89,6 +91,7 @@ impl Network {
             local: Replica::default(),
             sources: (1..=source_count).map(|number| (number, Replica::default())).collect(),
             filter: Box::new(|_, response| Some((Duration::ZERO, response))),
+            detached_log: MemoryLog::default(),
             remote_sources: BTreeMap::new(),
             is_other_center_reachable: false,
             receipt: None,
@@ -248,9 +251,10 @@ impl Network {
                 let receipt = Arc::new(self.fleet.sign_receipt(compute_checkpoint(log), 1..=5));
                 LogResponse::Branches(Vec::from_iter((log.get_size() > 0).then_some(receipt)))
             }
-            LogRequest::OnBranch { tree, request } if Checkpoint::read(log, LOG, tree.size) == Ok(*tree) => {
-                serve_tree_request(log, request)
-            }
+            LogRequest::OnBranch { tree, request } => [log, &self.detached_log]
+                .into_iter()
+                .find(|branch| Checkpoint::read(*branch, LOG, tree.size) == Ok(*tree))
+                .map_or(LogResponse::Unavailable, |branch| serve_tree_request(branch, request)),
             _ => serve_tree_request(log, request),
         }
     }

@@ -295,6 +295,8 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             .set_shared_time(now, Duration::from_millis(clocks.mission_time.0).div_f64(self.config.clock_speed));
         self.machine.handle_sources(self.list_sources(&epoch));
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
+        self.machine
+            .set_stored_certificate_size(epoch.active_branch.get_certified_size().max(epoch.get_held_anchor_size()));
         self.machine.handle_catch_up_target(now, size, target);
         self.machine.handle_due_anchor(now, due_anchor_size);
         // A reply that was queued before the writer is handled under the newer head too.

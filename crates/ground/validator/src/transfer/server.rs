@@ -52,7 +52,8 @@ pub(crate) async fn serve_peer(node: Arc<Node>, connection: Connection) -> anyho
         if needs_sync {
             let epoch = node.get_epoch(log);
             let _permit = SYNC_PERMITS.acquire().await?;
-            run_blocking(move || epoch.log_sync.sync_entries()).await?;
+            let node = node.clone();
+            run_blocking(move || epoch.log_sync.sync_epoch(&node)).await?;
         }
         timeout(IDLE_TIMEOUT, writer.write_frames([&frame])).await??;
     }
