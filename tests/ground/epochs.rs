@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 pub struct TestGateway {
     pub heads: watch::Sender<RootSnapshot>,
-    witnessed_anchors: watch::Sender<Vec<RootAnchor>>,
+    pub witnessed_anchors: watch::Sender<Vec<RootAnchor>>,
     pub addresses: watch::Sender<Vec<(NodeId, ValidatorId, std::net::SocketAddr)>>,
     anchors: mpsc::UnboundedReceiver<Anchor>,
     pub evidence: mpsc::UnboundedReceiver<Box<ForkEvidence>>,

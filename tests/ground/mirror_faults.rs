@@ -1,11 +1,12 @@
 //! Slow sources of a mirror, and the anchors of a center whose mirror is slow, dead or on another branch.
 
-use super::{center::*, epochs::TestGateway, maintenance::*, mirrors::*};
+use super::{center::*, connection::RawConnection, epochs::TestGateway, maintenance::*, mirrors::*};
 use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorConfig};
+use orbital_net::ledger::{ClientMessage, Request, Response};
 use orbital_net::{Connection, Endpoint, Service, bind_listener};
 use orbital_protocol::*;
-use orbital_storage::{Directory, LogReader};
+use orbital_storage::{Directory, LogReader, LogRecord};
 use orbital_transfer::{LogRequest, LogResponse, LogSummary, serve_tree_request};
 use std::sync::{
     Arc,
@@ -103,4 +104,39 @@ async fn send_evidence_after_a_mirror_has_left_a_shorter_branch() {
     center.start_process(1);
     let evidence = tokio::time::timeout(TIMEOUT, gateway.evidence.recv()).await.unwrap().unwrap();
     assert_eq!([&evidence.smaller, &evidence.larger].map(|certificate| certificate.get_checkpoint().size), [300, 400]);
+}
+
+/// Returns the verified status that the mirror proves for the first entry of `record`.
+async fn read_mirrored_status(center: &TestCenter, record: &LogRecord) -> Option<EntryStatus> {
+    let keys = center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR));
+    let endpoint = Endpoint::new(&keys, center.fleet.context.genesis_hash);
+    let address = center.cluster.get_address(MIRROR).unwrap();
+    let mut connection = RawConnection(endpoint.connect_address(address, None, Service::Ledger).await.ok()?);
+    let index = record.first_index;
+    let leaf_hash = record.create_leaf(index).map(|leaf| leaf.compute_hash());
+    let request = Request::GetEntry { log: LOG, index, leaf_hash };
+    connection.send_message(ClientMessage::MirrorRequest { id: 0, log: LOG, request }).await;
+    let Response::Entry(proof) = connection.receive_response().await.ok()? else { return None };
+    Some(proof.verify(&center.fleet.create_verifier()).unwrap().status)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prove_losing_entry_at_a_mirror_while_the_winner_is_only_witnessed() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    start_mirror(&mut center, |_| {});
+    let loser = commit_records(&center, 3, 100).await;
+    wait_for_mirrored_receipt(&center, 300).await;
+
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let mut winner = loser.clone();
+    winner[2].signed = center.sign_submission(LOG, CLIENTS[0], 2, 200, 1);
+    let winning_log = replace_log(&mut center, 1, &winner);
+    let gateway = TestGateway::start(&center);
+    let block = center.fleet.witness_log(&center.head, &winning_log, LOG);
+    gateway.witnessed_anchors.send_replace(Vec::from_iter(block.get_anchor(LOG)));
+    center.start_process(1);
+    for (record, expected) in [(&loser[2], EntryStatus::Orphaned), (&winner[2], EntryStatus::RootFinal)] {
+        let description = format!("the mirror proves an entry as {expected:?}");
+        wait_until(&description, async || read_mirrored_status(&center, record).await == Some(expected)).await;
+    }
 }

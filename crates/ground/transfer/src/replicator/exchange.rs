@@ -156,9 +156,9 @@ impl Replicator {
     /// such a tree could be on the branch that has lost.
     fn may_follow_peers(&self, size: u64) -> bool {
         let has_forked = self.config.has_orphaned_branch || self.has_forked();
-        let may_grow = match self.holds_anchor() {
-            true => self.may_have_tail(),
-            false => !has_forked && size < self.get_anchor().size,
+        let may_grow = match self.find_missing_anchor() {
+            None => self.may_have_tail(),
+            Some(anchor) => !has_forked && size < anchor.size,
         };
         !self.config.is_member && may_grow
     }

@@ -3,7 +3,7 @@
 //! The replicator polls its sources for what they hold, and fetches toward the first of these that one of them offers:
 //!
 //! 1. the end of a damaged span;
-//! 2. the root's anchor, after setting a losing branch aside;
+//! 2. the root's anchor, and then one that only witness votes have made root-final, after setting a losing branch aside;
 //! 3. the anchor of an older root head, if the newest one is lost;
 //! 4. the largest receipt, and each larger one that appears meanwhile, after setting aside differing records that no
 //!    certificate covers here;
@@ -114,6 +114,8 @@ pub struct Replicator {
     matching_size: u64,
     /// A verified head with an anchor between `matching_size` and the anchor of `head`.
     older_head: Option<Arc<RootSnapshot>>,
+    /// See [`Self::handle_witnessed_anchor`].
+    witnessed_anchor: Option<AnchorCertificate>,
     /// The size of the largest receipt that was found to match the log.
     certified_size: u64,
     /// See [`Self::set_stored_certificate_size`].
@@ -160,6 +162,7 @@ impl Replicator {
             head,
             matching_size: 0,
             older_head: None,
+            witnessed_anchor: None,
             certified_size: 0,
             stored_certificate_size: 0,
             conflicting_receipt: None,
@@ -218,6 +221,16 @@ impl Replicator {
         if lacks_new_anchor || previous.status != state.status {
             self.is_settled = false;
             self.has_heard_mirrors = false;
+            self.sources.start_survey(now);
+        }
+    }
+
+    /// Takes the verified anchor beyond the head's that witness votes have made root-final, if the log may lack it.
+    pub fn handle_witnessed_anchor(&mut self, now: Duration, view: &dyn LogView, anchor: Option<&AnchorCertificate>) {
+        let is_missing = |anchor: &&AnchorCertificate| holds_checkpoint(view, &anchor.statement.checkpoint) != Ok(true);
+        let anchor = if self.is_growing() { anchor.filter(is_missing) } else { None };
+        if anchor != self.witnessed_anchor.as_ref() {
+            self.witnessed_anchor = anchor.cloned();
             self.sources.start_survey(now);
         }
     }
@@ -391,10 +404,18 @@ impl Replicator {
         self.get_log_state().get_checkpoint(self.config.log)
     }
 
+    /// Returns the first root-final anchor that the log lacks: the head's, or else the witnessed one.
+    fn find_missing_anchor(&self) -> Option<Checkpoint> {
+        if !self.holds_anchor() {
+            return Some(self.get_anchor());
+        }
+        self.witnessed_anchor.as_ref().map(|anchor| anchor.statement.checkpoint)
+    }
+
     /// Returns the size of the prefix that no receipt of another branch replaces. A kill or an unfinished fetch leaves records
     /// beyond it, which prove nothing without their receipt.
     fn get_protected_size(&self) -> u64 {
-        if !self.holds_anchor() || self.branches.is_full() {
+        if self.find_missing_anchor().is_some() || self.branches.is_full() {
             return u64::MAX;
         }
         self.certified_size.max(self.stored_certificate_size).max(self.matching_size)

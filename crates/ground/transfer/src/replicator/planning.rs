@@ -121,8 +121,13 @@ impl Replicator {
         if !self.holds_anchor() && holds_checkpoint(view, &self.get_anchor())? {
             self.matching_size = self.get_anchor().size;
         }
+        if let Some(anchor) = &self.witnessed_anchor
+            && holds_checkpoint(view, &anchor.statement.checkpoint)?
+        {
+            self.witnessed_anchor = None;
+        }
         self.branches.holds_missing_anchor =
-            !self.holds_anchor() && self.branches.holds_tree(&self.get_anchor()) == Ok(true);
+            self.find_missing_anchor().is_some_and(|anchor| self.branches.holds_tree(&anchor) == Ok(true));
         if let Some(anchor) = self.get_older_anchor()
             && holds_checkpoint(view, &anchor)?
         {
@@ -156,23 +161,21 @@ impl Replicator {
     /// Returns the newest anchor that the log lacks and a source offers. That of an older head is fetched only after a
     /// loss and is not worth sharing, so it gets no certificate.
     fn find_offered_anchor(&self, now: Duration) -> Option<FetchTarget> {
-        if self.holds_anchor() {
-            return None;
-        }
-        let mut anchors = [self.get_anchor()].into_iter().chain(self.get_older_anchor());
+        let older_anchor = if self.holds_anchor() { None } else { self.get_older_anchor() };
+        let mut anchors = self.find_missing_anchor().into_iter().chain(older_anchor);
         let anchor = anchors.find(|anchor| self.is_offered(&FetchGoal::Anchor, anchor))?;
-        Some(match &self.get_log_state().certificate {
-            Some(certificate) if certificate.statement.checkpoint == anchor => {
-                FetchTarget::from_certificate(now, CheckpointCertificate::Anchor(certificate.clone()))
-            }
-            _ => FetchTarget::from_tree(now, anchor),
+        let mut certificates = self.get_log_state().certificate.iter().chain(&self.witnessed_anchor);
+        Some(match certificates.find(|certificate| certificate.statement.checkpoint == anchor) {
+            Some(certificate) => FetchTarget::from_certificate(now, CheckpointCertificate::Anchor(certificate.clone())),
+            None => FetchTarget::from_tree(now, anchor),
         })
     }
 
     fn select_receipt(&self, view: &dyn LogView) -> Option<&Receipt> {
         // A receipt could lead back onto the branch that was set aside, or further along one that has lost.
-        let may_have_lost =
-            !self.holds_anchor() && (self.config.has_orphaned_branch || view.get_size() >= self.get_anchor().size);
+        let may_have_lost = self
+            .find_missing_anchor()
+            .is_some_and(|anchor| self.config.has_orphaned_branch || view.get_size() >= anchor.size);
         if may_have_lost || !self.may_have_tail() {
             return None;
         }

@@ -33,6 +33,8 @@ impl Replicator {
     ) -> Result<(), TransferError> {
         let protected_size = match self.fetch.as_ref().map(|fetch| &fetch.goal) {
             Some(FetchGoal::Receipts) => self.get_protected_size(),
+            // The target is a witnessed anchor, and a final head prevails over it.
+            Some(FetchGoal::Anchor) if self.holds_anchor() => self.matching_size,
             _ => 0,
         };
         let Some(fetch) = &mut self.fetch else { return reply.map(drop).ok_or(SourceFault::Unavailable.into()) };

@@ -161,3 +161,19 @@ fn return_to_anchored_branch_that_every_holder_has_detached() {
         assert!(list_records(&network.local.log) == list_records(&anchored));
     }
 }
+
+#[test]
+fn follow_a_witnessed_anchor_unless_it_contradicts_a_final_one() {
+    for (submission_count, is_loser_final) in [(1, false), (5, false), (5, true)] {
+        let (mut network, [own, witnessed]) = start_mirror_without_receipt(submission_count);
+        network.replicator.set_stored_certificate_size(own.get_size());
+        let anchor = network.fleet.sign_anchor(&witnessed, LOG, 0, 1..=5);
+        if is_loser_final {
+            network.finalize_log(&own);
+        }
+        network.replicator.handle_witnessed_anchor(network.now, &own, Some(&anchor.certificate));
+        network.run_for(SETTLING_TIME);
+        let expected = if is_loser_final { own } else { witnessed };
+        assert_eq!(compute_checkpoint(&network.local.log), compute_checkpoint(&expected));
+    }
+}

@@ -297,6 +297,11 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
         self.machine
             .set_stored_certificate_size(epoch.active_branch.get_certified_size().max(epoch.get_held_anchor_size()));
+        let witnessed_anchor = match &epoch.prover.get_knowledge().witnessed_anchor {
+            Some(anchor) if !epoch.holds_root_final_anchor() => anchor.state.certificate.as_ref(),
+            _ => None,
+        };
+        self.machine.handle_witnessed_anchor(now, &self.reader, witnessed_anchor);
         self.machine.handle_catch_up_target(now, size, target);
         self.machine.handle_due_anchor(now, due_anchor_size);
         // A reply that was queued before the writer is handled under the newer head too.
