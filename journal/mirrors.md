@@ -159,9 +159,8 @@ The mistake showed that a shared key reorders a pipeline, where the documentatio
 
 ## Two documented limits that were wrong answers
 
-- The read lease used the monotonic clock alone, which can omit a suspension. It now also follows the wall clock. If the
-  host freezes both, only a quorum round per read would help, and that was not built. It would add a round trip and 12 messages to each
-  read of a changing answer. `end_lease_during_pause_that_stops_the_clocks` is expected to fail.
+- The read lease used the monotonic clock alone, which can omit a suspension. It now also follows the wall clock. A host
+  can freeze both, which needed [a round per read](bug-lease-outlasts-pause.md).
 - Two processes with one key that submitted equal entries got one entry between them, because RFC 8032 gave them equal
   bytes. A nonce in the submission would change frozen bytes, so each submitter salts its signature's nonce instead, and a
   retry must repeat the signature. A faulty validator can still confirm one entry to both: no tree covers signatures.

@@ -31,7 +31,7 @@ pub struct NodeConfig {
     pub identities: Vec<ValidatorKey>,
     pub verifier: RootVerifier,
     pub limits: Limits,
-    /// Without periodic heartbeats a read waits one round trip for the lease, and no silent connection is closed.
+    /// Without periodic heartbeats a validator is ready only after a read, and no silent connection is closed.
     pub heartbeat_interval: Option<Duration>,
     /// How long commits without control entries are collected for one finality job.
     pub progress_delay: Duration,

@@ -35,7 +35,6 @@ pub use clients::{
 };
 pub use config::{NodeConfig, ValidatorKey};
 pub use effects::{Clocks, CopyKind, Deadline, Effects, InputRejection, LogEffect, NodeFailure};
-pub use epoch::LEASE_DURATION;
 pub use job::{Job, JobKind, JobResult};
 pub use node::ValidatorNode;
 pub use storage::{BranchReader, ControlStore, EpochLog, EpochState, OpenedLog};

@@ -281,9 +281,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     }
 
     /// Takes [`ReadEffects::lease_request`].
-    pub fn handle_lease_request(&mut self, log: LogId) {
+    pub fn handle_lease_request(&mut self, log: LogId, min_confirmed_time: Duration) {
         if let Ok(consensus) = get_copy(&mut self.epochs, log).get_consensus() {
-            consensus.renew_lease(&mut self.effects);
+            consensus.request_confirmation(min_confirmed_time);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The immutable state that a validator publishes to its readers.
 
+use crate::epoch::LEASE_DURATION;
 use crate::storage::holds_checkpoint;
 use crate::{BranchReader, ControlStore, EpochState, NodeConfig, clients::TreeCache, control_listing::ListingCache};
 use orbital_finality::Prover;
@@ -24,8 +25,8 @@ impl<Reader> Branch<Reader> {
 pub(crate) struct ConsensusStatus {
     pub view: u64,
     pub leader: Option<ValidatorId>,
-    /// Until when a quorum vouches that this validator's log and root head are current.
-    pub lease_end: Option<Duration>,
+    /// This validator's log and root head lack nothing that a quorum knew before this lease time.
+    pub confirmed_at: Option<Duration>,
     pub may_sign: bool,
 }
 
@@ -140,7 +141,11 @@ impl<Reader: BranchReader> EpochView<Reader> {
     }
 
     pub(crate) fn has_lease(&self, lease_time: Duration) -> bool {
-        self.consensus.and_then(|status| status.lease_end).is_some_and(|lease_end| lease_end > lease_time)
+        self.is_confirmed_since(lease_time.saturating_sub(LEASE_DURATION))
+    }
+
+    pub(crate) fn is_confirmed_since(&self, lease_time: Duration) -> bool {
+        self.consensus.and_then(|status| status.confirmed_at) >= Some(lease_time)
     }
 }
 

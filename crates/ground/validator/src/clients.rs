@@ -233,6 +233,7 @@ fn is_needed_for_receipt(request: &Request) -> bool {
 
 async fn answer_read(node: &Node, mut read: ClientRead) -> Result<Response, Refusal> {
     let mut views = node.view.subscribe();
+    let mut requested_log = None;
     loop {
         views.mark_unchanged();
         let effects = read.poll_effects(node.read_clocks(), &node.get_view());
@@ -244,7 +245,12 @@ async fn answer_read(node: &Node, mut read: ClientRead) -> Result<Response, Refu
                 node.driver.send_input(|driver| driver.handle_query(query, sender)).await;
                 read.handle_result(result.await.map_err(|_| Refusal::NotReady)?);
             }
-            _ => {
+            ReadEffects { lease_request, .. } => {
+                if let Some((log, time)) = lease_request
+                    && requested_log.replace(log) != Some(log)
+                {
+                    node.driver.send_event(move |driver| driver.machine.handle_lease_request(log, time));
+                }
                 let deadline = node.started_at + read.get_deadline().expect("a read without effects waits");
                 let _timeout = tokio::time::timeout_at(deadline.into(), views.changed()).await;
             }

@@ -7,7 +7,6 @@ use orbital_ledger::SharedSubmission;
 use orbital_protocol::ledger::{ClientMessage, Refusal, Request, Response, ServerMessage};
 use orbital_protocol::*;
 use orbital_scenario::Promise;
-use orbital_validator_proto::LEASE_DURATION;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -41,17 +40,14 @@ impl Ground {
             if !self.is_split(log) {
                 let request =
                     Request::FindSubmission { log, client: signed.get_client(), sequence: Some(signed.get_sequence()) };
-                context.schedule_after(
-                    LEASE_DURATION.as_millis() as u64,
-                    GroundEvent::ReadProbeDue { log, end_index, request },
-                );
+                context.schedule_after(0, GroundEvent::ReadProbeDue { log, end_index, request });
             }
             self.probes.certified.insert(log, (end_index, signed));
         }
         if status == EpochStatus::Open { Ok(()) } else { self.repeat_final_submission(context, log) }
     }
 
-    /// Asks each honest validator that lacks a submission for it, one lease after its receipt.
+    /// Asks each honest validator that lacks a submission for it, as soon as it has a receipt.
     pub(super) fn send_read_probes(
         &mut self,
         context: &mut Context,

@@ -393,7 +393,7 @@ impl Step<'_> {
                         node.handle_query(number, query);
                     }
                     ReadEffects { lease_request, .. } => {
-                        lease_request.into_iter().for_each(|log| node.handle_lease_request(log));
+                        lease_request.into_iter().for_each(|(log, time)| node.handle_lease_request(log, time));
                         break;
                     }
                 }

@@ -273,3 +273,15 @@ fn keep_two_copies_on_random_center_changes() {
 fn resume_finality_after_outage_on_slow_uplinks() {
     assert_seeds_pass_in_mode(800_189..800_190, FinalityMode::TwoPhase);
 }
+
+/// To a validator whose host has stopped its clocks, the peers have logged an entry in no time. Here they do so within its
+/// lease, and the simulator asks it for that submission.
+#[test]
+fn end_lease_during_pause_that_stops_the_clocks() {
+    let options = SimulationOptions { heartbeat_interval_ms: Some(100), ..SimulationOptions::default() };
+    let mut simulation = Simulation::new(&create_scenario(&[], Vec::new()), &options);
+    simulation.log_note(CENTERS[0], Branch::First, "before the pause");
+    simulation.isolate_validator(CENTERS[0], ValidatorId(7), 10_000).unwrap();
+    simulation.log_note(CENTERS[0], Branch::First, "during the pause");
+    assert_eq!(simulation.create_report().violations, []);
+}

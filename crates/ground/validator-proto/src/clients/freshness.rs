@@ -56,9 +56,9 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
         self.require_condition(is_settled(epoch), WaitReason::Transfer(epoch.log))
     }
 
-    /// Succeeds if a quorum of the epoch vouches for this validator's log and root head.
+    /// Succeeds if a quorum of the epoch vouches for this validator's log and root head, as of the read's arrival or later.
     pub(super) fn require_lease(&mut self, epoch: &EpochView<Reader>) -> Plan<()> {
-        self.require_condition(epoch.has_lease(self.clocks.lease_time), WaitReason::Lease(epoch.log))
+        self.require_condition(epoch.is_confirmed_since(self.min_confirmed_time), WaitReason::Lease(epoch.log))
     }
 
     /// Waits until a receipt covers `size` entries, if one can still arrive.

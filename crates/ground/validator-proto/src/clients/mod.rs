@@ -13,7 +13,7 @@ mod tree;
 pub use commits::{AnswerEncoder, SubmissionAnswer, SubmissionReply};
 pub(crate) use tree::{TreeCache, describe_storage_failure};
 
-use crate::{BranchReader, Clocks, NodeView};
+use crate::{BranchReader, Clocks, NodeView, epoch::LEASE_DURATION};
 use freshness::{AbsenceRule, WaitReason};
 use orbital_protocol::{
     CheckpointCertificate, CommandId, ForkEvidence, LogId,
@@ -27,6 +27,8 @@ pub struct ClientRead {
     /// The log of a `ClientMessage::MirrorRequest`.
     mirrored_log: Option<LogId>,
     request: Request,
+    /// The lease time of the first poll.
+    arrival_time: Option<Duration>,
     progress: ReadProgress,
     deadline: Option<Duration>,
     answer: Option<Result<Response, Refusal>>,
@@ -41,8 +43,8 @@ pub struct ReadEffects {
     pub job: Option<ReadJob>,
     /// For [`crate::ValidatorNode::handle_query`].
     pub query: Option<Query>,
-    /// For [`crate::ValidatorNode::handle_lease_request`]. It is unnecessary with periodic heartbeats.
-    pub lease_request: Option<LogId>,
+    /// For [`crate::ValidatorNode::handle_lease_request`]. With periodic heartbeats, the first for a log suffices.
+    pub lease_request: Option<(LogId, Duration)>,
 }
 
 /// Reads the disk or checks signatures, on any thread.
@@ -89,6 +91,7 @@ struct ReadProgress {
 struct ReadPlanner<'a, Reader> {
     view: &'a NodeView<Reader>,
     clocks: Clocks,
+    min_confirmed_time: Duration,
     progress: &'a mut ReadProgress,
 }
 
@@ -120,7 +123,14 @@ impl ReadJob {
 
 impl ClientRead {
     pub fn new(mirrored_log: Option<LogId>, request: Request) -> Self {
-        Self { mirrored_log, request, progress: ReadProgress::default(), deadline: None, answer: None }
+        Self {
+            mirrored_log,
+            request,
+            arrival_time: None,
+            progress: ReadProgress::default(),
+            deadline: None,
+            answer: None,
+        }
     }
 
     pub fn handle_result(&mut self, ReadResult(result): ReadResult) {
@@ -143,7 +153,9 @@ impl ClientRead {
         if effects.answer.is_some() {
             return effects;
         }
-        let mut planner = ReadPlanner { view, clocks, progress: &mut self.progress };
+        let arrival_time = *self.arrival_time.get_or_insert(clocks.lease_time);
+        let min_confirmed_time = arrival_time.max(clocks.lease_time.saturating_sub(LEASE_DURATION));
+        let mut planner = ReadPlanner { view, clocks, min_confirmed_time, progress: &mut self.progress };
         let plan = match self.mirrored_log {
             Some(log) => planner.plan_mirror_read(log, &self.request),
             None => planner.plan_read(&self.request),
@@ -156,7 +168,7 @@ impl ClientRead {
             Err(Interruption::Wait(reason)) => {
                 self.deadline = Some(self.progress.wait_deadlines[&reason]);
                 if let WaitReason::Lease(log) = reason {
-                    effects.lease_request = Some(log);
+                    effects.lease_request = Some((log, min_confirmed_time));
                 }
             }
         }

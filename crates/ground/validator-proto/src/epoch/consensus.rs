@@ -15,8 +15,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// A connection without heartbeats for this many intervals is closed, because its peer's host may be gone.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 50;
-/// The least time between two rounds of heartbeats that waiting reads cause.
-const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 /// Without more frequent heartbeats, a validator that may not sign asks its peers for theirs at this interval.
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETIRED_PROCESS_COUNT: usize = 8;
@@ -51,7 +49,6 @@ pub(crate) struct Consensus<Log, ReplyAddress> {
     missing_certificate: MissingCertificate,
     heartbeat_interval: Option<Duration>,
     heartbeat_sent_at: Duration,
-    renewal_allowed_at: Duration,
     logged_status: Option<(u64, Mode)>,
 }
 
@@ -78,7 +75,6 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             missing_certificate: MissingCertificate::default(),
             heartbeat_interval,
             heartbeat_sent_at: clocks.monotonic_time,
-            renewal_allowed_at: Duration::ZERO,
             logged_status: None,
         };
         consensus.set_time(clocks);
@@ -221,19 +217,20 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         }
     }
 
-    /// Asks the peers to confirm the lease now, for a read that waits for it.
-    pub fn renew_lease(&mut self, effects: &mut Effects<Log, ReplyAddress>) {
-        if self.renewal_allowed_at <= self.clocks.monotonic_time {
-            self.renewal_allowed_at = self.clocks.monotonic_time + MIN_RENEWAL_INTERVAL;
-            self.list_peers().for_each(|peer| self.send_heartbeat(peer, true, effects));
-        }
+    /// Has the peers confirm the lease time `time`, for a read that waits for it.
+    pub fn request_confirmation(&mut self, time: Duration) {
+        self.lease.request_confirmation(time);
     }
 
+    /// Call it after [`Self::update_status`], which can end a round.
     pub fn send_due_heartbeats(&mut self, effects: &mut Effects<Log, ReplyAddress>) {
         let now = self.clocks.monotonic_time;
-        if self.get_disk_check_time().is_some_and(|time| time <= now) {
+        let is_disk_check_due = self.get_disk_check_time().is_some_and(|time| time <= now);
+        if is_disk_check_due {
             self.heartbeat_sent_at = now;
-            self.renew_lease(effects);
+        }
+        if self.lease.poll_round(self.clocks.lease_time) || is_disk_check_due {
+            self.list_peers().for_each(|peer| self.send_heartbeat(peer, true, effects));
         }
         let Some(interval) = self.heartbeat_interval.filter(|interval| self.heartbeat_sent_at + *interval <= now)
         else {
@@ -263,9 +260,9 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             tracing::info!(log = %self.log, mode = ?status.mode, view = status.view, leader, size = status.size, "consensus");
         }
         let head_position = prover.get_knowledge().snapshot.head.header.get_position();
-        let lease_end = self.lease.compute_end(status.size, head_position, prover.get_root_final_size());
-        let lease_end = if status.is_ready() && self.may_sign() { lease_end } else { None };
-        ConsensusStatus { view: status.view, leader: status.leader, lease_end, may_sign: self.may_sign() }
+        let confirmed_at = self.lease.update_confirmed_time(status.size, head_position, prover.get_root_final_size());
+        let confirmed_at = if status.is_ready() && self.may_sign() { confirmed_at } else { None };
+        ConsensusStatus { view: status.view, leader: status.leader, confirmed_at, may_sign: self.may_sign() }
     }
 
     fn get_disk_check_time(&self) -> Option<Duration> {

@@ -7,7 +7,7 @@ mod lease;
 mod transfer;
 
 pub(crate) use finality::{FinalityInput, FinalityStage};
-pub use lease::LEASE_DURATION;
+pub(crate) use lease::LEASE_DURATION;
 pub(crate) use transfer::{TransferInput, TransferStage, log_source_fault};
 
 use crate::{
@@ -513,8 +513,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             let log_size = consensus.ledger.get_status().size;
             effects.log_effects.push((log, LogEffect::ReplaceWal { records, log_size }));
         }
-        consensus.send_due_heartbeats(effects);
         let status = Some(consensus.update_status(&self.view.prover));
+        consensus.send_due_heartbeats(effects);
         if self.view.consensus != status {
             self.edit_view().consensus = status;
         }
