@@ -29,5 +29,4 @@ upgrade, so the first start still reads it. A read of a released entry fails if 
 **Tests.** `archive_outages` in `tests/ground`; `read_control_entries_and_newest_submissions_without_archive` and
 `write_missing_and_damaged_pinned_pages_again_from_archive` in `crates/core/storage`.
 
-**Still open.** If the archive is down at that first start, the validator logs entries but signs no anchor and sends no command until it returns. The control entries of
-those segments are on no local disk. Fetching them from peers was not built. `read_control_entries_without_archive_after_an_upgrade` is expected to fail.
+[An outage at that first start](bug-upgrade-without-archive.md) is a case of its own.

@@ -2,7 +2,7 @@
 
 use super::{archives::run_store, audit::*, center::*, epochs::TestGateway, load::create_digests, maintenance::*};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
-use orbital_net::ledger::{ClientMessage, Refusal, Request};
+use orbital_net::ledger::{ClientMessage, EntryLocation, Refusal, Request, Response};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions};
 use std::os::unix::fs::FileExt;
@@ -193,4 +193,29 @@ async fn mark_no_empty_mount_point_at_the_first_start_after_a_restore() {
         assert!(!has_objects(), "validator {number} archives below the mount point");
     }
     archived.center.wait_until_ready([1, 2]).await;
+}
+
+/// An earlier release has left no pinned pages.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn anchor_without_archive_after_an_upgrade() {
+    let mut archived = ArchivedCenter::start().await;
+    for number in NUMBERS {
+        archived.center.supervisor.stop_process(get_process_id(number), TIMEOUT);
+        fs::remove_file(get_log_path(&archived.center, number).join("pinned-000000")).unwrap();
+    }
+    let hidden_path = archived.mount_path.with_extension("hidden");
+    fs::rename(&archived.mount_path, &hidden_path).unwrap();
+    NUMBERS.for_each(|number| archived.center.start_process(number));
+    archived.submit_entries(CLIENTS[0], create_digests(1)).await;
+    finalize_entries(&mut archived.center, &mut archived.gateway, archived.size).await;
+
+    let mut connection = archived.center.connect_client(FleetSpec::AUDITOR, 1).await;
+    let mut find_governance =
+        async || connection.send_request(Request::FindGovernance { log: LOG, skip_count: 0 }).await;
+    assert_eq!(find_governance().await, Err(Refusal::NotReady));
+    fs::rename(&hidden_path, &archived.mount_path).unwrap();
+    let expected = Ok(Response::Locations(vec![EntryLocation { log: LOG, index: 0 }]));
+    wait_until("the released entry is indexed", async || find_governance().await == expected).await;
+    archived.submit_entries(CLIENTS[1], create_digests(2)).await;
+    finalize_entries(&mut archived.center, &mut archived.gateway, archived.size).await;
 }

@@ -17,6 +17,8 @@ const MAX_QUEUED_LEAF_COUNT: usize = 128;
 const CONTROL_PAGE_LEAF_COUNT: usize = 1024;
 /// The delay after a failed read of the log, during which the scrubber can repair it.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The time between two attempts to read skipped entries. Each can wait for an archive that hangs.
+const REREAD_INTERVAL: Duration = Duration::from_secs(2);
 /// The least time between two rebuilds of the command indexes, since a bad disk may damage each new one.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -88,6 +90,12 @@ pub(crate) struct FinalityOutput {
     pub retry_at: Option<Duration>,
 }
 
+/// Root-final control entries that could not be read. Anchors do not depend on them, but the command indexes do.
+struct SkippedEntries {
+    first_index: u64,
+    reread_at: Duration,
+}
+
 pub(crate) struct FinalityStage<Reader> {
     config: Arc<NodeConfig>,
     log: LogId,
@@ -97,6 +105,10 @@ pub(crate) struct FinalityStage<Reader> {
     reported_size: u64,
     /// The progress that a read error has kept from `machine`.
     unreported: Progress<Reader>,
+    /// The newest values of [`Progress`], for a new machine on the same branch.
+    end: Option<(u64, MissionTime)>,
+    receipt: Option<Arc<Receipt>>,
+    skipped: Option<SkippedEntries>,
     rebuild_allowed_at: Duration,
     output: FinalityOutput,
 }
@@ -117,6 +129,9 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             reader,
             reported_size: 0,
             unreported: Progress::default(),
+            end: None,
+            receipt: None,
+            skipped: None,
             rebuild_allowed_at: Duration::ZERO,
             output: FinalityOutput::default(),
         }
@@ -124,23 +139,49 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
 
     fn add_progress(&mut self, Progress { new_branch, end, control_leaves, receipt }: Progress<Reader>) {
         if let Some(reader) = new_branch {
-            let knowledge = self.machine.get_prover().get_knowledge().clone();
-            let previous = std::mem::replace(self, Self::new(self.config.clone(), self.log, knowledge, reader));
-            self.machine.inherit_certificates(previous.machine);
+            self.restart_machine(reader);
         }
+        self.end = end.or(self.end);
         self.unreported.end = end.or(self.unreported.end);
         self.unreported.add_control_leaves(control_leaves);
         if receipt.is_some() {
+            self.receipt = receipt.clone();
             self.unreported.receipt = receipt;
         }
     }
 
+    fn restart_machine(&mut self, reader: Reader) {
+        let knowledge = self.machine.get_prover().get_knowledge().clone();
+        let previous = std::mem::replace(self, Self::new(self.config.clone(), self.log, knowledge, reader));
+        self.machine.inherit_certificates(previous.machine);
+    }
+
+    /// Starts again from index 0 once the first skipped entries can be read.
+    fn reread_skipped_entries(&mut self, now: Duration) {
+        let Some(skipped) = self.skipped.as_mut().filter(|skipped| skipped.reread_at <= now) else { return };
+        skipped.reread_at = now + REREAD_INTERVAL;
+        let first_index = skipped.first_index;
+        if let Err(error) = self.reader.read_control_leaves(first_index, CONTROL_PAGE_LEAF_COUNT) {
+            return tracing::warn!(log = %self.log, first_index, %error, "sending no command until the control entries can be read");
+        }
+        let new_branch = Some(self.reader.clone());
+        self.add_progress(Progress { new_branch, end: self.end, control_leaves: None, receipt: self.receipt.clone() });
+    }
+
     /// Reads the new control entries from the log in pages, so that a flood of them needs no queue.
-    fn report_progress(&mut self, now: MissionTime) -> Result<(), FinalityError> {
+    fn report_progress(&mut self, clocks: Clocks) -> Result<(), FinalityError> {
+        let now = clocks.mission_time;
+        let anchor_size = self.machine.get_prover().get_record().record.checkpoint.size;
         while let Some((size, last_time)) = self.unreported.end {
             let mut leaves = self.unreported.control_leaves.as_mut().map(std::mem::take).unwrap_or_default();
             if self.unreported.control_leaves.is_none() {
                 let page = self.reader.read_control_leaves(self.reported_size, CONTROL_PAGE_LEAF_COUNT);
+                if page.is_err() && (self.reported_size + 1..=size).contains(&anchor_size) {
+                    let reread_at = clocks.monotonic_time + RETRY_INTERVAL;
+                    self.skipped.get_or_insert(SkippedEntries { first_index: self.reported_size, reread_at });
+                    self.reported_size = anchor_size;
+                    continue;
+                }
                 leaves = page.map_err(MerkleError::from)?;
                 leaves.retain(|(index, _)| *index < size);
             }
@@ -202,7 +243,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     /// Returns the entries' indexes, and whether one of them is the requested command itself.
     fn read_index(&self, query: IndexQuery) -> Result<(Vec<u64>, bool), Refusal> {
         // An incomplete history would deny a committed command.
-        if self.unreported.control_leaves.is_none() {
+        if self.unreported.control_leaves.is_none() || self.skipped.is_some() {
             return Err(Refusal::NotReady);
         }
         let result = match query {
@@ -265,6 +306,10 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         self.send_to_gateways(None, gateway_messages);
         let mut output = std::mem::take(&mut self.output);
         output.peer_messages.extend(peer_messages);
+        if self.skipped.is_some() {
+            output.gateway_messages.retain(|(_, message)| !depends_on_earlier_entries(message));
+        }
+        let reread_at = self.skipped.as_ref().map(|skipped| skipped.reread_at);
         let is_matching = self.machine.get_branch_status() == BranchStatus::Matching;
         FinalityOutput {
             new_prover,
@@ -274,8 +319,20 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             due_anchor_size: self.machine.get_due_size(),
             certified_size: self.machine.get_certified_size(),
             deadline: if output.retry_at.is_none() { self.machine.get_deadline() } else { None },
+            retry_at: output.retry_at.or(reread_at),
             ..output
         }
+    }
+}
+
+/// An earlier entry can cancel a command, or withdraw a plan change.
+fn depends_on_earlier_entries(message: &ToGateway) -> bool {
+    match message {
+        ToGateway::Command(bundle) => {
+            !bundle.get_command().is_ok_and(|command| command.order.compute_cancelled_id().is_some())
+        }
+        ToGateway::PlanChange(_) => true,
+        _ => false,
     }
 }
 
@@ -293,11 +350,12 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
     ) -> FinalityOutput {
         let now = clocks.mission_time;
         self.add_progress(progress);
+        self.reread_skipped_entries(clocks.monotonic_time);
         self.machine.set_anchor_limit(anchor_limit);
         self.machine.set_durable_size(durable_size);
         let mut results = vec![
             self.machine.handle_snapshot(&self.reader, now, head),
-            self.report_progress(now),
+            self.report_progress(clocks),
             self.machine.handle_timeout(&self.reader, now),
         ];
         if let Some(anchor) = witnessed_anchors.get_anchor(self.log) {
