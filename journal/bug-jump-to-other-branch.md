@@ -12,10 +12,14 @@ Now the leaves of every committed block that the log already holds, in whole or 
 That alone would have lasted until a restart: a commit is durable before its block is applied, and a start takes each commit within the log as applied.
 So a start, and the replay of a closed epoch, also compare the committed blocks of the write-ahead log.
 
-Entries that are released to the archive, or damaged, are not compared, since consensus waits for neither. Branches that differ only there still pass, unless a sequence number does not fit:
-`append_no_block_of_branch_that_differs_only_in_released_entries` is expected to fail.
+**Third form.** Entries that were released or damaged were not compared, since consensus waits for neither. Branches that differed only there still passed, and so did a
+catch-up whose local root was unreadable. That looked unavoidable only because each block was compared by itself. Now the held blocks extend a tree of their own, and each comparison is of
+whole roots. An unreadable one is covered by the next, and the last is in memory. A catch-up waits for a readable root.
+
+Each snapshot of the write-ahead log, and each catch-up, stores the frontier from which the remaining blocks continue: at most 2 KiB. A write-ahead log of an earlier release lacks it until its
+next snapshot, and is compared from the first readable root on.
 
 **Cost.** A catch-up needs three peers and one more round trip, as with an empty disk. A start hashes the blocks that both logs hold; that was not measured.
 
 **Tests.** `append_no_block_of_other_branch_without_write_ahead_log`, `append_no_block_of_other_branch_after_fetching_its_earlier_blocks` and
-`append_no_block_of_other_branch_after_replaying_its_earlier_blocks` in `crates/ground/ledger`.
+`append_no_block_of_other_branch_after_replaying_its_earlier_blocks`, and both `append_no_block_of_branch_that_differs_only_*`, in `crates/ground/ledger`.

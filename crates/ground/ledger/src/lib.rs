@@ -18,6 +18,7 @@
 
 mod admission;
 mod batch;
+mod committed_tree;
 mod compact;
 mod config;
 mod effect;

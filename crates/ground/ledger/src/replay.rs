@@ -1,8 +1,8 @@
 //! Appends committed blocks to the log, in consensus and from the write-ahead log of an epoch that has closed.
 
+use crate::committed_tree::{CommittedTree, describe_divergence};
 use crate::{AppendedBatch, Batch, LedgerError, LedgerLog, SharedSubmission, WalRecord, compact::list_runs};
 use orbital_bft::{Block, Record, list_committed_blocks};
-use orbital_merkle::CompactRange;
 use orbital_protocol::{Receipt, codec};
 
 /// Appends the committed blocks of `records` that `log` lacks. Those before a failing one stay appended.
@@ -11,11 +11,12 @@ pub fn replay_committed_blocks(
     records: &[WalRecord],
     mut report_append: impl FnMut(AppendedBatch),
 ) -> Result<(), LedgerError> {
+    let mut tree = CommittedTree::from_records(records);
     for block in list_committed_blocks(records) {
         if block.parent.position > log.get_view().get_size() {
             break;
         }
-        if let Some((_, submissions)) = find_missing_submissions(log, &block)? {
+        if let Some((_, submissions)) = find_missing_submissions(&mut tree, log, &block)? {
             report_append(log.append_batch(block.payload.time, submissions)?);
         }
     }
@@ -23,8 +24,12 @@ pub fn replay_committed_blocks(
 }
 
 /// Fails if a committed block of `records` contradicts `log`. Consensus takes those within the log as applied.
-pub(crate) fn check_committed_blocks(log: &impl LedgerLog, records: &[WalRecord]) -> Result<(), LedgerError> {
-    list_committed_blocks(records).iter().try_for_each(|block| skip_held_submissions(log, block).map(drop))
+pub(crate) fn check_committed_blocks(
+    tree: &mut CommittedTree,
+    log: &impl LedgerLog,
+    records: &[WalRecord],
+) -> Result<(), LedgerError> {
+    list_committed_blocks(records).iter().try_for_each(|block| tree.skip_held_submissions(log, block).map(drop))
 }
 
 /// Yields the receipts that a ledger has stored in `records`. It had verified each.
@@ -37,12 +42,13 @@ pub fn list_stored_receipts(records: &[WalRecord]) -> impl Iterator<Item = Recei
 
 /// Returns the submissions of a committed `block` that `log` lacks, if any, after the index of their first entry.
 pub(crate) fn find_missing_submissions<'a>(
+    tree: &mut CommittedTree,
     log: &impl LedgerLog,
     block: &'a Block<Batch>,
 ) -> Result<Option<(u64, &'a [SharedSubmission])>, LedgerError> {
     let batch = &block.payload;
     let size = log.get_view().get_size();
-    let (first_index, submissions) = skip_held_submissions(log, block)?;
+    let (first_index, submissions) = tree.skip_held_submissions(log, block)?;
     if block.position <= size {
         return Ok(None);
     }
@@ -55,35 +61,4 @@ pub(crate) fn find_missing_submissions<'a>(
         return Err(describe_divergence(block, size));
     }
     Ok(Some((first_index, submissions)))
-}
-
-/// Compares the submissions of `block` that start within `log`, as after a transfer or a restore, with its entries.
-/// Returns the others, after the index of their first entry.
-fn skip_held_submissions<'a>(
-    log: &impl LedgerLog,
-    block: &'a Block<Batch>,
-) -> Result<(u64, &'a [SharedSubmission]), LedgerError> {
-    let batch = &block.payload;
-    let size = log.get_view().get_size();
-    let mut held_range = CompactRange::create_empty(log.get_batch_start(block.parent.position, batch.time));
-    let mut submissions = &batch.submissions[..];
-    while held_range.get_end() < size
-        && let Some(held) = submissions.split_off_first()
-    {
-        held_range.append_leaves(&Vec::from_iter(held.submission.hash_leaves(batch.time)), |_, _| {});
-    }
-    let (start_index, end_index) = (held_range.get_start(), held_range.get_end());
-    // Consensus waits neither for an archive nor for a repair.
-    let has_other_entries = || {
-        !log.is_archived(start_index + 1)
-            && CompactRange::read(log.get_view(), start_index, end_index).is_ok_and(|stored| stored != held_range)
-    };
-    if start_index < end_index && (end_index > size || has_other_entries()) {
-        return Err(describe_divergence(block, size));
-    }
-    Ok((end_index, submissions))
-}
-
-fn describe_divergence(block: &Block<Batch>, size: u64) -> LedgerError {
-    LedgerError::DivergentBlock { height: block.parent.height + 1, size }
 }

@@ -11,6 +11,7 @@ use crate::{
     Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, RejectedBlocks, Rejection, Share, SharedSubmission,
     SyncId, VerificationResult, WalRecord,
     admission::Admission,
+    committed_tree::CommittedTree,
     mempool::{Mempool, PeerWeights},
     processing::ProcessingTimer,
     progress::ProgressMonitor,
@@ -84,6 +85,7 @@ pub struct Ledger<Log, ReplyAddress> {
     now: Duration,
     mission_time: MissionTime,
     log: Log,
+    committed_tree: CommittedTree,
     replica: Replica<Batch>,
     /// Drained before the next input.
     effects: VecDeque<Effect<ReplyAddress>>,
@@ -166,7 +168,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let durable_size = log.get_view().get_size();
         let wal_records = Vec::from_iter(wal_records);
         let replayed_receipt = list_stored_receipts(&wal_records).max_by_key(|receipt| receipt.checkpoint.size);
-        let failure = check_committed_blocks(&log, &wal_records).err();
+        let mut committed_tree = CommittedTree::from_records(&wal_records);
+        let failure = check_committed_blocks(&mut committed_tree, &log, &wal_records).err();
         let mut ledger = Self {
             log_id,
             own_id,
@@ -178,6 +181,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             now,
             mission_time: MissionTime::ZERO,
             log,
+            committed_tree,
             replica: Replica::new(now, consensus_config, authenticator, nonce, wal_records, durable_size)?,
             effects: VecDeque::new(),
             has_new_input: true,
@@ -366,6 +370,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let receipt = receipts.max_by_key(|receipt| receipt.checkpoint.size);
         let mut records = self.replica.create_snapshot();
         records.extend(receipt.map(|receipt| WalRecord::Application(codec::encode(receipt))));
+        let position = self.replica.get_status().committed.position;
+        records.extend(self.committed_tree.encode_frontier(&self.log, position).map(WalRecord::Application));
         records
     }
 

@@ -194,7 +194,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     fn apply_block(&mut self, id: BlockId, block: &Block<Batch>) -> Result<(), LedgerError> {
         let batch = &block.payload;
-        let Some((mut first_index, submissions)) = find_missing_submissions(&self.log, block)? else { return Ok(()) };
+        let Some((mut first_index, submissions)) =
+            find_missing_submissions(&mut self.committed_tree, &self.log, block)?
+        else {
+            return Ok(());
+        };
         let appended = self.log.append_batch(batch.time, submissions)?;
         assert!(appended.size <= id.position, "size {} exceeds the committed block {id:?}", appended.size);
         self.admission.window.record_block(batch.get_weight(), batch.waiting_validators);

@@ -5,7 +5,7 @@
 //! [`orbital_transfer::Replicator`].
 
 use super::Ledger;
-use crate::{Effect, LedgerLog, Message, Share};
+use crate::{Effect, LedgerLog, Message, Share, committed_tree::read_frontier};
 use orbital_bft::Certificate;
 use orbital_protocol::{Checkpoint, Hash, ValidatorId, codec};
 use orbital_transfer::LogRecord;
@@ -130,10 +130,15 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         }
         let is_committed = target.height <= committed.height;
         if self.durable_size >= target_size && (is_committed || transfer.target_root.is_some()) {
-            // A log that is ahead of its write-ahead log may have reached `target_size` on another branch.
-            if !is_committed && self.read_local_root(target_size).is_some_and(|root| Some(root) != transfer.target_root)
-            {
-                return;
+            if !is_committed {
+                // A log that is ahead of its write-ahead log may have reached `target_size` on another branch.
+                let Some(frontier) = read_frontier(&self.log, target_size) else { return };
+                if frontier.compute_root().ok() != transfer.target_root {
+                    return;
+                }
+                self.committed_tree.insert_frontier(frontier);
+                let record = self.committed_tree.encode_frontier(&self.log, target_size);
+                self.replica.persist_application_record(record.expect("the frontier was inserted"));
             }
             self.replica.handle_caught_up(self.now, transfer.certificate);
             let result = self.sign_durable_checkpoint();

@@ -5,6 +5,7 @@ use orbital_fixtures::MemoryLog;
 use orbital_ledger::*;
 use orbital_merkle::SourceError;
 use orbital_protocol::*;
+use orbital_transfer::RecordSource;
 use std::time::Duration;
 
 const HONEST: ValidatorId = ValidatorId(7);
@@ -133,7 +134,7 @@ fn append_no_block_of_other_branch_whose_sequence_number_does_not_fit() {
     assert_eq!(second.get_status(HONEST).size, 2);
 }
 
-/// A log whose entries are all released, so that no block is compared with them.
+/// A log whose entries are all released, so that only its last root can be read.
 struct ReleasedLog(MemoryLog);
 
 impl LedgerLog for ReleasedLog {
@@ -188,9 +189,31 @@ fn report_divergence_after_released_entries_if_sequence_number_does_not_fit() {
     assert!(matches!(result, Err(LedgerError::DivergentBlock { height: 3, size: 2 })), "{result:?}");
 }
 
-/// A known bug: consensus does not wait for the archive, so it cannot compare released entries.
 #[test]
-#[should_panic(expected = "appended a block of the other branch")]
 fn append_no_block_of_branch_that_differs_only_in_released_entries() {
     assert!(replay_onto_released_entries(CLIENTS[1], CLIENTS[2], 0).is_err(), "appended a block of the other branch");
+}
+
+#[test]
+fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log() {
+    let mut network = Network::start(1);
+    let mut records = Vec::new();
+    let mut replaced_count = 0;
+    for sequence in 0..3 {
+        assert!(is_committed(&network.submit_and_run(HONEST, network.create_submission(CLIENTS[0], sequence, 8))));
+        if sequence == 0 {
+            records = network.ledgers[&HONEST].create_wal_snapshot();
+            replaced_count = network.disks[&HONEST].wal.len();
+        }
+    }
+    records.extend_from_slice(&network.disks[&HONEST].wal[replaced_count..]);
+    for is_other_branch in [false, true] {
+        let mut held = network.ledgers[&HONEST].get_log().read_chunk_records(0, usize::MAX).unwrap();
+        if is_other_branch {
+            held[0].signed.submission.entries[0] = Entry::OperatorAction { bytes: vec![1] };
+        }
+        let mut log = MemoryLog::default();
+        log.append_records(&held[..2]).unwrap().unwrap();
+        assert_eq!(replay_committed_blocks(&mut ReleasedLog(log), &records, drop).is_err(), is_other_branch);
+    }
 }
