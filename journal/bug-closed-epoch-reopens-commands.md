@@ -15,9 +15,8 @@ logs of which the validator has a full copy. It reads them before it sends anyth
 | Each log's stage forwards its outcomes to the others | At a start they can arrive before their commands, and their number has no bound |
 | Replaced validators repeat nothing | They can be the only holders of a valid command until the new ones have fetched the log |
 
-**Still open.** A validator that holds no log with the outcome repeats the command: a replaced one on an old machine that is left running, a new one that has not fetched the later epoch, or, in a fleet of more than three
-centers, a mirror of a retired one. That matters only to a gateway that has forgotten the outcome. My first test failed after the fix for the first reason, since the simulator never stops replaced validators.
+My first test failed after the fix, since the simulator never stops [replaced validators](bug-replaced-validators-repeat-commands.md), which hold no later log.
 
-**Tests.** `repeat_no_command_of_a_closed_log_whose_outcome_is_in_another` in the simulator. `repeat_no_command_from_replaced_validators_that_still_run` is expected to fail.
+**Test.** `repeat_no_command_of_a_closed_log_whose_outcome_is_in_another` in the simulator.
 
 **Cost.** The later logs' control entries are read a second time per start, until the closed log's last command has ended or expired.

@@ -87,3 +87,32 @@ async fn give_the_head_to_a_gateway_with_an_old_registry_and_then_repeat_an_oper
     connection.writer.write_message(&FromGateway::Head(update)).await.unwrap();
     while read_message(&mut connection).await != expected {}
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn send_commands_from_a_replaced_validator_until_its_successors_answer() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let client = FleetSpec::FIRST_OPERATOR;
+    let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0);
+    let entries = vec![Entry::Command(Box::new(center.fleet.sign_command(order, &[client])))];
+    let submission = Submission { log: LOG, client, sequence: 0, stream: Default::default(), entries };
+    let signed = submission.sign(&center.fleet.context, &*center.fleet.create_signer(KeyOwner::Principal(client)));
+    center.connect_client(client, 1).await.submit_signed(&signed).await.unwrap();
+    let mut validators = center.fleet.fleet.create_validator_set(LOG, 7);
+    validators.members[0] = center.fleet.fleet.create_validator_set(LogId { epoch: 1, ..LOG }, 7).members.remove(0);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    let height = center.head.head.header.height;
+    wait_until("validator 1 has the head", async || center.get_status(1).await.root_height == height).await;
+    drop(gateway);
+    center.supervisor.stop_process(get_process_id(1), TIMEOUT);
+    center.start_process(1);
+
+    let mut connection = accept_validator(&center).await;
+    while !matches!(read_message(&mut connection).await, ToGateway::Command(_)) {}
+    let addresses = NUMBERS.map(|number| (CENTER, ValidatorId(number), center.read_config(number).listen)).collect();
+    connection.writer.write_message(&FromGateway::ValidatorAddresses(addresses)).await.unwrap();
+    let has_finished =
+        async || center.supervisor.read_log_tail(get_process_id(1)).contains("the successors hold every log");
+    wait_until("validator 1 has heard its successors", has_finished).await;
+}

@@ -27,7 +27,8 @@ pub use error::{SourceFault, TransferError};
 pub use extension::{CertifiedChunk, TreeExtension};
 pub use fork_search::{ForkSearch, SearchStep};
 pub use message::{
-    ControlPage, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, SourceId, SourceReply, serve_tree_request,
+    ControlPage, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, SourceId, SourceReply,
+    find_successor_center, serve_tree_request,
 };
 pub use replicator::{
     BranchView, LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, STRIPE_DURATION,

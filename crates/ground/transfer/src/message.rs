@@ -3,7 +3,10 @@
 use crate::{CertifiedChunk, ChunkRequest, RecordChunk, RecordSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{Hash, PrefixProof};
-use orbital_protocol::{Checkpoint, Ed25519PublicKey, EntryProof, NodeId, Receipt, RootSnapshot, ValidatorId};
+use orbital_protocol::{
+    Checkpoint, Ed25519PublicKey, EntryProof, NodeId, Receipt, Registry, RootSnapshot, ValidatorId,
+    ledger::list_assigned_mirrors,
+};
 use std::{fmt, sync::Arc};
 
 const MAX_RESPONSE_NODE_COUNT: u16 = 256;
@@ -20,12 +23,28 @@ pub struct SourceId {
 impl SourceId {
     /// The `center` of the replaced validators of the own center that run at other addresses than their successors.
     pub const PREDECESSOR_CENTER: NodeId = NodeId(0);
+    /// The `center` under which a replaced or retired validator asks the current validators of [`find_successor_center`].
+    pub const SUCCESSOR_CENTER: NodeId = NodeId(1);
+
+    /// Returns the center whose current validators include this source.
+    pub fn resolve_center(&self, registry: &Registry, own_center: NodeId) -> NodeId {
+        if self.center == Self::SUCCESSOR_CENTER { find_successor_center(registry, own_center) } else { self.center }
+    }
+}
+
+/// Returns the center that takes over the logs of a former validator of `center`: that center, or its first mirror if it is retired.
+pub fn find_successor_center(registry: &Registry, center: NodeId) -> NodeId {
+    if registry.is_center_active(center) {
+        return center;
+    }
+    list_assigned_mirrors(registry, center).first().copied().unwrap_or(center)
 }
 
 impl fmt::Display for SourceId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.center {
             Self::PREDECESSOR_CENTER => write!(formatter, "replaced-validator-{}", self.number),
+            Self::SUCCESSOR_CENTER => write!(formatter, "successor-validator-{}", self.number),
             center => write!(formatter, "validator-{center}-{}", self.number),
         }
     }
@@ -74,6 +93,10 @@ pub enum LogRequest {
         tree: Checkpoint,
         request: Box<LogRequest>,
     },
+    /// Whether the source has the root-final entries of every log that it stores in full, and `certified_size` entries of this one.
+    Completeness {
+        certified_size: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -89,6 +112,8 @@ pub enum LogResponse {
     Unavailable,
     CertifiedRecords(Box<CertifiedChunk>),
     Branches(Vec<Arc<Receipt>>),
+    /// Affirms [`LogRequest::Completeness`].
+    Complete,
 }
 
 /// What a source claims to hold. Only the receipt can be verified.

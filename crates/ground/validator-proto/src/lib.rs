@@ -27,6 +27,7 @@ mod node;
 mod root;
 mod sources;
 mod storage;
+mod succession;
 mod view;
 mod wire;
 

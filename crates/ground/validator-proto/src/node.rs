@@ -7,6 +7,7 @@ use crate::{
     gateway_survey::{GatewaySurvey, SurveyPhase},
     job::{FinishedWork, Origin, StageSlot, Work},
     root::{RootInput, RootOutput, RootStage},
+    succession::Succession,
     *,
 };
 use orbital_ledger::{SharedSubmission, SyncId, WalRecord};
@@ -35,6 +36,7 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     /// The gateways whose last head was older than that of `root`, each with whether its registry was too.
     lagging_gateways: BTreeMap<NodeId, bool>,
     gateway_survey: GatewaySurvey,
+    succession: Succession,
     epochs: BTreeMap<LogId, Epoch<Log, ReplyAddress>>,
     control_copies: BTreeMap<LogId, ControlCopy>,
     control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,
@@ -58,6 +60,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             has_root_changed: true,
             lagging_gateways: BTreeMap::new(),
             gateway_survey: GatewaySurvey::default(),
+            succession: Succession::new(clocks.monotonic_time),
             epochs: BTreeMap::new(),
             control_copies: BTreeMap::new(),
             control_stores: Arc::default(),
@@ -145,6 +148,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     /// `None` reports a timeout or a transport error.
     pub fn handle_source_reply(&mut self, log: LogId, kind: CopyKind, source: SourceId, reply: Option<SourceReply>) {
         match kind {
+            _ if source.center == SourceId::SUCCESSOR_CENTER => {
+                self.succession.handle_reply(self.view.as_ref().expect("a view precedes the request"), source, reply)
+            }
             CopyKind::Full => {
                 get_copy(&mut self.epochs, log).transfer.push_input(Origin::Local, TransferInput::Reply(source, reply))
             }
@@ -324,14 +330,18 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         }
         if self.view.is_some() || self.has_adopted_stored_heads() {
             self.poll_epochs();
+            self.poll_succession();
         }
         std::mem::take(&mut self.effects)
     }
 
     pub fn get_deadline(&self) -> Deadline {
         let control_times = self.control_copies.values().filter_map(ControlCopy::get_deadline);
-        let monotonic_time =
-            control_times.chain(self.get_open_retry_time()).chain(self.gateway_survey.get_deadline()).min();
+        let monotonic_time = control_times
+            .chain(self.get_open_retry_time())
+            .chain(self.gateway_survey.get_deadline())
+            .chain(self.succession.get_deadline())
+            .min();
         let mut deadline = Deadline { monotonic_time, mission_time: None };
         for Deadline { monotonic_time, mission_time } in self.epochs.values().map(Epoch::get_deadline) {
             deadline.monotonic_time = deadline.monotonic_time.into_iter().chain(monotonic_time).min();
@@ -434,6 +444,20 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             let has_open_epoch = state.registry.get_current_log(log.center).is_some_and(|current| is_active(&current));
             let is_later = |other: &LogId| if other.center == log.center { other > log } else { !has_open_epoch };
             epoch.later_logs = readers.iter().filter(|(other, _)| is_later(other)).cloned().collect();
+        }
+    }
+
+    fn poll_succession(&mut self) {
+        let Some(view) = &self.view else { return };
+        let was_sending = self.succession.may_send_commands();
+        self.effects.log_effects.extend(self.succession.poll_effects(self.clocks.monotonic_time, view));
+        if !self.succession.may_send_commands() {
+            self.effects.gateway_messages.retain(|(_, message)| !matches!(message, ToGateway::Command(_)));
+        } else if !was_sending {
+            for gateway in self.root.snapshot.state.registry.list_active_centers() {
+                self.epochs.values_mut().for_each(|epoch| epoch.repeat_gateway_messages(gateway));
+            }
+            self.poll_epochs();
         }
     }
 

@@ -1,7 +1,7 @@
 //! Answers the transfer requests of other validators.
 
-use crate::{BranchReader, EpochView, NodeView};
-use orbital_protocol::{Ed25519PublicKey, LogId};
+use crate::{BranchReader, CopyKind, EpochView, NodeView};
+use orbital_protocol::{Ed25519PublicKey, EpochStatus, LogId};
 use orbital_transfer::{
     CertifiedChunk, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, serve_tree_request,
 };
@@ -11,6 +11,12 @@ impl<Reader: BranchReader> NodeView<Reader> {
     pub fn answer_log_request(&self, key: &Ed25519PublicKey, log: LogId, request: &LogRequest) -> LogResponse {
         let response = match (self.copies.get(&log), self.control_stores.get(&log), request) {
             _ if !self.may_read_log(key, log) => None,
+            (Some(epoch), _, LogRequest::Completeness { certified_size }) => {
+                // The losing branches of a fork can be longer than the log.
+                let has_tail = matches!(epoch.get_root_log().status, EpochStatus::Forked { .. })
+                    || epoch.get_matching_size().max(epoch.active_branch.get_certified_size()) >= *certified_size;
+                (has_tail && self.holds_every_log()).then_some(LogResponse::Complete)
+            }
             (Some(epoch), ..) => epoch.answer_log_request(request),
             (None, Some(store), LogRequest::Proofs(indexes)) => {
                 let proofs =
@@ -27,6 +33,14 @@ impl<Reader: BranchReader> NodeView<Reader> {
     pub fn needs_sync_before_answer(&self, key: &Ed25519PublicKey, log: LogId, request: &LogRequest) -> bool {
         let is_mirror = log.center != self.config.center && self.copies.contains_key(&log);
         *request == LogRequest::Summary && is_mirror && self.identify_validator(log.center, key).is_some()
+    }
+
+    fn holds_every_log(&self) -> bool {
+        let state = &self.snapshot.state;
+        state.chain.logs.keys().all(|log| match self.copies.get(log) {
+            Some(copy) => !copy.is_incomplete(),
+            None => self.config.select_copy_kind(&state.registry, log.center, false) != Some(CopyKind::Full),
+        })
     }
 
     /// A current validator of any center may read every log. One that was replaced may read only its own center's logs,

@@ -123,6 +123,11 @@ impl<Reader: BranchReader> EpochView<Reader> {
         self.get_matching_size().max(witnessed_anchor.map_or(0, RootAnchor::get_size))
     }
 
+    /// Returns whether the copy lacks the anchor of its head, or may lack a losing branch.
+    pub(crate) fn is_incomplete(&self) -> bool {
+        self.may_lack_branch || self.get_matching_size() < self.get_root_log().get_size()
+    }
+
     pub fn is_running_consensus(&self) -> bool {
         self.consensus.is_some()
     }

@@ -113,6 +113,9 @@ impl Transfers {
     pub fn expedite_replies(&mut self, context: &mut Context, change: Option<(LogId, InstanceId)>) {
         let is_affected = |context: &Context, requester: InstanceId, source: SourceId| {
             let Some((_, changed)) = change else { return true };
+            if source.center == SourceId::SUCCESSOR_CENTER {
+                return true;
+            }
             (changed == requester || (changed.log.center, changed.number) == (source.center, source.number))
                 && context.are_centers_linked(requester.log.center, source.center)
                 && context.conditions.is_validator_online(source.center, source.number)
@@ -183,7 +186,7 @@ impl Ground {
             Some(SourceReply { key: server.key, response })
         });
         if let Some(reply) = &reply
-            && source.center != requester.log.center
+            && ![requester.log.center, SourceId::SUCCESSOR_CENTER].contains(&source.center)
         {
             let byte_counts = &mut self.transfers.counts.wan_byte_counts;
             *byte_counts.entry((requester.log.center, kind)).or_default() += codec::get_encoded_size(&request) as u64;
@@ -212,6 +215,9 @@ impl Ground {
     fn find_source(&self, context: &Context, (log, _, requester, source): RequestId) -> Option<&Validator> {
         let (requester, center) = (&self.validators[&requester], requester.log.center);
         let state = requester.get_view()?.snapshot.state.chain.logs.get(&log)?;
+        let is_successor = source.center == SourceId::SUCCESSOR_CENTER;
+        let registry = &requester.get_view()?.snapshot.state.registry;
+        let source = SourceId { center: source.resolve_center(registry, center), ..source };
         let is_reachable = |server: &&Validator| {
             let is_on_same_side = match server.id.log.center == center {
                 true => self.can_communicate(server, requester),
@@ -226,6 +232,7 @@ impl Ground {
         };
         let first_epoch = if source.center == log.center { log.epoch } else { 0 };
         let last_epoch = self.client_heads.get(&source.center)?.state.registry.get_current_log(source.center)?.epoch;
+        let first_epoch = if is_successor { last_epoch } else { first_epoch };
         let servers =
             (first_epoch..=last_epoch).flat_map(|epoch| self.list_validators(LogId { center: source.center, epoch }));
         servers.filter(is_reachable).min_by_key(|server| {

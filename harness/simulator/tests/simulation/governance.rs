@@ -189,9 +189,8 @@ fn repeat_no_command_of_a_closed_log_whose_outcome_is_in_another() {
     }
 }
 
-/// They hold no log with the outcome. See `journal/bug-closed-epoch-reopens-commands.md`.
+/// They hold no log with the outcome.
 #[test]
-#[should_panic(expected = "holds an executed command")]
 fn repeat_no_command_from_replaced_validators_that_still_run() {
     assert_no_repeated_command(false, Vec::new());
 }
@@ -287,4 +286,9 @@ fn close_log_of_retired_center_and_keep_the_sequencer() {
     assert_eq!((head.head.header.view.rank, head.head.certificate.as_ref().unwrap().phase), (0, Phase::Commit));
     assert_eq!(head.state.registry.create_closing_actions(CENTERS[0]), Err(RetirementError::TooFewCenters));
     simulation.finish_without_violation();
+}
+
+#[test]
+fn repeat_no_command_from_validators_of_a_retired_center_that_still_run() {
+    assert_no_repeated_command(true, Vec::new());
 }

@@ -4,7 +4,7 @@
 //! at that address is checked against the registry.
 
 use orbital_config::ValidatorConfig;
-use orbital_protocol::{MAX_CENTER_COUNT, MAX_VALIDATOR_COUNT, NodeId, ValidatorId};
+use orbital_protocol::{MAX_CENTER_COUNT, MAX_VALIDATOR_COUNT, NodeId, Registry, ValidatorId};
 use orbital_transfer::SourceId;
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 use tokio::sync::watch;
@@ -35,8 +35,16 @@ impl AddressBook {
 
     /// Returns the configured address of `source`. Without one, it returns those that this center's gateway and the
     /// source's gateway announce, so that neither gateway alone can cut off the source.
-    pub async fn list_addresses(&self, config: &ValidatorConfig, source: SourceId) -> Vec<SocketAddr> {
-        let mut configured = config.validators.iter().chain(&config.mirror.validators);
+    pub async fn list_addresses(
+        &self,
+        config: &ValidatorConfig,
+        registry: &Registry,
+        source: SourceId,
+    ) -> Vec<SocketAddr> {
+        // The configuration of a replaced validator names the old machines.
+        let peers = if source.center == SourceId::SUCCESSOR_CENTER { &[] } else { &config.validators[..] };
+        let source = SourceId { center: source.resolve_center(registry, config.center), ..source };
+        let mut configured = peers.iter().chain(&config.mirror.validators);
         if let Some(peer) = configured.find(|peer| (peer.center, peer.number) == (source.center, source.number)) {
             return vec![peer.address];
         }

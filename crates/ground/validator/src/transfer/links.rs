@@ -100,7 +100,8 @@ impl SourceLinks {
 
     fn select_keys(&self, node: &Node, source: SourceId) -> DialedKeys {
         let snapshot = node.get_snapshot();
-        let validators = snapshot.state.registry.centers.get(&source.center).and_then(|center| center.epochs.last());
+        let center = source.resolve_center(&snapshot.state.registry, node.config.center);
+        let validators = snapshot.state.registry.centers.get(&center).and_then(|center| center.epochs.last());
         let source_key = validators.and_then(|validators| validators.get_keys(source.number)).map(|keys| keys.ed25519);
         (node.get_identity().keys.get_ed25519_key(), source_key)
     }
@@ -114,10 +115,12 @@ impl SourceLinks {
         if source.center == SourceId::PREDECESSOR_CENTER {
             return node.predecessors.take_connection(source.number).await;
         }
+        let registry = &node.get_snapshot().state.registry;
+        let center = source.resolve_center(registry, node.config.center);
         let mut error = anyhow!("no address is configured, and no gateway has announced one");
-        for address in node.addresses.list_addresses(&node.config, source).await {
+        for address in node.addresses.list_addresses(&node.config, registry, source).await {
             error = match node.get_identity().endpoint.connect_address(address, preferred_key, Service::CatchUp).await {
-                Ok(connection) if node.get_view().identify_validator(source.center, &connection.peer_key).is_some() => {
+                Ok(connection) if node.get_view().identify_validator(center, &connection.peer_key).is_some() => {
                     return Ok(connection);
                 }
                 Ok(connection) => anyhow!("key {} at {address} is not a validator of the center", connection.peer_key),
