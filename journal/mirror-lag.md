@@ -80,8 +80,16 @@ Wrong guess: the signature checks of control copies, for which one proof per pag
 
 One center's p99 was 20 s in a trial. Its hypervisor had taken 3 to 4 of its 8 cores, so the benchmark now reports that share.
 
-## A quota per requester does not restore the bound
+## No protocol bounds the lag on a link that faulty validators can fill
 
-This was reasoned, not built. A source cannot tell which validator of a mirror is the only honest one that still fetches, so its quota must allow each of them the
-whole log. Two faulty owners then still take two copies beside the honest one: 21 Mbit/s of a link of 20. They can also fill the link with any other traffic.
-`bound_the_lag_on_a_link_without_room_for_the_copies_of_faulty_owners` shows the case, and is expected to fail.
+The bound is promised with two faulty validators on each side. Those of the log's center hold the log, and can send it to those of the mirror any number of times.
+Such traffic passes through no honest process, so no rule of an honest one can refuse, delay or even see it. The link divides its rate among connections, whose number the
+faulty ones choose. With two copies of 7 Mbit/s they leave 6 of 20, the honest copy falls behind by 1 s every 7 s, and the lag exceeds any bound. The entries are digests, so compression does not help.
+Slowing the log to the mirror's rate would make receipts depend on the WAN, which the center must survive without. Only the routers can reserve a share for each host.
+
+`bound_the_lag_on_a_link_without_room_for_the_copies_of_faulty_owners` is expected to fail. Its faulty owners take their copies from honest sources. Two rules against that were reasoned, not built:
+
+| Rule at the honest sources | Why it restores no bound |
+|---|---|
+| A quota per requester | Any validator may be the only honest one that still fetches, so each needs a quota of the whole log |
+| Refuse a validator that three of its peers accuse of sharing nothing | It could pass the test, but the same two copies can come from the faulty sources |
