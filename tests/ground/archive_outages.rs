@@ -206,7 +206,7 @@ async fn anchor_without_archive_after_an_upgrade() {
     let hidden_path = archived.mount_path.with_extension("hidden");
     fs::rename(&archived.mount_path, &hidden_path).unwrap();
     NUMBERS.for_each(|number| archived.center.start_process(number));
-    archived.submit_entries(CLIENTS[0], create_digests(1)).await;
+    archived.submit_entries(CLIENTS[2], create_digests(1)).await;
     finalize_entries(&mut archived.center, &mut archived.gateway, archived.size).await;
 
     let mut connection = archived.center.connect_client(FleetSpec::AUDITOR, 1).await;

@@ -172,26 +172,33 @@ impl LedgerLog for ReleasedLog {
 }
 
 /// Replays the second branch, with a third block of `last_client`, onto the released entries of the first.
+/// The write-ahead log lacks the first `omitted_count` blocks and, as that of an earlier release does, their frontier.
 fn replay_onto_released_entries(
     client: PrincipalId,
     last_client: PrincipalId,
     sequence: u64,
+    omitted_count: u64,
 ) -> Result<(), LedgerError> {
     let (first, mut second) = create_branches(client);
     assert!(is_committed(&second.submit_and_run(ValidatorId(2), second.create_submission(last_client, sequence, 8))));
     let mut log = ReleasedLog(first.ledgers[&HONEST].get_log().clone());
-    replay_committed_blocks(&mut log, &second.disks[&ValidatorId(2)].wal, drop)
+    let mut records = second.disks[&ValidatorId(2)].wal.clone();
+    records.retain(|record| !matches!(record, WalRecord::Block(block) if block.parent.height < omitted_count));
+    replay_committed_blocks(&mut log, &records, drop)
 }
 
 #[test]
 fn report_divergence_after_released_entries_if_sequence_number_does_not_fit() {
-    let result = replay_onto_released_entries(CLIENTS[0], CLIENTS[0], 2);
+    let result = replay_onto_released_entries(CLIENTS[0], CLIENTS[0], 2, 2);
     assert!(matches!(result, Err(LedgerError::DivergentBlock { height: 3, size: 2 })), "{result:?}");
 }
 
 #[test]
 fn append_no_block_of_branch_that_differs_only_in_released_entries() {
-    assert!(replay_onto_released_entries(CLIENTS[1], CLIENTS[2], 0).is_err(), "appended a block of the other branch");
+    assert!(
+        replay_onto_released_entries(CLIENTS[1], CLIENTS[2], 0, 0).is_err(),
+        "appended a block of the other branch"
+    );
 }
 
 #[test]
