@@ -70,11 +70,11 @@ fn keep_accepted_burn_through_routine_rotation() {
     assert!(status["signers"][1]["key_removed_at_ms"].is_u64(), "{status}");
 }
 
-/// Without satellites, the rotation of the key of operator-2 stays pending.
-fn start_with_pending_rotation() -> TestCluster {
+/// Without satellites, the operation that gives operator-2 a new key and `roles` stays pending.
+fn start_with_pending_rotation(roles: &str) -> TestCluster {
     let cluster = TestCluster::start_cluster("validator,gateway");
     get_stdout(cluster.run_orbital("key generate new.key"));
-    get_stdout(cluster.run_client(DRAFT_ROTATION));
+    get_stdout(cluster.run_client(&DRAFT_ROTATION.replace("operator,approver", roles)));
     for number in 1..=2 {
         get_stdout(sign_rotation(&cluster, number, ""));
     }
@@ -84,7 +84,7 @@ fn start_with_pending_rotation() -> TestCluster {
 
 #[test]
 fn warn_of_pending_operation_that_voids_a_later_cancellation() {
-    let cluster = start_with_pending_rotation();
+    let cluster = start_with_pending_rotation("approver");
     let issued = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --execute-at +40h");
     let command = issued["id"].as_str().unwrap();
     let cancel_command = format!("command cancel {command} --as operator-2");
@@ -97,9 +97,31 @@ fn warn_of_pending_operation_that_voids_a_later_cancellation() {
 
 #[test]
 fn warn_of_pending_operation_that_voids_a_later_burn() {
-    let cluster = start_with_pending_rotation();
+    let cluster = start_with_pending_rotation("operator,approver");
     let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01");
     cluster.wait_for_status(&burn, |status| {
         status["explanation"].to_string().contains("pending governance operation voids it")
     });
+}
+
+#[test]
+fn cancel_accepted_command_of_satellite_that_is_off_during_key_rotation() {
+    let (cluster, _) = start_with_accepted_burn("+500h");
+    let issued =
+        cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --valid-for 600h --execute-at +500h");
+    let command = issued["id"].as_str().unwrap();
+    cluster.wait_for_status(command, |status| status["stage"] == "accepted");
+    let restart_cluster = |selectors: &str| {
+        get_stdout(cluster.run_orbital("cluster down"));
+        get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
+    };
+    restart_cluster("validator,gateway,emulator,satellite-1,satellite-2,satellite-4");
+    cluster.run_json(&format!("command cancel {command} --as operator-2"));
+    get_stdout(cluster.run_client(&format!("{DRAFT_ROTATION} --void-commands")));
+    for number in 1..=2 {
+        get_stdout(sign_rotation(&cluster, number, " --void-commands"));
+    }
+    get_stdout(cluster.run_client("governance submit rotate.json --void-commands --wait"));
+    restart_cluster(ALL_NODES);
+    cluster.wait_for_status(command, |status| status["stage"] == "cancelled");
 }

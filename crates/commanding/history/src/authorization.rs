@@ -3,6 +3,7 @@
 use crate::{FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 /// A principal whose signature on an order is valid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +64,8 @@ impl Authorization {
 pub(crate) enum RegistryScope {
     /// The newest, under which a gate will judge a command that it has not seen yet.
     Head,
+    /// The same, with the replaced keys that still count on a cancellation.
+    HeadWithReplacedKeys,
     /// The newest at the time of logging.
     Logging,
     /// The closest to the time of logging that authorizes it. This is for a command that a gate has admitted, since a
@@ -82,15 +85,15 @@ impl FleetKeys<'_> {
         for distance in 0..distance_count {
             for copy in copies {
                 let registry = self.select_registry(copy, scope, distance);
-                if copy.command.authorize(context, registry).is_ok() {
-                    return Some((*copy, Authorization::new(copy.command, registry, true)));
+                if copy.command.authorize(context, &registry).is_ok() {
+                    return Some((*copy, Authorization::new(copy.command, &registry, true)));
                 }
             }
         }
         let has_operator =
-            |copy: &&LoggedCopy<'_>| copy.command.find_operator(context, self.select_registry(copy, scope, 0)).is_ok();
+            |copy: &&LoggedCopy<'_>| copy.command.find_operator(context, &self.select_registry(copy, scope, 0)).is_ok();
         let copy = copies.iter().find(has_operator).or(copies.first())?;
-        Some((*copy, Authorization::new(copy.command, self.select_registry(copy, scope, 0), false)))
+        Some((*copy, Authorization::new(copy.command, &self.select_registry(copy, scope, 0), false)))
     }
 
     /// Selects the copy of a command on which its target has acted at `outcome_time`. `copies` has those of the ledgers
@@ -130,16 +133,28 @@ impl FleetKeys<'_> {
         signers
     }
 
-    fn select_registry(&self, copy: &LoggedCopy<'_>, scope: RegistryScope, distance: usize) -> &Registry {
+    fn select_registry(&self, copy: &LoggedCopy<'_>, scope: RegistryScope, distance: usize) -> Cow<'_, Registry> {
         let head_registry = self.registries.get_head_registry();
         // The head says nothing about the commands of a retired satellite.
-        if scope == RegistryScope::Head && head_registry.committee.get_keys(copy.command.order.satellite).is_some() {
-            return head_registry;
+        let is_member = head_registry.committee.get_keys(copy.command.order.satellite).is_some();
+        match scope {
+            RegistryScope::Head if is_member => Cow::Borrowed(head_registry),
+            RegistryScope::HeadWithReplacedKeys if is_member => self.resolve_head_registry(copy.command),
+            _ => {
+                let registry = self.registries.list_registries_around(copy.logged_at).nth(distance);
+                Cow::Borrowed(registry.expect("distance is below the version count"))
+            }
         }
-        self.registries
-            .list_registries_around(copy.logged_at)
-            .nth(distance)
-            .expect("distance is below the version count")
+    }
+
+    /// Returns whether `signed` is a cancellation with the signature of a replaced key that still counts.
+    pub(crate) fn has_replaced_key(&self, signed: &SignedCommand) -> bool {
+        matches!(self.resolve_head_registry(signed), Cow::Owned(_))
+    }
+
+    fn resolve_head_registry(&self, signed: &SignedCommand) -> Cow<'_, Registry> {
+        let key_history = self.registries.get_key_history();
+        key_history.resolve_registry(self.verifier.get_context(), self.registries.get_head_registry(), signed)
     }
 
     fn identify_signer(

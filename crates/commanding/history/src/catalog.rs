@@ -1,6 +1,6 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
-use crate::report::ANY_COPY_SOFTWARE_VERSION;
+use crate::report::{ANY_COPY_SOFTWARE_VERSION, ChainQueries};
 use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares};
 use orbital_protocol::*;
 use std::borrow::Cow;
@@ -170,28 +170,32 @@ impl CommandCatalog {
     /// Derives the report of one command. Returns `None` if no entry holds its order.
     pub fn create_report(&self, keys: FleetKeys<'_>, command: CommandId) -> Option<CommandReport> {
         let is_chained = |link: &ChainLink| self.links.is_chained(keys, &self.entries, &self.versions, link);
-        let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect(), &is_chained);
+        let find_software_version = |satellite| Some(self.versions.find_version(keys.verifier, satellite)?.version);
+        let chains = ChainQueries { is_chained: &is_chained, find_software_version: &find_software_version };
+        let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect(), chains);
         let mut report = derive_report(command)?;
         if !report.was_approved
             && let Some(target) = report.command.order.compute_target_id().and_then(derive_report)
         {
             report.apply_target(&target);
         }
+        let satellite = report.command.order.satellite;
         if report.needs_software_version
-            && let Some(software) = self.versions.find_version(keys.verifier, report.command.order.satellite)
+            && find_software_version(satellite).is_some_and(|version| version < ANY_COPY_SOFTWARE_VERSION)
         {
-            match software.version >= ANY_COPY_SOFTWARE_VERSION {
-                true => report.needs_software_version = false,
-                false => report.other_copies.clear(),
-            }
+            report.other_copies.clear();
         }
-        let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), &is_chained);
+        let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), chains);
         let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_request).collect();
         requests.sort_by_key(|request| (request.issued_at, request.location));
         for request in requests {
             report.add_request(keys, request);
         }
         report.restore_unapproved_end();
+        let sufficient_version = ANY_COPY_SOFTWARE_VERSION.max(LASTING_CANCELLATION_SOFTWARE_VERSION);
+        if report.needs_software_version && find_software_version(satellite) >= Some(sufficient_version) {
+            report.needs_software_version = false;
+        }
         Some(report)
     }
 

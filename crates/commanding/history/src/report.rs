@@ -6,11 +6,20 @@ use crate::{CommandRefusal, CommandSigner, CommandStage, FleetKeys, LoggedEntry}
 use orbital_protocol::*;
 use serde::Serialize;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// How long after the window a terminal outcome is overdue. Delivery to the target ends at the same time.
 const OUTCOME_TIMEOUT_MS: u64 = 2 * 86_400_000;
 /// The first satellite software that judges a cancellation against every authorized copy of its command.
 pub(crate) const ANY_COPY_SOFTWARE_VERSION: u8 = 4;
+
+/// What a report needs of the satellites' statements that do not name its command.
+#[derive(Clone, Copy)]
+pub(crate) struct ChainQueries<'a> {
+    /// Returns whether the hash chain connects a link to a statement under a valid key.
+    pub is_chained: &'a dyn Fn(&ChainLink) -> bool,
+    pub find_software_version: &'a dyn Fn(NodeId) -> Option<u8>,
+}
 
 /// Everything that the centers have logged about a command.
 #[derive(Clone, Debug, Serialize)]
@@ -76,10 +85,13 @@ pub struct CommandReport {
     /// The other authorized copies, whose signers may cancel it too. Empty if its target's software is known to disagree.
     #[serde(skip)]
     pub(crate) other_copies: Vec<(SignedCommand, Vec<CommandSigner>)>,
-    /// Whether it has other authorized copies and no outcome, and no statement shows that its target's software accepts
-    /// the cancellations of their signers.
+    /// Whether no statement shows that its target's software accepts the cancellations that matter: those by the signers of
+    /// its other authorized copies, while it has no outcome, and those with a replaced key.
     #[serde(skip)]
     pub needs_software_version: bool,
+    /// Set for an open cancellation, unless its target's software is known to reject replaced keys.
+    #[serde(skip)]
+    pub(crate) key_history: Option<Arc<PrincipalKeyHistory>>,
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     #[serde(skip)]
     former_authorization: Option<Authorization>,
@@ -109,6 +121,8 @@ pub struct CommandRequest {
     /// Whether it is a cancellation that had authority, and has lost it to a governance operation before its outcome.
     #[serde(skip)]
     pub is_voided: bool,
+    #[serde(skip)]
+    pub(crate) key_history: Option<Arc<PrincipalKeyHistory>>,
 }
 
 impl CommandRequest {
@@ -242,16 +256,14 @@ impl CommandReport {
     }
 
     /// Derives the report of command `id` from the `entries` that name it. Returns `None` if none holds its order.
-    ///
-    /// `is_chained` returns whether the hash chain connects a link to a statement under a valid key.
     pub(crate) fn from_entries(
         keys: FleetKeys<'_>,
         id: CommandId,
         mut entries: Vec<&LoggedEntry>,
-        is_chained: &dyn Fn(&ChainLink) -> bool,
+        chains: ChainQueries<'_>,
     ) -> Option<Self> {
         entries.sort_by_key(|entry| (entry.leaf.time, entry.location));
-        let statements = SatelliteStatements::from_entries(keys, &entries, is_chained);
+        let statements = SatelliteStatements::from_entries(keys, &entries, chains.is_chained);
         let ledger_entries = entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
         let mut copies: Vec<_> =
             ledger_entries.chain(&statements.authentic).filter_map(|entry| LoggedCopy::from_entry(entry)).collect();
@@ -267,17 +279,22 @@ impl CommandReport {
         sort_copies(&mut copies);
         let last_kind = outcomes.last().map(|outcome| outcome.kind);
         let has_ended = last_kind.is_some_and(OutcomeKind::is_terminal);
+        let is_open_cancellation = !has_ended && matches!(order.action, CommandAction::Cancel { .. });
+        let accepts_replaced_keys = is_open_cancellation
+            && (chains.find_software_version)(order.satellite)
+                .is_none_or(|version| version >= LASTING_CANCELLATION_SOFTWARE_VERSION);
+        let head_scope = if accepts_replaced_keys { RegistryScope::HeadWithReplacedKeys } else { RegistryScope::Head };
         let (copy, authorization, former_authorization) = match outcomes.last() {
             Some(outcome) => {
                 let (copy, authorization) =
                     keys.select_admitted_copy(&copies, sequence.find_admitted_copy(), outcome.time)?;
                 (copy, authorization, None)
             }
-            None => judge_copies(keys, copies.clone(), has_uplink)?,
+            None => judge_copies(keys, copies.clone(), head_scope, has_uplink)?,
         };
         let has_valid_copy = match last_kind {
             None => authorization.is_authorized,
-            Some(_) => !has_ended && keys.select_copy(&copies, RegistryScope::Head)?.1.is_authorized,
+            Some(_) => !has_ended && keys.select_copy(&copies, head_scope)?.1.is_authorized,
         };
 
         let Authorization { class, is_authorized, registry_sequence } = authorization;
@@ -353,7 +370,9 @@ impl CommandReport {
             holding_boots,
             finished_target: None,
             campaign_refusal: None,
-            needs_software_version: last_kind.is_none() && !other_copies.is_empty(),
+            needs_software_version: (last_kind.is_none() && !other_copies.is_empty())
+                || (is_open_cancellation && keys.has_replaced_key(copy.command)),
+            key_history: accepts_replaced_keys.then(|| keys.registries.get_key_history().clone()),
             other_copies,
             former_authorization,
             unapproved_outcome_time,
@@ -368,7 +387,7 @@ impl CommandReport {
         keys: FleetKeys<'_>,
         id: CommandId,
         mut entries: Vec<&LoggedEntry>,
-        is_chained: &dyn Fn(&ChainLink) -> bool,
+        chains: ChainQueries<'_>,
     ) -> Option<Self> {
         let judge_copy = |entry: &LoggedEntry| {
             let copy = LoggedCopy::from_entry(entry)?;
@@ -377,7 +396,7 @@ impl CommandReport {
         if entries.iter().any(|entry| judge_copy(entry) == Some(true)) {
             entries.retain(|entry| judge_copy(entry) != Some(false) || entry.leaf.entry.get_outcome().is_some());
         }
-        let mut request = Self::from_entries(keys, id, entries, is_chained)?;
+        let mut request = Self::from_entries(keys, id, entries, chains)?;
         request.apply_target(self);
         Some(request)
     }
@@ -412,12 +431,23 @@ impl CommandReport {
         let has_lost_signature = !report.has_valid_copy
             && report.get_terminal_outcome().is_none()
             && keys.registries.list_registries_until(report.logged_at).any(is_signed_under);
-        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, .. } = report;
+        self.needs_software_version |= !self.is_terminal && keys.has_replaced_key(&report.command);
+        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, key_history, .. } =
+            report;
         if signers.is_empty() {
             return;
         }
-        let mut request =
-            CommandRequest { id, stage, is_authorized, signers, issued_at, command, location, is_voided: false };
+        let mut request = CommandRequest {
+            id,
+            stage,
+            is_authorized,
+            signers,
+            issued_at,
+            command,
+            location,
+            is_voided: false,
+            key_history,
+        };
         if let CommandAction::Confirm { boot, .. } = request.command.order.action {
             // The target has refuted that boot, which a clock that was behind may have put in the last position.
             if stage == CommandStage::Reported(OutcomeKind::WrongBoot) && self.holding_boots.len() > 1 {
@@ -490,12 +520,13 @@ fn sort_copies(copies: &mut [LoggedCopy<'_>]) {
 fn judge_copies<'a>(
     keys: FleetKeys<'_>,
     mut copies: Vec<LoggedCopy<'a>>,
+    head_scope: RegistryScope,
     has_uplink: bool,
 ) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
     if !copies.iter().all(is_orphaned) {
         copies.retain(|copy| !is_orphaned(copy));
     }
-    let (copy, authorization) = keys.select_copy(&copies, RegistryScope::Head)?;
+    let (copy, authorization) = keys.select_copy(&copies, head_scope)?;
     // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
     let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
     if !authorization.is_authorized

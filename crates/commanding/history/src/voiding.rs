@@ -72,15 +72,30 @@ impl StateChange<'_> {
     /// Returns whether `report` has effective cancellations, and the change invalidates the signatures of them all.
     pub fn voids_cancellations(&self, report: &CommandReport) -> bool {
         let is_voided = |request: &CommandRequest| {
-            request.stage.is_under_way() && request.command.authorize(self.context, &self.after.registry).is_err()
+            request.stage.is_under_way()
+                && self.authorize_order(&request.command, request.key_history.as_deref(), self.after).is_err()
         };
         report.find_effective_cancellation().is_some()
             && report.cancellations.iter().filter(|request| request.is_effective()).all(is_voided)
     }
 
+    /// `key_history` is absent if the target of `signed` accepts no replaced key.
+    fn authorize_order(
+        &self,
+        signed: &SignedCommand,
+        key_history: Option<&PrincipalKeyHistory>,
+        state: &RootState,
+    ) -> Result<CommandClass, CommandError> {
+        let Some(mut key_history) = key_history.cloned() else {
+            return signed.authorize(self.context, &state.registry);
+        };
+        key_history.add_registry(&state.registry);
+        signed.authorize(self.context, &key_history.resolve_registry(self.context, &state.registry, signed))
+    }
+
     fn find_cause(&self, report: &CommandReport) -> Option<VoidingCause> {
-        let [before, after] =
-            [self.before, self.after].map(|state| report.command.authorize(self.context, &state.registry));
+        let [before, after] = [self.before, self.after]
+            .map(|state| self.authorize_order(&report.command, report.key_history.as_deref(), state));
         let needs_two_signers = |state: &RootState| report.command.order.needs_two_signers(&state.registry);
         match (before, after) {
             (Err(CommandError::MissingApprover), Ok(_)) if !needs_two_signers(self.after) => {

@@ -240,9 +240,21 @@ impl CommandBundle {
     /// Checks inclusion, signatures and finality. Keys, epochs and classes come from `state`, the newest that the
     /// caller knows. The validity window, incarnation and at-most-once rule are the gate's concern.
     pub fn verify(&self, verifier: &RootVerifier, state: &RootState) -> Result<CommandClass, CommandError> {
+        self.verify_with_key_history(verifier, state, &PrincipalKeyHistory::default())
+    }
+
+    /// Like [`Self::verify`], and a cancellation may be signed with the replaced keys in `key_history`.
+    pub fn verify_with_key_history(
+        &self,
+        verifier: &RootVerifier,
+        state: &RootState,
+        key_history: &PrincipalKeyHistory,
+    ) -> Result<CommandClass, CommandError> {
         let checkpoint = self.get_checkpoint();
         checkpoint.verify_inclusion(self.leaf.compute_hash(), self.index, &self.inclusion)?;
-        let class = self.get_command()?.authorize(verifier.get_context(), &state.registry)?;
+        let signed = self.get_command()?;
+        let registry = key_history.resolve_registry(verifier.get_context(), &state.registry, signed);
+        let class = signed.authorize(verifier.get_context(), &registry)?;
         match &self.finality {
             CommandFinality::RootFinal(proof) => proof.verify_anchor(verifier)?,
             CommandFinality::GroundFinal(_) if class == CommandClass::Hazardous => {

@@ -165,6 +165,12 @@ impl Registry {
         }
     }
 
+    /// Returns the number of operations before the first queued one.
+    pub(crate) fn count_unrecorded_operations(&self) -> u64 {
+        let GovernanceHistory { operations, fingerprints, .. } = &self.extensions.governance;
+        self.governance_sequence.saturating_sub((operations.len() + fingerprints.len()) as u64)
+    }
+
     pub fn find_operation_record(&self, hash: Hash) -> Option<&OperationRecord> {
         self.extensions.governance.operations.iter().rfind(|record| record.hash == hash)
     }

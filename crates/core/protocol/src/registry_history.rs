@@ -5,6 +5,7 @@
 
 use crate::*;
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 /// How many competing replays are followed at once. A larger value is tried only if the smaller one discarded some.
 const SEARCH_WIDTHS: [usize; 3] = [4, 64, 1024];
@@ -39,6 +40,7 @@ pub struct RegistryHistory {
     /// later operations overwrote the difference between competing ones, so that the head is consistent with both.
     versions: Vec<RegistryVersion>,
     is_complete: bool,
+    key_history: Arc<PrincipalKeyHistory>,
 }
 
 impl RegistryHistory {
@@ -66,7 +68,16 @@ impl RegistryHistory {
         let mut versions: Vec<_> = replay.steps.iter().map(|step| replay.create_version(step)).collect();
         let earliest_time = versions.iter().map(|version| version.earliest_time).max().unwrap_or_default();
         versions.push(RegistryVersion { registry: head_registry.clone(), earliest_time, operation: None });
-        Self { versions, is_complete: false }
+        Self::from_versions(versions, false)
+    }
+
+    fn from_versions(versions: Vec<RegistryVersion>, is_complete: bool) -> Self {
+        let key_history = PrincipalKeyHistory::from_registries(versions.iter().map(|version| &version.registry));
+        Self { versions, is_complete, key_history: Arc::new(key_history) }
+    }
+
+    pub fn get_key_history(&self) -> &Arc<PrincipalKeyHistory> {
+        &self.key_history
     }
 
     /// Returns whether no operation between genesis and the head is missing. If one is, the versions in between follow
@@ -226,7 +237,7 @@ impl Replay<'_> {
             pending_indexes.extend(&self.steps[index].parent_indexes);
         }
         versions.reverse();
-        RegistryHistory { versions, is_complete: !self.steps[head_index].has_missing_operation }
+        RegistryHistory::from_versions(versions, !self.steps[head_index].has_missing_operation)
     }
 
     fn create_version(&self, step: &ReplayStep) -> RegistryVersion {

@@ -64,6 +64,7 @@ impl RootUpdate {
 pub struct RootVerifier {
     context: CryptoContext,
     genesis_header: BlockHeader,
+    genesis_registry: Hashed<Registry>,
     memory: Arc<Mutex<VerifierMemory>>,
 }
 
@@ -77,15 +78,21 @@ impl RootVerifier {
     pub fn new(genesis: &Genesis, scheme: Arc<dyn SignatureScheme>) -> Self {
         let memory =
             VerifierMemory { committees: vec![genesis.registry.committee.clone()], verified_heads: VecDeque::new() };
+        let RootSnapshot { head, state, .. } = genesis.create_snapshot();
         Self {
             context: genesis.create_context(scheme),
-            genesis_header: genesis.create_snapshot().head.header,
+            genesis_header: head.header,
+            genesis_registry: state.registry,
             memory: Arc::new(Mutex::new(memory)),
         }
     }
 
     pub fn get_context(&self) -> &CryptoContext {
         &self.context
+    }
+
+    pub fn get_genesis_registry(&self) -> &Hashed<Registry> {
+        &self.genesis_registry
     }
 
     pub fn get_committee(&self, epoch: u32) -> Result<Hashed<Committee>, CertificateError> {

@@ -7,6 +7,7 @@ mod fast_quorum;
 mod governance_queue;
 mod order;
 mod outcome_chain;
+mod principal_keys;
 mod registry_history;
 mod root_state;
 mod signatures;

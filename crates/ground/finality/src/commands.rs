@@ -99,12 +99,17 @@ pub(crate) struct CommandTracker {
     /// The latest `delivery_end` of an expired command.
     latest_expiry: Option<MissionTime>,
     outcome_keys: OutcomeKeys,
+    pub(crate) key_history: PrincipalKeyHistory,
     later_logs: BTreeMap<LogId, outcomes::LaterLog>,
 }
 
 impl CommandTracker {
-    pub(crate) fn new(storage: Arc<dyn SpillStorage>) -> Self {
-        Self { deferred: SpillSet::new(storage), ..Self::default() }
+    pub(crate) fn from_key_history(key_history: PrincipalKeyHistory) -> Self {
+        Self { key_history, ..Self::default() }
+    }
+
+    pub(crate) fn new(storage: Arc<dyn SpillStorage>, key_history: PrincipalKeyHistory) -> Self {
+        Self { deferred: SpillSet::new(storage), ..Self::from_key_history(key_history) }
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
@@ -137,7 +142,9 @@ impl CommandTracker {
                 let share = self.shares.entry(share_id).or_default();
                 if share.has_capacity() && share.first_deferred_index.is_none() {
                     self.open_command(verifier.get_context(), registry, now, index, share_id, command);
-                } else if share_id.is_cancellation && command.authorize(verifier.get_context(), registry).is_ok() {
+                } else if share_id.is_cancellation
+                    && classify_command(verifier.get_context(), registry, &self.key_history, command).is_some()
+                {
                     self.reserve_capacity(share_id);
                     self.open_command(verifier.get_context(), registry, now, index, share_id, command);
                 } else {
@@ -208,7 +215,7 @@ impl CommandTracker {
         let delivery_end = not_after.add_ms(EXPIRED_DELIVERY_MS);
         let is_expired = now > delivery_end;
         self.latest_expiry = self.latest_expiry.max(is_expired.then_some(delivery_end));
-        let class = if is_expired { None } else { command.authorize(context, registry).ok() };
+        let class = if is_expired { None } else { classify_command(context, registry, &self.key_history, command) };
         match class {
             Some(CommandClass::Routine) => self.await_release(index),
             Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
@@ -259,12 +266,13 @@ impl CommandTracker {
         context: &CryptoContext,
         registry: &Registry,
     ) -> Result<(), MerkleError> {
+        self.key_history.add_registry(registry);
         for id in Vec::from_iter(self.open.values().map(|open| open.id)) {
             self.schedule_cancellation_check(id, 0);
         }
         for (index, open) in self.open.iter_mut().filter(|(_, open)| !open.is_expired) {
             if let Entry::Command(command) = view.read_leaf(*index)?.entry {
-                let class = command.authorize(context, registry).ok();
+                let class = classify_command(context, registry, &self.key_history, &command);
                 if class != open.class {
                     // Gateways drop a bundle that no longer verifies.
                     open.released = None;
@@ -350,6 +358,16 @@ pub(crate) fn prioritize_cancellations(messages: &mut [ToGateway]) {
         ToGateway::Command(bundle) => !bundle.get_command().is_ok_and(is_cancellation),
         _ => false,
     });
+}
+
+/// Returns `None` unless the signatures of `command` authorize it.
+fn classify_command(
+    context: &CryptoContext,
+    registry: &Registry,
+    key_history: &PrincipalKeyHistory,
+    command: &SignedCommand,
+) -> Option<CommandClass> {
+    command.authorize(context, &key_history.resolve_registry(context, registry, command)).ok()
 }
 
 fn is_cancellation(command: &SignedCommand) -> bool {

@@ -16,6 +16,8 @@ pub enum RecordName {
     Outbox,
     /// A gateway's votes in the sequencer.
     Sequencer,
+    /// The keys that operators and approvers have had.
+    PrincipalKeys,
     /// Bundles and outcomes in transit.
     Courier,
     /// The changes to the contact plan.

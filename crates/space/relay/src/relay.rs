@@ -47,6 +47,8 @@ pub struct Relay {
     heard_satellites: BTreeSet<NodeId>,
     /// `None`: a write is due.
     last_courier_write: Option<MissionTime>,
+    /// The content of [`RecordName::PrincipalKeys`], or the keys of genesis if that is absent.
+    stored_key_history: PrincipalKeyHistory,
 }
 
 impl Relay {
@@ -56,8 +58,15 @@ impl Relay {
         let verifier = RootVerifier::new(&setup.genesis, setup.scheme.clone());
         let root = register_committees(&verifier, &replica);
         let plan_id = setup.genesis.registry.contact_plan;
-        let courier_config =
-            CourierConfig { node: setup.node, verifier: verifier.clone(), plan: setup.plan.clone(), plan_id };
+        let stored_key_history = (records.take_record(RecordName::PrincipalKeys))
+            .unwrap_or_else(|| PrincipalKeyHistory::from_registries([verifier.get_genesis_registry()]));
+        let courier_config = CourierConfig {
+            node: setup.node,
+            verifier: verifier.clone(),
+            plan: setup.plan.clone(),
+            plan_id,
+            stored_key_history: stored_key_history.clone(),
+        };
         let stored = match records.get_version(RecordName::Courier) {
             Some(COURIER_RECORD_VERSION) => records.take_versioned_record(RecordName::Courier, COURIER_RECORD_VERSION),
             _ => records.take_record(RecordName::Courier).map(|old: CourierStateV1| old.migrate_state(now)),
@@ -93,6 +102,7 @@ impl Relay {
             heard_satellites: BTreeSet::new(),
             // The repair of a damaged blob must not wait for the next bit flip.
             last_courier_write: None,
+            stored_key_history,
         }
     }
 
@@ -294,7 +304,13 @@ impl Relay {
         let blobs = courier.take_blob_changes().into_iter();
         let blobs = blobs.map(|(name, blob)| Write { name: RecordName::Blob(name), value: blob.map(RecordValue::new) });
         let plan_changes = self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state));
+        let mut key_history = None;
+        if self.stored_key_history != *courier.get_key_history() {
+            self.stored_key_history = courier.get_key_history().clone();
+            key_history = Some(Write::new(RecordName::PrincipalKeys, self.stored_key_history.clone()));
+        }
         blobs
+            .chain(key_history)
             .chain(plan_changes)
             .chain(
                 courier

@@ -227,6 +227,7 @@ fn provide_gate_inputs<T>(
     call_gate(&GateInputs {
         verifier: relay.get_verifier(),
         root,
+        key_history: courier.get_key_history(),
         head_position: revision.head_position,
         witnessed_state: relay.get_replica().get_witnessed_block().map_or(root, |block| &block.state),
         is_suspended: revision.is_suspended,

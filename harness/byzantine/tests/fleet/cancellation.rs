@@ -89,3 +89,30 @@ fn cancel_burn_although_unproven_outcomes_of_its_operator_fill_the_chain() {
     };
     assert_eq!([unseen_orders.last().unwrap(), &order].map(is_cancelled), [false, true]);
 }
+
+fn create_key_change(fleet: &VirtualFleet, key_owner: PrincipalId) -> GovernanceAction {
+    let key = fleet.keys.create_signer(KeyOwner::Principal(key_owner)).get_ed25519_key();
+    let principal = Principal { name: "operator-3".into(), key, roles: vec![Role::Operator] };
+    GovernanceAction::SetPrincipal { id: THIRD_OPERATOR, principal }
+}
+
+/// The key is not in genesis, so each node needs its stored record after the restart.
+#[test]
+fn deliver_cancellation_after_key_rotation_and_restart_of_every_node() {
+    let mut fleet = VirtualFleet::start();
+    fleet.apply_governance(vec![create_key_change(&fleet, THIRD_OPERATOR)]);
+    let order = schedule_burn(&mut fleet, 20);
+    let bundle = fleet.log_order(&order.create_cancellation([0; 16]), &[THIRD_OPERATOR]);
+    let routine = CommandOrder { execute_at: order.execute_at, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
+    let command = fleet.submit_order(&routine);
+    fleet.wait_for_outcome(TARGET, command, Accepted);
+    let routine_bundle = fleet.log_order(&routine.create_cancellation([0; 16]), &[THIRD_OPERATOR]);
+    fleet.apply_governance(vec![create_key_change(&fleet, PrincipalId(500))]);
+    fleet.run_for(2 * HOUR_MS);
+    CENTERS.into_iter().chain([TARGET]).for_each(|node| fleet.start_node(node));
+    [bundle, routine_bundle].into_iter().for_each(|bundle| fleet.ground.release_bundle(bundle));
+    fleet.run_for(22 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, command), [Accepted, Cancelled]);
+    // A replaced key has no more authority than its principal.
+    assert_eq!(fleet.ground.list_outcomes(TARGET, order.compute_id()), [Accepted, Executed]);
+}

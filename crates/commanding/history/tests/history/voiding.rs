@@ -100,9 +100,41 @@ fn list_void_burn_that_becomes_valid_again() {
     }
 }
 
+/// The boot in the target's statement has no version marker.
+fn create_ledger_with_earlier_image() -> Ledger {
+    let mut ledger = Ledger::new();
+    ledger.log_chain_head();
+    ledger
+}
+
+#[test]
+fn keep_cancellation_effective_through_key_rotation() {
+    let mut ledger = Ledger::new();
+    ledger.chain.boot = BootId::derive(&[0; 32]);
+    ledger.log_chain_head();
+    let command = ledger.create_order(HOUSEKEEPING_APID);
+    let cancellation = command.create_cancellation([0; 16]);
+    ledger.log_order(HOME, &command, &[OPERATOR]);
+    ledger.log_order(HOME, &cancellation, &[APPROVER]);
+    let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
+    for (action, expected) in [
+        (change_approver(&ledger, |principal| principal.key = key), StartObstacle::PendingCancellation),
+        (GovernanceAction::RevokePrincipal { id: APPROVER }, StartObstacle::VoidedCancellation),
+    ] {
+        let reports = [&command, &cancellation].map(|order| ledger.create_report(order));
+        let before = ledger.head.state.clone();
+        ledger.apply_governance(action);
+        let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
+        let is_voided = expected == StartObstacle::VoidedCancellation;
+        assert_eq!(change.voids_cancellations(&reports[0]), is_voided);
+        assert_eq!(change.list_voided_commands(&reports, ledger.now).len(), usize::from(is_voided));
+        assert_eq!(ledger.create_report(&command).find_start_obstacle(&ledger.head.state, ledger.now), Some(expected));
+    }
+}
+
 #[test]
 fn report_cancellation_that_key_rotation_voids() {
-    let mut ledger = Ledger::new();
+    let mut ledger = create_ledger_with_earlier_image();
     let [command, twice_cancelled] = [(); 2].map(|()| {
         let command = ledger.create_order(HOUSEKEEPING_APID);
         ledger.log_order(HOME, &command, &[OPERATOR]);
@@ -125,7 +157,7 @@ fn report_cancellation_that_key_rotation_voids() {
 
 #[test]
 fn count_signatures_of_key_whose_rotation_was_logged_but_still_pending() {
-    let mut ledger = Ledger::new();
+    let mut ledger = create_ledger_with_earlier_image();
     let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
     ledger.apply_governance(change_approver(&ledger, |principal| principal.key = key));
     let command = ledger.create_order(HOUSEKEEPING_APID);

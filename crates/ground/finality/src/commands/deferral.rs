@@ -67,8 +67,9 @@ impl CommandTracker {
                 let leaf = view.read_leaf(index)?;
                 if let Entry::Command(cancellation) = leaf.entry
                     && cancellation.order.is_unconditional()
-                    && cancellation.authorize(context, registry).is_ok()
-                    && copies.iter().any(|copy| cancellation.may_cancel(copy, context, registry))
+                    && let signer_registry = self.key_history.resolve_registry(context, registry, &cancellation)
+                    && cancellation.authorize(context, &signer_registry).is_ok()
+                    && copies.iter().any(|copy| cancellation.may_cancel(copy, context, &signer_registry))
                     && !command_index.has_terminal_outcome(&cancellation.order).unwrap_or(false)
                 {
                     if self.open.contains_key(&index) {

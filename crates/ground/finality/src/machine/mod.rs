@@ -112,6 +112,8 @@ impl Finality {
             Prover::new(verifier.get_context().genesis_hash, log, knowledge).ok_or(FinalityError::UnknownLog(log))?;
         let mut anchors = AnchorPool::default();
         anchors.set_final_size(prover.log_state.get_size());
+        let registries = [verifier.get_genesis_registry(), &prover.knowledge.snapshot.state.registry];
+        let key_history = PrincipalKeyHistory::from_registries(registries);
         Ok(Self {
             log,
             plan_changes: PlanChangeSet::new(&prover.knowledge.snapshot.state.registry),
@@ -134,7 +136,7 @@ impl Finality {
             durable_size: u64::MAX,
             due_size: 0,
             detector: ForkDetector::default(),
-            commands: CommandTracker::default(),
+            commands: CommandTracker::from_key_history(key_history),
             gateway_entries: GatewayEntryTracker::default(),
             command_index: CommandIndex::default(),
             effects: Effects::default(),
@@ -144,7 +146,11 @@ impl Finality {
     /// Bounds the memory of the command indexes by keeping the rest in `storage`. Call it before the first commit.
     pub fn with_spill_storage(self, storage: Arc<dyn SpillStorage>) -> Self {
         assert_eq!(self.size, 0, "the machine has already indexed entries");
-        Self { commands: CommandTracker::new(storage.clone()), command_index: CommandIndex::new(storage), ..self }
+        Self {
+            commands: CommandTracker::new(storage.clone(), self.commands.key_history.clone()),
+            command_index: CommandIndex::new(storage),
+            ..self
+        }
     }
 
     pub fn poll_effects(&mut self) -> Effects {
@@ -198,7 +204,7 @@ impl Finality {
         storage: Arc<dyn SpillStorage>,
         mut read_leaves: impl FnMut(u64) -> Result<Vec<(u64, Leaf)>, MerkleError>,
     ) -> Result<(), FinalityError> {
-        let mut commands = CommandTracker::new(storage.clone());
+        let mut commands = CommandTracker::new(storage.clone(), self.commands.key_history.clone());
         let mut command_index = CommandIndex::new(storage);
         let registry = &self.prover.knowledge.snapshot.state.registry;
         let mut from_index = 0;

@@ -193,3 +193,30 @@ fn release_a_command_again_once_its_target_has_returned() {
         assert_eq!(list_classes(&branch, &branch.gateway_messages, &snapshot).len(), expected_count);
     }
 }
+
+#[test]
+fn repeat_cancellation_after_key_rotation_but_not_after_revocation() {
+    let fleet = create_fleet();
+    let genesis = fleet.genesis.create_snapshot();
+    let id = FleetSpec::FIRST_OPERATOR;
+    let key = fleet.create_signer(KeyOwner::Principal(PrincipalId(500))).get_ed25519_key();
+    let principal = Principal { key, ..genesis.state.registry.principals[&id].clone() };
+    for (action, expected_count) in
+        [(GovernanceAction::SetPrincipal { id, principal }, 1), (GovernanceAction::RevokePrincipal { id }, 0)]
+    {
+        let mut branch = Branch::new(&fleet, &ALL);
+        branch.commit_entry(50, create_command(&fleet, HOUSEKEEPING_APID, 1));
+        branch.commit_entry(51, create_cancellation(&fleet, HOUSEKEEPING_APID));
+        let governance = fleet.sign_governance(0, vec![action]);
+        let snapshot =
+            fleet.finalize_block(&genesis, |state| state.apply_governance(&fleet.context, &governance).unwrap());
+        branch.receive_snapshot(&snapshot);
+        for branch in [&restart_validator(&branch, &snapshot), &branch] {
+            let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+            assert_eq!(
+                messages.iter().filter(|message| matches!(message, ToGateway::Command(_))).count(),
+                expected_count
+            );
+        }
+    }
+}

@@ -139,7 +139,7 @@ impl Courier {
         let mut by_operator = BTreeMap::<PrincipalId, Vec<_>>::new();
         for cancellation in self.list_cancellations(peer) {
             match cancellation.copy {
-                Some((operator, signed)) if !signed.has_two_signers(context, &self.root.registry) => {
+                Some((operator, signed)) if !signed.has_two_signers(context, &self.resolve_registry(signed)) => {
                     by_operator.entry(operator).or_default().push(cancellation);
                 }
                 _ => listed.push(cancellation),
@@ -154,7 +154,8 @@ impl Courier {
                 continue;
             }
             for (_, signed) in group.iter().filter_map(|cancellation| cancellation.copy) {
-                omitted_signers.extend(signed.list_valid_signers(context, &self.root.registry).map(|(id, _)| id));
+                omitted_signers
+                    .extend(signed.list_valid_signers(context, &self.resolve_registry(signed)).map(|(id, _)| id));
             }
         }
         let cancelled = encode_cancellations(peer, listed.iter());

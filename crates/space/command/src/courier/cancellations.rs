@@ -67,7 +67,7 @@ impl Courier {
     /// Returns whether [`Self::has_cancellation`] holds, but for no cancellation that this node can forward or apply.
     pub fn has_only_unstored_cancellation(&self, command: CommandId, target: &SignedCommand) -> bool {
         let has_authority = |cancellation: &SignedCommand| {
-            cancellation.authorize(self.config.verifier.get_context(), &self.root.registry).is_ok()
+            cancellation.authorize(self.config.verifier.get_context(), &self.resolve_registry(cancellation)).is_ok()
                 && self.may_cancel_any_copy(cancellation, command, target)
         };
         self.unstored_cancellations.list_cancellations_of(command).any(has_authority)
@@ -119,7 +119,7 @@ impl Courier {
                 || (is_listed(cancellation.tag) && self.has_outcome_for_copy(id, signed))
                 || (target_inventory.is_none() && self.is_copy_on_current_disk(id, signed));
             (may_have_other_copy || is_still_on_board || self.find_copy_kind(id, signed).is_some())
-                && signed.may_cancel(target, self.config.verifier.get_context(), &self.root.registry)
+                && signed.may_cancel(target, self.config.verifier.get_context(), &self.resolve_registry(signed))
         })
     }
 
@@ -157,7 +157,8 @@ impl Courier {
     pub(super) fn record_unstored_cancellation(&mut self, signed: &SignedCommand) {
         if let Some(command) = signed.order.compute_cancelled_id()
             && signed.order.is_unconditional()
-            && let Ok(operator) = signed.find_operator(self.config.verifier.get_context(), &self.root.registry)
+            && let Ok(operator) =
+                signed.find_operator(self.config.verifier.get_context(), &self.resolve_registry(signed))
         {
             let copy_tag = self.compute_copy_tag(signed);
             self.unstored_cancellations.insert_cancellation(command, copy_tag, operator, signed.clone());
@@ -194,6 +195,7 @@ impl Courier {
     fn may_cancel_any_copy(&self, cancellation: &SignedCommand, command: CommandId, target: &SignedCommand) -> bool {
         let other_copies = self.list_command_copies(command).filter(|copy| *copy != target);
         let context = self.config.verifier.get_context();
-        [target].into_iter().chain(other_copies).any(|copy| cancellation.may_cancel(copy, context, &self.root.registry))
+        let registry = self.resolve_registry(cancellation);
+        [target].into_iter().chain(other_copies).any(|copy| cancellation.may_cancel(copy, context, &registry))
     }
 }

@@ -14,7 +14,8 @@ impl Courier {
     /// The owner's copy of a cancellation or confirmation has the tag of the order itself.
     pub(super) fn compute_copy_tag(&self, signed: &SignedCommand) -> Tag {
         let order = &signed.order;
-        let signers = signed.list_valid_signers(self.config.verifier.get_context(), &self.root.registry);
+        let registry = self.resolve_registry(signed);
+        let signers = signed.list_valid_signers(self.config.verifier.get_context(), &registry);
         let signers: BTreeSet<_> = signers.map(|(principal, _)| principal).collect();
         if order.action.is_control() && signers.iter().eq(&order.extensions.owner) {
             Tag::from_order(order)
@@ -45,9 +46,9 @@ impl Courier {
         let Some(target) = held.get_order().compute_target_id() else { return false };
         let mut copies = self.list_command_copies(target).peekable();
         let context = self.config.verifier.get_context();
+        let signed = get_command(&held.bundle);
         copies.peek().is_some()
-            && !copies
-                .any(|copy| get_command(&held.bundle).has_authority_over(Some(copy), context, &self.root.registry))
+            && !copies.any(|copy| signed.has_authority_over(Some(copy), context, &self.resolve_registry(signed)))
     }
 
     /// Like [`Self::find_kind`], but the acceptance of a cancellation or confirmation counts only for the accepted copy.

@@ -1,19 +1,22 @@
 //! Keeps satellites on earlier images from losing the cancellations that matter.
 //!
 //! Their gates ignore every cancellation of an operator who has 128 pending ones or 2,048 records of them. Their couriers
-//! reject a cancellation's receipt once its epoch has ended, and after 32 rejections drop all that the peer sends.
+//! reject a cancellation once its receipt's epoch has ended or its key is replaced, and after 32 rejections drop all that
+//! the peer sends.
 
 use super::bundles::{BundleKey, HeldBundle, Priority};
 use super::{Courier, RETENTION_MS};
+use crate::gate::get_command;
 use orbital_protocol::*;
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Per operator and target, of the cancellations whose commands are neither here nor on board.
 const MAX_OPEN_UNATTACHED_COUNT: usize = 96;
 /// Per target. Each cancelled command takes up to two records.
 const MAX_CANCELLED_COUNT: usize = 768;
-/// Per pass. They arrive before the head that ends their epoch, so the target may still take them.
-const MAX_ENDED_EPOCH_COUNT: usize = 8;
+/// Per pass. They arrive before the head that outdates them, so the target may still take them.
+const MAX_OUTDATED_COUNT: usize = 8;
 
 impl Courier {
     /// Lists the cancellations that would harm the satellite `peer` or their target. They still withhold their commands.
@@ -23,7 +26,7 @@ impl Courier {
         cancellations.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
         let mut unattached_limits = BTreeMap::new();
         let mut unattached_counts = BTreeMap::<_, usize>::new();
-        let mut ended_epoch_count = 0;
+        let mut outdated_count = 0;
         let mut harmful = BTreeSet::new();
         for (command, held) in cancellations {
             let target = held.get_order().satellite;
@@ -35,10 +38,10 @@ impl Courier {
                 *count += 1;
                 is_harmful = *count > *limit;
             }
-            if self.has_receipt_of_ended_epoch(held) && self.has_earlier_image(peer) {
+            if self.has_earlier_image(peer) && (self.has_receipt_of_ended_epoch(held) || self.has_replaced_key(held)) {
                 let is_urgent = held.is_attached && target == peer;
-                ended_epoch_count += usize::from(is_urgent);
-                is_harmful |= !is_urgent || ended_epoch_count > MAX_ENDED_EPOCH_COUNT;
+                outdated_count += usize::from(is_urgent);
+                is_harmful |= !is_urgent || outdated_count > MAX_OUTDATED_COUNT;
             }
             if is_harmful {
                 harmful.insert((*command, held.copy_tag));
@@ -58,6 +61,10 @@ impl Courier {
         };
         let cancelled_count = self.list_outcomes(target).filter(is_recent_cancellation).count();
         MAX_CANCELLED_COUNT.saturating_sub(cancelled_count).min(MAX_OPEN_UNATTACHED_COUNT)
+    }
+
+    fn has_replaced_key(&self, held: &HeldBundle) -> bool {
+        matches!(self.resolve_registry(get_command(&held.bundle)), Cow::Owned(_))
     }
 
     fn has_receipt_of_ended_epoch(&self, held: &HeldBundle) -> bool {

@@ -44,21 +44,26 @@ impl Courier {
         if size > MAX_BUNDLE_BYTES {
             return Err(BundleError::TooLarge(size));
         }
-        let priority = match (bundle.verify(&self.config.verifier, &self.root), &order.action) {
+        let result = bundle.verify_with_key_history(&self.config.verifier, &self.root, &self.key_history);
+        let priority = match (result, &order.action) {
             (Ok(_), CommandAction::Cancel { .. }) => Priority::Cancellation,
             (Ok(CommandClass::Hazardous), _) => Priority::Hazardous,
             (Ok(CommandClass::Routine), _) => Priority::Routine,
             (Err(error), _) => {
                 self.invalid_count += 1;
                 // The signatures are valid, and the proof may need an epoch or a committee that this node has not seen.
-                if !is_known && matches!(error, CommandError::EpochNotOpen(_) | CommandError::Proof(_)) {
+                // A replaced key counts only with a proof that a center has logged the order.
+                if !is_known
+                    && matches!(error, CommandError::EpochNotOpen(_) | CommandError::Proof(_))
+                    && signed.authorize(self.config.verifier.get_context(), &self.root.registry).is_ok()
+                {
                     self.record_unstored_cancellation(signed);
                 }
                 self.deferred.defer_bundle(source, size, bundle);
                 return Err(error.into());
             }
         };
-        let operator = signed.find_operator(self.config.verifier.get_context(), &self.root.registry)?;
+        let operator = signed.find_operator(self.config.verifier.get_context(), &self.resolve_registry(signed))?;
         let copy_tag = self.compute_copy_tag(signed);
         let replaced = self.bundles.list_copies(command).find(|held| held.copy_tag == copy_tag);
         if replaced.is_some_and(is_redundant) {

@@ -55,6 +55,7 @@ use reports::StoreId;
 use routing::Router;
 use session::CourierSession;
 use stalls::Stalls;
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
@@ -92,6 +93,8 @@ pub struct CourierConfig {
     /// The plan of genesis, which every node has and none requests.
     pub plan: Arc<ContactPlan>,
     pub plan_id: BlobId,
+    /// The result of [`Courier::get_key_history`] before this start, or else the keys of genesis.
+    pub stored_key_history: PrincipalKeyHistory,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -138,6 +141,7 @@ pub struct CourierStatus {
 pub struct Courier {
     config: CourierConfig,
     root: Arc<RootState>,
+    key_history: PrincipalKeyHistory,
     bundles: BundleStore,
     deferred: DeferredBundles,
     unstored_cancellations: UnstoredCancellations,
@@ -184,8 +188,11 @@ impl Courier {
         blobs: Vec<Blob>,
     ) -> Self {
         let limits = get_limits(config.node);
+        let mut key_history = config.stored_key_history.clone();
+        key_history.add_registry(&root.registry);
         let mut courier = Self {
             root,
+            key_history,
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             deferred: DeferredBundles::default(),
             unstored_cancellations: UnstoredCancellations::new(limits.unstored_cancellation_count),
@@ -233,6 +240,7 @@ impl Courier {
         let count_active_logs =
             |root: &RootState| root.chain.logs.values().filter(|log| log.status.is_active()).count();
         if previous.registry != self.root.registry || count_active_logs(&previous) != count_active_logs(&self.root) {
+            self.key_history.add_registry(&self.root.registry);
             self.verify_bundles();
             if previous.registry.committee != self.root.registry.committee {
                 self.verify_reports();
@@ -248,6 +256,11 @@ impl Courier {
             self.update_needed_blobs(now);
             self.record_change();
         }
+    }
+
+    /// The caller must store it whenever it has changed.
+    pub fn get_key_history(&self) -> &PrincipalKeyHistory {
+        &self.key_history
     }
 
     pub fn set_plan(&mut self, plan: Arc<ContactPlan>) {
@@ -395,6 +408,11 @@ impl Courier {
     /// A command that the store no longer holds is charged to this node.
     fn get_command_share(&self, command: &CommandId) -> Share {
         self.bundles.find_bundle(*command).map_or(Share::Satellite(self.config.node), HeldBundle::get_share)
+    }
+
+    /// See [`PrincipalKeyHistory::resolve_registry`].
+    fn resolve_registry(&self, signed: &SignedCommand) -> Cow<'_, Registry> {
+        self.key_history.resolve_registry(self.config.verifier.get_context(), &self.root.registry, signed)
     }
 
     fn record_change(&mut self) {

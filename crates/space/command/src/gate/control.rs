@@ -31,9 +31,9 @@ impl Gate {
             None => return Authority::Sufficient,
             Some(target) => target,
         };
-        let has_authority_over = |copy: Option<&SignedCommand>| {
-            signed.has_authority_over(copy, inputs.verifier.get_context(), &inputs.root.registry)
-        };
+        let registry = inputs.resolve_registry(inputs.root, signed);
+        let has_authority_over =
+            |copy: Option<&SignedCommand>| signed.has_authority_over(copy, inputs.verifier.get_context(), &registry);
         let Some(pending) = self.state.get_pending_bundle(&target).map(|bundle| get_command(bundle)) else {
             return if has_authority_over(None) { Authority::Sufficient } else { Authority::Unknown };
         };

@@ -5,6 +5,7 @@ use super::state::{Stage, get_command, get_creation_time, get_issue_time, get_or
 use super::{Gate, GateInputs, Hold};
 use crate::{Execution, courier::Tag};
 use orbital_protocol::*;
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 /// The courier offers a command that the gate has refused at least every 10 minutes.
@@ -26,11 +27,17 @@ pub(super) enum Decision {
 }
 
 impl GateInputs<'_> {
+    /// See [`PrincipalKeyHistory::resolve_registry`].
+    pub(super) fn resolve_registry<'a>(&self, state: &'a RootState, signed: &SignedCommand) -> Cow<'a, Registry> {
+        self.key_history.resolve_registry(self.verifier.get_context(), &state.registry, signed)
+    }
+
     /// Keys, classes and the fleet may have changed since `bundle` verified. The end of its epoch voids nothing: the
     /// outcome chain logs the command again, and its operator's signature does not depend on any validator.
     pub(super) fn is_authorized(&self, state: &RootState, bundle: &CommandBundle) -> bool {
         let is_root_final = matches!(bundle.finality, CommandFinality::RootFinal(_));
-        let class = get_command(bundle).authorize(self.verifier.get_context(), &state.registry);
+        let signed = get_command(bundle);
+        let class = signed.authorize(self.verifier.get_context(), &self.resolve_registry(state, signed));
         class.is_ok_and(|class| class == CommandClass::Routine || is_root_final)
     }
 

@@ -61,6 +61,8 @@ pub struct GateInputs<'a> {
     pub verifier: &'a RootVerifier,
     /// The newest final state.
     pub root: &'a RootState,
+    /// Ends with the registry of `root`.
+    pub key_history: &'a PrincipalKeyHistory,
     /// [`BlockHeader::get_position`] of the head with that state.
     pub head_position: (u32, u64),
     /// The state of the newest witnessed block above that head, or else `root`.
@@ -221,7 +223,7 @@ impl Gate {
         if order.not_after <= self.state.pruned_until && !is_exempt {
             return Err(GateError::Forgotten(order.not_after));
         }
-        let class = bundle.verify(inputs.verifier, root)?;
+        let class = bundle.verify_with_key_history(inputs.verifier, root, inputs.key_history)?;
         let known = self.state.records.get(&command);
         let known_authority = self.state.get_pending_bundle(&command).map(|known| self.check_authority(inputs, known));
         if self.check_authority(inputs, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {
@@ -231,7 +233,9 @@ impl Gate {
         let record = Record {
             center: bundle.get_checkpoint().log.center,
             category: if order.action.is_control() { Category::Control } else { Category::Command(class) },
-            operator: Some(signed.find_operator(inputs.verifier.get_context(), &root.registry)?),
+            operator: Some(
+                signed.find_operator(inputs.verifier.get_context(), &inputs.resolve_registry(root, signed))?,
+            ),
             not_after: order.not_after,
             stage: Stage::Pending { bundle: bundle.clone(), accepted_at: known.and_then(Record::get_acceptance_time) },
             runnable_from: known.map_or(runnable_from, |known| known.runnable_from.min(runnable_from)),

@@ -140,9 +140,7 @@ fn apply_cancellation_with_receipt_of_ended_epoch() {
     }
 }
 
-/// See `journal/bug-rotation-voids-cancellation.md`.
 #[test]
-#[should_panic(expected = "is_key_rotated true: the cancelled command has the outcomes [Accepted, Executed]")]
 fn apply_cancellation_that_is_logged_before_key_rotation_of_its_signer_is_final() {
     for is_key_rotated in [false, true] {
         let mut satellite = create_satellite();

@@ -28,7 +28,13 @@ pub fn restore_courier(
 fn create_config(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> CourierConfig {
     let verifier = ledger.keys.create_verifier();
     verifier.verify_snapshot(&ledger.head).unwrap();
-    CourierConfig { node, verifier, plan: Arc::new(plan), plan_id: ledger.keys.genesis.registry.contact_plan }
+    CourierConfig {
+        node,
+        verifier,
+        plan: Arc::new(plan),
+        plan_id: ledger.keys.genesis.registry.contact_plan,
+        stored_key_history: ledger.key_history.clone(),
+    }
 }
 
 /// Returns what `courier` sends in a pass with a peer that holds nothing.

@@ -16,6 +16,7 @@ pub struct Ledger {
     pub keys: TestFleet,
     pub log: FillerLog,
     pub head: RootSnapshot,
+    pub key_history: PrincipalKeyHistory,
     /// The time of new entries, unless their orders were issued later.
     pub time: MissionTime,
 }
@@ -27,7 +28,9 @@ impl Ledger {
 
     pub fn from_spec(spec: &FleetSpec) -> Self {
         let keys = TestFleet::create_stand_in(spec);
-        Self { head: keys.genesis.create_snapshot(), keys, log: FillerLog::default(), time: MissionTime::ZERO }
+        let head = keys.genesis.create_snapshot();
+        let key_history = PrincipalKeyHistory::from_registries([&head.state.registry]);
+        Self { head, key_history, keys, log: FillerLog::default(), time: MissionTime::ZERO }
     }
 
     pub fn add_third_operator(&mut self) {
@@ -69,6 +72,7 @@ impl Ledger {
 
     pub fn change_state(&mut self, change_state: impl FnOnce(&mut RootState)) {
         self.head = self.keys.finalize_block(&self.head, change_state);
+        self.key_history.add_registry(&self.head.state.registry);
     }
 
     pub fn apply_governance(&mut self, action: GovernanceAction) {

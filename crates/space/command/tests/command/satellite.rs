@@ -193,6 +193,7 @@ impl TestSatellite {
         let inputs = GateInputs {
             verifier: &self.verifier,
             root: &self.ledger.head.state,
+            key_history: &self.ledger.key_history,
             head_position: self.ledger.head.head.header.get_position(),
             witnessed_state: self.witnessed_state.as_ref().unwrap_or(&self.ledger.head.state),
             is_suspended: self.is_suspended,

@@ -15,10 +15,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const STORE_NAMES: [(RecordName, &str); 6] = [
+const STORE_NAMES: [(RecordName, &str); 7] = [
     (RecordName::Votes, "votes"),
     (RecordName::Outbox, "outbox"),
     (RecordName::Sequencer, "sequencer"),
+    (RecordName::PrincipalKeys, "principal-keys"),
     (RecordName::Courier, "courier"),
     (RecordName::PlanChanges, "plan-changes"),
     (RecordName::Passes, "passes"),

@@ -328,6 +328,7 @@ impl World {
             let inputs = GateInputs {
                 verifier: &fixture.verifier,
                 root,
+                key_history: &orbital_protocol::PrincipalKeyHistory::default(),
                 witnessed_state: root,
                 head_position: (0, 0),
                 is_suspended: self.history.is_suspended,
