@@ -65,6 +65,14 @@ pub enum FromGateway {
     Witnessed(Vec<RootAnchor>),
     /// A log of any center is disputed. Every validator that holds or mirrors it answers, even if the log is closed.
     Claims(ResolutionRequest),
+    /// Requests the terminal outcomes of these commands, each with its target, as [`ToGateway::FinalEntries`]. Earlier
+    /// releases cannot decode it, so it goes only to the gateway's own center.
+    FindOutcomes(Vec<(NodeId, CommandId)>),
+}
+
+impl FromGateway {
+    /// A validator ignores further commands in one [`Self::FindOutcomes`].
+    pub const MAX_OUTCOME_REQUEST_COUNT: usize = 64;
 }
 
 /// A gateway's unproven account of one satellite's outcome chain. Defects count for 7 days.

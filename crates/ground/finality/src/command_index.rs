@@ -145,15 +145,16 @@ impl CommandIndex {
 
     /// Returns whether the target of `order` has signed a terminal outcome for it, with a key that was not replaced.
     pub(crate) fn has_terminal_outcome(&self, order: &CommandOrder) -> io::Result<bool> {
-        let is_terminal = |(slot, _): (Slot, u64)| match slot.kind {
-            SlotKind::Outcome(kind, Some(status)) => {
-                order.is_ended_by(kind)
-                    && status != KeyStatus::Replaced as u8
-                    && slot.owner == u32::from(order.satellite.0)
-            }
-            _ => false,
-        };
-        self.read_slots(&order.compute_id()).process_results(|mut slots| slots.any(is_terminal))
+        let outcomes = self.read_outcomes(order.satellite, order.compute_id());
+        outcomes.process_results(|mut outcomes| outcomes.any(|(kind, _)| order.is_ended_by(kind)))
+    }
+
+    /// Returns the index of a success that `satellite` has signed for `command`, or else that of another terminal outcome.
+    pub(crate) fn find_terminal_outcome_index(&self, satellite: NodeId, command: CommandId) -> io::Result<Option<u64>> {
+        self.read_outcomes(satellite, command).process_results(|outcomes| {
+            let terminal = outcomes.filter(|(kind, _)| kind.is_terminal());
+            terminal.map(|(kind, index)| (kind.is_success(), index)).max().map(|(_, index)| index)
+        })
     }
 
     /// Lists the first copy of each governance entry. Verified ones come first, and the others by turns of their
@@ -164,12 +165,26 @@ impl CommandIndex {
     }
 
     /// Lists the slots of `command`, each with the index of its first entry.
-    fn read_slots(&self, command: &CommandId) -> impl Iterator<Item = io::Result<(Slot, u64)>> {
+    fn read_slots(&self, command: &CommandId) -> impl Iterator<Item = io::Result<(Slot, u64)>> + use<'_> {
         let command = compute_fingerprint(command);
         self.slots
             .read_items_from((Slot { command, kind: SlotKind::Order, owner: 0, variant: 0 }, 0))
             .take_while(move |item| !matches!(item, Ok((slot, _)) if slot.command != command))
             .dedup_by(|left, right| matches!((left, right), (Ok(left), Ok(right)) if left.0 == right.0))
+    }
+
+    /// Lists the outcomes that `satellite` has signed for `command` with a key that was not replaced, each with its index.
+    fn read_outcomes(
+        &self,
+        satellite: NodeId,
+        command: CommandId,
+    ) -> impl Iterator<Item = io::Result<(OutcomeKind, u64)>> {
+        self.read_slots(&command).filter_map_ok(move |(slot, index)| match slot.kind {
+            SlotKind::Outcome(kind, Some(status)) if status != KeyStatus::Replaced as u8 => {
+                (slot.owner == u32::from(satellite.0)).then_some((kind, index))
+            }
+            _ => None,
+        })
     }
 
     fn has_slot(&self, slot: Slot) -> io::Result<bool> {

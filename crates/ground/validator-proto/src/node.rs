@@ -225,6 +225,14 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 }
                 return;
             }
+            FromGateway::FindOutcomes(_) if gateway != self.config.center => return,
+            FromGateway::FindOutcomes(mut commands) => {
+                commands.truncate(FromGateway::MAX_OUTCOME_REQUEST_COUNT);
+                for copy in self.epochs.values_mut() {
+                    copy.finality.push_input(origin, FinalityInput::FindOutcomes(commands.clone()));
+                }
+                return;
+            }
             FromGateway::RepeatCommands => {
                 return self.epochs.values_mut().for_each(|epoch| epoch.repeat_gateway_messages(gateway));
             }

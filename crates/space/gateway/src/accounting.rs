@@ -54,6 +54,10 @@ impl Accounting {
                     self.outbox.queue_entry(own_center, Arc::new(Entry::ChainHead(Box::new(received))), share);
                 }
                 Event::Receipt(receipt) => messages.extend(check_receipt(now, relay, receipt)),
+                Event::OutcomesMissing(commands) => {
+                    let message = FromGateway::FindOutcomes(commands);
+                    messages.push(ValidatorMessage { center: Some(own_center), message });
+                }
                 Event::BundlesDropped => {
                     messages.push(ValidatorMessage { center: None, message: FromGateway::RepeatCommands });
                 }
@@ -96,7 +100,11 @@ impl Accounting {
         let center = record.record.checkpoint.log.center;
         for included in leaves {
             let entry = &included.leaf.entry;
-            let report = Report::from_entry(entry).filter(|report| relay.get_courier().needs_proof(report, center));
+            let report = Report::from_entry(entry);
+            if let Some(report) = &report {
+                relay.get_courier_mut().insert_requested_report(now, report);
+            }
+            let report = report.filter(|report| relay.get_courier().needs_proof(report, center));
             if report.is_none() && !self.outbox.needs_proof(entry, center) {
                 continue;
             }

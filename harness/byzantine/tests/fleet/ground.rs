@@ -60,7 +60,11 @@ impl Ground {
 
     /// Follows verified heads, and releases the commands and proves the other entries that they make final.
     pub fn handle_message(&mut self, message: FromGateway) {
-        let FromGateway::Head(update) = message else { return };
+        let update = match message {
+            FromGateway::Head(update) => update,
+            FromGateway::FindOutcomes(commands) => return self.repeat_outcomes(&commands),
+            _ => return,
+        };
         let snapshot = update.into_snapshot(&self.head);
         if !snapshot.is_newer_than(&self.head) || self.keys.create_verifier().verify_snapshot(&snapshot).is_err() {
             return;
@@ -83,6 +87,18 @@ impl Ground {
         // Heads stay unanchored, so that the root is idle between the steps of a test.
         if !self.unanchored_centers.contains(&center) && !matches!(request.entry, Entry::ChainHead(_)) {
             self.log_entry(now, center, request.entry);
+        }
+    }
+
+    fn repeat_outcomes(&mut self, commands: &[(NodeId, CommandId)]) {
+        for (satellite, command) in commands {
+            let answer = self.messages.iter().find(|(_, message)| {
+                let ToGateway::FinalEntries { leaves, .. } = message else { return false };
+                leaves[0].leaf.entry.get_outcome().is_some_and(|outcome| {
+                    outcome.satellite == *satellite && outcome.command == *command && outcome.kind.is_terminal()
+                })
+            });
+            self.messages.extend(answer.cloned());
         }
     }
 

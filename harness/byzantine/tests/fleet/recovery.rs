@@ -222,9 +222,7 @@ fn execute_successor_of_command_whose_record_is_lost() {
     }
 }
 
-/// See `journal/bug-lost-predecessor.md`.
 #[test]
-#[should_panic(expected = "the successor of an executed command has the outcomes [Accepted, Expired]")]
 fn execute_successor_of_command_whose_outcome_the_gateways_have_dropped() {
     let mut fleet = VirtualFleet::start();
     fleet.run_for(HOUR_MS);

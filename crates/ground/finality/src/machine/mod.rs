@@ -4,6 +4,7 @@ mod anchoring;
 mod branches;
 mod governance;
 mod later_logs;
+mod outcome_requests;
 mod plan_changes;
 mod witnessed;
 

@@ -220,3 +220,28 @@ fn repeat_cancellation_after_key_rotation_but_not_after_revocation() {
         }
     }
 }
+
+#[test]
+fn prove_requested_success_that_only_its_target_has_signed() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let command = Hash::default();
+    let outcomes = [
+        (1, OutcomeKind::Accepted),
+        (1, OutcomeKind::Executed),
+        (1, OutcomeKind::EffectUnknown),
+        (2, OutcomeKind::Executed),
+    ];
+    let indexes = outcomes.map(|(signer, kind)| {
+        let outcome = Outcome { command, center: LOG.center, satellite: NodeId(1), kind, time: branch.now };
+        let signed = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(NodeId(signer))));
+        branch.commit_entry(60, Entry::Outcome(Box::new(signed)))
+    });
+    branch.commit_action(1300, "load");
+    let restarted = restart_validator(&branch, &branch.finalize_anchors(&fleet.genesis.create_snapshot()));
+    let prove_outcome =
+        |satellite| restarted.nodes[0].machine.prove_terminal_outcome(&restarted.log, satellite, command).unwrap();
+    let Some(ToGateway::FinalEntries { record, leaves }) = prove_outcome(NodeId(1)) else { panic!("expected a proof") };
+    assert_eq!((leaves[0].index, leaves[0].verify_root_final(&fleet.create_verifier(), &record)), (indexes[1], Ok(())));
+    assert_eq!(prove_outcome(NodeId(2)), None);
+}

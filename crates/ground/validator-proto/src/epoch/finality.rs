@@ -32,6 +32,7 @@ pub(crate) enum FinalityInput {
     Evidence(Box<ForkEvidence>),
     Revocation(SignedGovernance),
     Claims(NodeId, ResolutionRequest),
+    FindOutcomes(Vec<(NodeId, CommandId)>),
     Query(u64, IndexQuery),
 }
 
@@ -227,6 +228,12 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             FinalityInput::Claims(center, request) => {
                 let messages = self.machine.answer_claims(&self.reader, &request)?.into_iter();
                 self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
+            }
+            FinalityInput::FindOutcomes(commands) => {
+                for (satellite, command) in commands {
+                    let message = self.machine.prove_terminal_outcome(&self.reader, satellite, command)?;
+                    self.output.gateway_messages.extend(message.map(|message| (Some(self.config.center), message)));
+                }
             }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(&self.reader, certificate)?,
             FinalityInput::OlderHead(head) => self.machine.handle_older_head(&self.reader, now, &head)?,

@@ -142,19 +142,6 @@ impl Courier {
         returned
     }
 
-    /// Lists the terminal outcomes that the commands for `satellite` wait for, and that it may have lost with its disk.
-    fn list_lost_predecessor_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
-        let orders = self.bundles.list_bundles().map(|held| held.get_order());
-        let predecessors = orders.filter(|order| order.satellite == satellite).filter_map(|order| order.predecessor);
-        BTreeSet::from_iter(predecessors).into_iter().filter_map(move |predecessor| {
-            let store = self.get_store(satellite)?;
-            let is_terminal =
-                |held: &&HeldReport| held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal());
-            let held = store.list_command_reports(predecessor).filter(is_terminal).last()?;
-            held.point.is_none_or(|point| !store.has_kept_disk_since(point.boot)).then_some(held)
-        })
-    }
-
     /// Acts on the `known` tags of the inventory of `peer`.
     pub(super) fn handle_report_tags(&mut self, now: MissionTime, peer: NodeId, known: &BTreeSet<Tag>) {
         let node = self.config.node;

@@ -120,6 +120,7 @@ impl Courier {
     fn store_bundle(&mut self, now: MissionTime, command: CommandId, held: HeldBundle) -> Result<(), BundleError> {
         let copy_tag = held.copy_tag;
         let target = held.get_order().compute_target_id();
+        self.requested_outcomes.is_request_due |= held.get_order().predecessor.is_some();
         self.bundles.insert_bundle(command, held);
         if let Some(target) = target {
             self.unstored_cancellations.remove_cancellation(target, copy_tag);

@@ -18,6 +18,7 @@ mod exchange;
 mod intake;
 mod message;
 mod monitor;
+mod predecessors;
 mod queue;
 mod report;
 mod report_store;
@@ -50,6 +51,7 @@ use chain::OutcomeChain;
 use intake::FailureKind;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
+use predecessors::RequestedOutcomes;
 use report_store::ReportStore;
 use reports::StoreId;
 use routing::Router;
@@ -109,6 +111,8 @@ pub enum Event {
     Receipt(Receipt),
     /// The node has refused or dropped bundles that it can now store.
     BundlesDropped,
+    /// On a gateway: see [`FromGateway::FindOutcomes`].
+    OutcomesMissing(Vec<(NodeId, CommandId)>),
 }
 
 /// Why a bundle was not stored.
@@ -151,6 +155,7 @@ pub struct Courier {
     /// See [`Self::withhold_restored_commands`].
     restored_commands: Option<(MissionTime, BTreeSet<CommandId>)>,
     stalls: Stalls,
+    requested_outcomes: RequestedOutcomes,
     reports: BTreeMap<StoreId, ReportStore>,
     /// Only a satellite has a chain.
     chain: Option<OutcomeChain>,
@@ -200,6 +205,7 @@ impl Courier {
             has_unsaved_cancellation: false,
             restored_commands: None,
             stalls: Stalls::default(),
+            requested_outcomes: RequestedOutcomes::default(),
             reports: stored.reports,
             chain: None,
             chain_statuses: OnceLock::new(),

@@ -160,14 +160,15 @@ impl ReportStore {
         kinds.max_by_key(|kind| kind.is_terminal())
     }
 
-    /// Returns whether every known boot after `boot` has signed that it started from a current disk.
+    /// Returns whether `boot` is known, and every known boot after it has signed that it started from a current disk.
     pub fn has_kept_disk_since(&self, boot: BootId) -> bool {
         let has_current_disk = |claim: &Claim| {
             self.reports.values().rev().filter_map(|held| held.point).any(|point| {
                 point.boot == claim.point.boot && matches!(point.kind, PointKind::Link { is_disk_current: true, .. })
             })
         };
-        self.claims.iter().rev().take_while(|claim| claim.point.boot != boot).all(has_current_disk)
+        let index = self.claims.iter().rposition(|claim| claim.point.boot == boot);
+        index.is_some_and(|index| self.claims[index + 1..].iter().all(has_current_disk))
     }
 
     pub fn list_command_reports(&self, command: CommandId) -> impl Iterator<Item = &HeldReport> {

@@ -18,6 +18,9 @@ impl Courier {
         if self.restored_commands.take_if(|(deadline, _)| now >= *deadline || has_stepped_back).is_some() {
             self.revision += 1;
         }
+        if self.requested_outcomes.is_request_due {
+            self.request_missing_outcomes();
+        }
         if (self.last_maintenance..self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)).contains(&now) {
             return;
         }
@@ -29,6 +32,7 @@ impl Courier {
         self.request_dropped_bundles(has_stepped_back);
         self.remove_ended_stalls(now);
         self.maintain_reports(now);
+        self.request_missing_outcomes();
         self.update_needed_blobs(now);
         self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());
         self.unsent_chunk_counts.retain(|&(target, image), _| self.bundles.has_load(target, image));

@@ -1,0 +1,24 @@
+//! Gives a gateway the logged outcomes that it has dropped.
+
+use super::Finality;
+use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
+use orbital_protocol::*;
+
+impl Finality {
+    /// Returns the answer to [`FromGateway::FindOutcomes`] for one `command` of `satellite`, if this log has one.
+    pub fn prove_terminal_outcome(
+        &self,
+        view: &dyn LogView,
+        satellite: NodeId,
+        command: CommandId,
+    ) -> Result<Option<ToGateway>, MerkleError> {
+        let Some(record) = &self.prover.knowledge.matching_record else { return Ok(None) };
+        let final_size = record.record.checkpoint.size;
+        let index = (self.command_index.find_terminal_outcome_index(satellite, command))
+            .map_err(|error| SourceError(error.to_string()))?;
+        let Some(index) = index.filter(|index| (index + 1..=self.size).contains(&final_size)) else { return Ok(None) };
+        let inclusion = prove_inclusion(view, index, final_size)?;
+        let leaves = vec![IncludedLeaf { leaf: view.read_leaf(index)?, index, inclusion }];
+        Ok(Some(ToGateway::FinalEntries { record: record.clone(), leaves }))
+    }
+}

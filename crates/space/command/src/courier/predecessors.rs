@@ -1,0 +1,82 @@
+//! Returns to a satellite the outcomes that its commands wait for, and that it may have lost with its disk.
+//!
+//! A gateway keeps only the newest outcomes. It requests an older one from its center's validators, whose logs have all.
+
+use super::report_store::HeldReport;
+use super::{Courier, Event, Report};
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// On a gateway: the predecessors that it holds neither as a command nor as a signed outcome.
+#[derive(Default)]
+pub struct RequestedOutcomes {
+    /// By target and predecessor. `None` until a validator has answered.
+    reports: BTreeMap<(NodeId, CommandId), Option<HeldReport>>,
+    /// A successor has arrived since the last request.
+    pub is_request_due: bool,
+}
+
+impl Courier {
+    /// On a gateway: keeps `report` if it answers an [`Event::OutcomesMissing`].
+    pub fn insert_requested_report(&mut self, now: MissionTime, report: &Report) {
+        let Some(outcome) = report.get_outcome().filter(|outcome| outcome.kind.is_terminal()) else { return };
+        let key = (report.get_satellite(), outcome.command);
+        let Some(known) = self.requested_outcomes.reports.get_mut(&key) else { return };
+        if known.as_ref().map(is_success) < Some(outcome.kind.is_success())
+            && report.to_entry().verify_satellite_signature(&self.config.verifier) == Ok(KeyStatus::Current)
+        {
+            *known = Some(HeldReport::new(now, Arc::new(report.clone()), 0));
+            self.revision += 1;
+        }
+    }
+
+    /// Requests each missing outcome again, and drops the answers that no held command needs any more.
+    pub(super) fn request_missing_outcomes(&mut self) {
+        self.requested_outcomes.is_request_due = false;
+        if !self.config.node.is_center() {
+            return;
+        }
+        let mut missing = self.list_predecessors();
+        missing.retain(|&(satellite, command)| {
+            self.bundles.find_bundle(command).is_none() && self.find_terminal_report(satellite, command).is_none()
+        });
+        let reports = &mut self.requested_outcomes.reports;
+        reports.retain(|key, _| missing.contains(key));
+        missing.retain(|key| reports.entry(*key).or_default().is_none());
+        for commands in Vec::from_iter(missing).chunks(FromGateway::MAX_OUTCOME_REQUEST_COUNT) {
+            self.events.push_back(Event::OutcomesMissing(commands.to_vec()));
+        }
+    }
+
+    /// Lists the terminal outcomes that the commands for `satellite` wait for, and that it may have lost with its disk.
+    pub(super) fn list_lost_predecessor_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
+        let predecessors = self.list_predecessors().into_iter().filter(move |(target, _)| *target == satellite);
+        predecessors.filter_map(move |key @ (_, command)| {
+            let find_requested = || self.requested_outcomes.reports.get(&key)?.as_ref();
+            let held = self.find_terminal_report(satellite, command).or_else(find_requested)?;
+            let is_on_disk = (held.point.zip(self.get_store(satellite)))
+                .is_some_and(|(point, store)| store.has_kept_disk_since(point.boot));
+            (!is_on_disk).then_some(held)
+        })
+    }
+
+    /// Lists the predecessor of each held command, with its target.
+    fn list_predecessors(&self) -> BTreeSet<(NodeId, CommandId)> {
+        let orders = self.bundles.list_bundles().map(|held| held.get_order());
+        orders.filter_map(|order| Some((order.satellite, order.predecessor?))).collect()
+    }
+
+    /// Returns a terminal outcome with its signature. A success precedes what a boot without its record has signed.
+    fn find_terminal_report(&self, satellite: NodeId, command: CommandId) -> Option<&HeldReport> {
+        let is_signed_and_terminal = |held: &&HeldReport| {
+            held.report.is_some() && held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
+        };
+        let reports = self.get_store(satellite)?.list_command_reports(command);
+        reports.filter(is_signed_and_terminal).max_by_key(|held| is_success(held))
+    }
+}
+
+fn is_success(held: &HeldReport) -> bool {
+    held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_success())
+}
