@@ -247,3 +247,28 @@ fn execute_successor_of_command_whose_outcome_the_gateways_have_dropped() {
     let outcomes = fleet.ground.list_outcomes(TARGET, successor);
     assert!(outcomes.contains(&Executed), "the successor of an executed command has the outcomes {outcomes:?}");
 }
+
+#[test]
+fn start_stored_recovery_command_after_old_disk_and_empty_gateways_unless_it_was_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut fleet = VirtualFleet::start();
+        let rules = fleet.keys.genesis.registry.hazard_table.routine.clone();
+        fleet.apply_governance(vec![GovernanceAction::SetRecoveryRules { rules }]);
+        let not_before = fleet.now.add_ms(10 * HOUR_MS);
+        let order = CommandOrder { not_before, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
+        let command = fleet.submit_order(&order);
+        fleet.wait_for_outcome(TARGET, command, Accepted);
+        let old_disk = fleet.disks[&TARGET].clone();
+        if is_cancelled {
+            fleet.submit_order(&order.create_cancellation([0; 16]));
+            fleet.wait_for_outcome(TARGET, command, Cancelled);
+            fleet.ground.messages.clear();
+        }
+        (1..=SATELLITE_COUNT).map(NodeId).chain(CENTERS).for_each(|node| fleet.stop_node(node));
+        fleet.disks.retain(|node, _| node.is_satellite());
+        fleet.disks.insert(TARGET, old_disk);
+        CENTERS.into_iter().chain([TARGET]).for_each(|node| fleet.start_node(node));
+        fleet.run_for(12 * HOUR_MS);
+        assert_eq!(fleet.count_executions(command), usize::from(!is_cancelled), "is_cancelled {is_cancelled}");
+    }
+}

@@ -19,8 +19,8 @@ pub struct Briefing {
     /// [`BlockHeader::get_position`] of the sender's final head.
     pub head_position: (u32, u64),
     pub commands: CommandList,
-    /// The recipient's root-final commands that a gateway holds, each with its center. This gate ignores them. That of
-    /// release 10e8ad4 would otherwise miss a burn after an outage, and report no hold.
+    /// The recipient's recovery commands and root-final commands that a gateway holds, each with its center. This gate uses
+    /// only the former. That of release 10e8ad4 uses only the latter, without which it would miss a burn after an outage.
     pub open_commands: Vec<(NodeId, Tag)>,
 }
 
@@ -75,7 +75,8 @@ impl Briefing {
 
     /// Bounds the memory that a peer can occupy.
     pub fn limit_size(mut self) -> Self {
-        self.open_commands = Vec::new();
+        self.open_commands.truncate(MAX_TAG_COUNT);
+        self.open_commands.shrink_to_fit();
         let max_count = match &self.commands {
             CommandList::Cancelled(tags) | CommandList::Uncancelled(tags) => tags.len(),
             CommandList::Partial { cancelled, omitted_signers, uncancelled } => {
@@ -109,13 +110,8 @@ fn encode_cancellations<'a>(
 
 impl Courier {
     pub fn create_briefing(&self, now: MissionTime, peer: NodeId, head_position: (u32, u64)) -> Briefing {
-        let is_listed = |held: &&HeldBundle| {
-            self.config.node.is_center()
-                && held.get_order().satellite == peer
-                && matches!(held.bundle.finality, CommandFinality::RootFinal(_))
-        };
-        let open_bundles = self.bundles.list_bundles().filter(is_listed).take(MAX_TAG_COUNT);
-        let open_commands = open_bundles.map(|held| (held.get_center(), held.tag)).collect();
+        let is_root_final = |held: &HeldBundle| matches!(held.bundle.finality, CommandFinality::RootFinal(_));
+        let open_commands = self.list_held_commands(peer, is_root_final);
         Briefing { time: now, head_position, commands: self.create_command_list(peer), open_commands }
     }
 
@@ -162,8 +158,20 @@ impl Courier {
         (cancelled.len() <= MAX_TAG_COUNT).then(|| {
             let omitted_signers = Vec::from_iter(omitted_signers);
             let commands = CommandList::Partial { cancelled, omitted_signers, uncancelled: uncancelled.clone() };
-            Briefing { commands, open_commands: Vec::new(), ..*briefing }
+            Briefing { commands, open_commands: self.list_held_commands(peer, |_| false), ..*briefing }
         })
+    }
+
+    /// Returns [`Briefing::open_commands`]: the recovery commands of `peer`, and then those for which `is_listed` holds.
+    fn list_held_commands(&self, peer: NodeId, is_listed: impl Fn(&HeldBundle) -> bool) -> Vec<(NodeId, Tag)> {
+        if !self.config.node.is_center() {
+            return Vec::new();
+        }
+        let bundles = self.bundles.list_bundles().filter(|held| held.get_order().satellite == peer);
+        let (recovery, mut others): (Vec<_>, Vec<_>) =
+            bundles.partition(|held| self.root.registry.is_recovery_order(held.get_order()));
+        others.retain(|held| is_listed(held));
+        recovery.into_iter().chain(others).take(MAX_TAG_COUNT).map(|held| (held.get_center(), held.tag)).collect()
     }
 
     fn create_command_list(&self, peer: NodeId) -> CommandList {

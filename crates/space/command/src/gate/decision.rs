@@ -216,9 +216,12 @@ impl Gate {
         // A lost boot may have cancelled it. Satellites forget that after two days, so only a gateway can exclude it.
         let peers = self.list_peers_without_cancellation(inputs, command);
         let may_be_cancelled = is_restored || peers.len() < self.briefings.len();
-        // A gateway with a new disk has forgotten it too, so no other gateway may announce it.
-        let mut gateways = self.briefings.keys().filter(|peer| peer.is_center()).peekable();
-        let is_excluded = gateways.peek().is_some() && gateways.all(|gateway| peers.contains(gateway));
+        // A gateway with a new disk has forgotten it too, so one must still hold the command, and no other may announce it.
+        let tag = Tag::from_order(order);
+        let mut gateways = self.briefings.iter().filter(|(peer, _)| peer.is_center());
+        let mut open_commands = gateways.clone().flat_map(|(_, (briefing, _))| &briefing.open_commands);
+        let is_excluded =
+            open_commands.any(|(_, open_tag)| *open_tag == tag) && gateways.all(|(gateway, _)| peers.contains(gateway));
         (may_be_cancelled && !is_excluded).then_some(Decision::Wait)
     }
 }

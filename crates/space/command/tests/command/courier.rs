@@ -369,7 +369,7 @@ fn exclude_cancellation_of_burn_while_other_operator_floods_commands_and_cancell
     for (index, burn) in burns.iter().enumerate() {
         assert_eq!(briefing.excludes_cancellation(Tag::from_order(burn), &[]), index > 0, "burn {index}");
     }
-    assert!(codec::get_encoded_size(&briefing) < 4200);
+    assert!(codec::get_encoded_size(&Briefing { open_commands: Vec::new(), ..briefing }) < 4200);
 }
 
 #[test]

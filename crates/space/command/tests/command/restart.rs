@@ -496,7 +496,8 @@ fn start_recovery_command_from_old_disk_only_once_peers_exclude_its_cancellation
         satellite.restart_gate_at(from_minutes(670));
         assert_eq!(satellite.executed, []);
         let commands = CommandList::Cancelled(Vec::from_iter(is_cancelled.then(|| Tag::from_order(&order))));
-        satellite.receive_briefing(GATEWAY, Briefing { commands, ..satellite.create_briefing() }, true);
+        let open_commands = vec![(GATEWAY, Tag::from_order(&order))];
+        satellite.receive_briefing(GATEWAY, Briefing { commands, open_commands, ..satellite.create_briefing() }, true);
         satellite.uplink_order(&order);
         assert_eq!(satellite.executed.is_empty(), is_cancelled, "is_stored {is_stored}");
     }
@@ -516,6 +517,8 @@ fn assert_cancelled_recovery_command_waits(is_other_gateway_heard: bool) {
     if is_other_gateway_heard {
         let commands = CommandList::Cancelled(vec![Tag::from_order(&order)]);
         satellite.receive_briefing(OTHER_GATEWAY, Briefing { commands, ..satellite.create_briefing() }, true);
+        let open_commands = vec![(GATEWAY, Tag::from_order(&order))];
+        satellite.receive_briefing(GATEWAY, Briefing { open_commands, ..satellite.create_briefing() }, true);
     }
     satellite.run_gate_until(from_hours(11));
     assert!(satellite.executed.is_empty(), "the cancelled recovery command ran");
@@ -526,9 +529,7 @@ fn start_no_recovery_command_from_old_disk_while_any_gateway_announces_its_cance
     assert_cancelled_recovery_command_waits(true);
 }
 
-/// See `journal/bug-recovery-command-after-restart.md`.
 #[test]
-#[should_panic(expected = "the cancelled recovery command ran")]
 fn start_no_cancelled_recovery_command_from_old_disk_after_pass_with_only_a_new_gateway() {
     assert_cancelled_recovery_command_waits(false);
 }
