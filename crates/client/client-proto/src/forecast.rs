@@ -63,7 +63,7 @@ impl CommandProgress {
         let shows_miss = report.stage == CommandStage::AwaitingApproval
             && now > report.command.order.get_start_deadline()
             && self.forecast.is_some_and(|forecast| forecast.on_time_probability == 0.0);
-        if report.may_have_run_given(self.evidence, now) || (obstacle.is_some() && !shows_miss) {
+        if report.is_run_plausible(self.evidence, now) || (obstacle.is_some() && !shows_miss) {
             let start = self.forecast.take().and_then(|forecast| forecast.executed.expected);
             self.hypothetical_start = self.hypothetical_start.or(start);
             self.miss_probability = None;

@@ -68,11 +68,17 @@ impl CommandReport {
         let may_be_on_board =
             !(self.deliveries.is_empty() && self.outcomes.is_empty() && self.unread_centers.is_empty())
                 || evidence.may_lack_uplink_entry;
-        (self.was_deliverable() || (self.may_have_unseen_approval && !self.unread_centers.is_empty()))
+        (self.was_deliverable() || self.may_have_unread_approval())
             && may_be_on_board
             && now >= self.earliest_run_time
             && !evidence.lacks_prerequisite
             && !self.has_signed_cancellation()
+    }
+
+    /// Returns whether a possible run replaces its forecast and the event that it awaits. An unlikely one does
+    /// not, since approvers need both throughout an outage.
+    pub fn is_run_plausible(&self, evidence: RunEvidence, now: MissionTime) -> bool {
+        self.may_have_run_given(evidence, now) && !(self.may_have_unseen_approval && self.is_unseen_approval_unlikely)
     }
 
     /// Returns whether only the gateways can exclude that the command has run, since no entry shows an uplink.
@@ -90,7 +96,7 @@ impl CommandReport {
     /// Returns `None` if the command can still start with no other intervention than its approval or confirmation.
     pub fn find_start_obstacle(&self, state: &RootState, now: MissionTime) -> Option<StartObstacle> {
         let (stage, is_terminal) = self.get_stage_at(now);
-        if is_terminal {
+        if is_terminal || self.is_abandoned {
             Some(StartObstacle::Ended)
         } else if self.has_signed_cancellation() {
             Some(StartObstacle::Cancelled)
@@ -152,12 +158,28 @@ impl CommandReport {
     /// Returns whether a caller that waits for the command's end can stop. Call [`Self::apply_time`] first.
     pub fn is_settled(&self) -> bool {
         self.is_terminal
+            || (self.is_abandoned && !self.has_other_center(&self.unread_centers))
             || (self.stage == CommandStage::Withdrawn && !self.was_approved && self.unread_centers.is_empty())
     }
 
     /// Returns the authorized cancellation that is on its way to the target, or that the target has applied.
     pub fn find_effective_cancellation(&self) -> Option<&CommandRequest> {
         self.find_open_cancellation().filter(|request| request.is_authorized)
+    }
+
+    /// An approval cannot be root-final in a log that has orphaned the earlier order.
+    fn may_have_unread_approval(&self) -> bool {
+        let has_unread_log = if self.is_abandoned {
+            self.has_other_center(&self.unread_centers)
+        } else {
+            !self.unread_centers.is_empty()
+        };
+        self.may_have_unseen_approval && has_unread_log
+    }
+
+    /// Returns whether `centers` has any but that of `location`.
+    pub(crate) fn has_other_center(&self, centers: &[NodeId]) -> bool {
+        centers.iter().any(|center| *center != self.location.log.center)
     }
 
     fn has_signed_cancellation(&self) -> bool {

@@ -98,10 +98,15 @@ pub struct CommandReport {
     /// Set if no copy is authorized, and its target has only answered a cancellation of it: when that was first logged.
     #[serde(skip)]
     unapproved_outcome_time: Option<MissionTime>,
-    /// Whether it has no approval, and an unread center may hide one that is root-final. With a WAN, the anchor of an
-    /// approval waits for a mirror, which answers for its center, so only a logged uplink suggests one.
+    /// Whether no center that was read has an approval that can release it, so that an unread center may hide one.
     #[serde(skip)]
     pub(crate) may_have_unseen_approval: bool,
+    /// Whether such an approval needs a second fault: no uplink is logged, and mirrors copy an approval before its anchor.
+    #[serde(skip)]
+    pub(crate) is_unseen_approval_unlikely: bool,
+    /// Whether its entry was orphaned before it could be sent.
+    #[serde(skip)]
+    pub(crate) is_abandoned: bool,
 }
 
 /// A logged order that cancels or confirms another.
@@ -160,16 +165,21 @@ impl CommandReport {
     /// Does what [`Self::get_stage_at`] does for a report of a catalog, which names no `unread_centers` itself.
     pub fn get_stage_given(&self, unread_centers: &[NodeId], now: MissionTime) -> (CommandStage, bool) {
         let order = &self.command.order;
+        if self.is_abandoned && self.has_other_center(unread_centers) {
+            return (self.stage, now > self.get_outcome_deadline());
+        }
         let last_time = if self.was_approved { order.not_after } else { order.get_start_deadline() };
         if now <= last_time || self.is_terminal {
             return (self.stage, self.is_terminal);
         }
         // A target answers the cancellation of a command that it never had, and an unread center may have an approval.
-        let may_get_outcome = self.was_approved || self.stage == CommandStage::Withdrawn || !unread_centers.is_empty();
+        let is_withdrawn = !self.was_approved && self.was_withdrawn();
+        let may_get_outcome = self.was_approved || self.is_abandoned || is_withdrawn || !unread_centers.is_empty();
         let is_terminal = !may_get_outcome || now > self.get_outcome_deadline();
         match self.stage {
-            _ if self.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
+            _ if self.was_approved && !self.is_abandoned && is_terminal => (CommandStage::OutcomeUnknown, true),
             CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => (self.stage, is_terminal),
+            _ if is_withdrawn => (CommandStage::Withdrawn, is_terminal),
             _ => (CommandStage::WindowEnded, is_terminal),
         }
     }
@@ -336,10 +346,7 @@ impl CommandReport {
             true => statements.authentic.first().map(|entry| entry.leaf.time),
             false => None,
         };
-        let may_have_unseen_approval = !release.is_authorized
-            && last_kind.is_none()
-            && !order.action.is_control()
-            && (has_uplink || !keys.registries.get_head_registry().parameters.has_wan);
+        let may_have_unseen_approval = !release.is_authorized && last_kind.is_none() && !order.action.is_control();
         let holding_boots = if has_ended { Vec::new() } else { sequence.list_holding_boots() };
         Some(Self {
             id,
@@ -377,6 +384,8 @@ impl CommandReport {
             former_authorization,
             unapproved_outcome_time,
             may_have_unseen_approval,
+            is_unseen_approval_unlikely: !has_uplink && keys.registries.get_head_registry().parameters.has_wan,
+            is_abandoned,
         })
     }
 
@@ -460,22 +469,31 @@ impl CommandReport {
         let had_authority = self.is_cancellable_by(keys, &request.command, logged_at);
         request.is_authorized &= had_authority;
         request.is_voided = had_authority && has_lost_signature;
-        if self.stage == CommandStage::AwaitingApproval && self.is_withdrawn_by(&request) {
+        if self.stage == CommandStage::AwaitingApproval && request.is_authorized && self.is_withdrawn_by(&request) {
             self.stage = CommandStage::Withdrawn;
         }
+        // Its target answers even a cancellation without authority, when that expires.
+        self.is_terminal &= !self.is_abandoned;
         self.cancellations.push(request);
     }
 
     /// A command without an approval has ended at its last start time, so a later cancellation does not change its stage.
     fn is_withdrawn_by(&self, cancellation: &CommandRequest) -> bool {
         let is_voided = self.former_authorization.is_some();
-        cancellation.is_authorized && (is_voided || cancellation.issued_at <= self.command.order.get_start_deadline())
+        (cancellation.is_authorized || cancellation.is_voided)
+            && (is_voided || cancellation.issued_at <= self.command.order.get_start_deadline())
+    }
+
+    /// A voided cancellation counts, because no entry shows whether its operation took effect before the command ended.
+    fn was_withdrawn(&self) -> bool {
+        self.cancellations.iter().any(|request| self.is_withdrawn_by(request))
     }
 
     /// Restores the terminal stage that a command without an approval had before its target answered its cancellation.
     /// Call it after the last [`Self::add_request`].
     pub(crate) fn restore_unapproved_end(&mut self) {
-        let (stage, end_time) = match self.cancellations.iter().any(|request| self.is_withdrawn_by(request)) {
+        let (stage, end_time) = match self.was_withdrawn() {
+            _ if self.status == EntryStatus::Orphaned => (CommandStage::Orphaned, self.get_outcome_deadline()),
             true => (CommandStage::Withdrawn, self.get_outcome_deadline()),
             false => (CommandStage::WindowEnded, self.command.order.get_start_deadline()),
         };
@@ -527,6 +545,19 @@ fn judge_copies<'a>(
         copies.retain(|copy| !is_orphaned(copy));
     }
     let (copy, authorization) = keys.select_copy(&copies, head_scope)?;
+    // An operation that was logged after the window cannot have released the command, for example by making it routine.
+    let context = keys.verifier.get_context();
+    let is_authorized_under =
+        |registry: &Hashed<Registry>| copies.iter().any(|copy| copy.command.authorize(context, registry).is_ok());
+    let end_time = copy.command.order.not_after.max(copy.logged_at);
+    if authorization.is_authorized
+        && !has_uplink
+        && keys.registries.get_registry_at(end_time) != keys.registries.get_head_registry()
+        && !keys.registries.list_registries_until(end_time).any(is_authorized_under)
+    {
+        let (copy, authorization) = keys.select_copy(&copies, RegistryScope::Logging)?;
+        return Some((copy, authorization, None));
+    }
     // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
     let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
     if !authorization.is_authorized

@@ -62,9 +62,13 @@ impl Client {
         let session = self.get_session();
         let utc = UtcScale::from_genesis(session.get_genesis());
         let state = &session.get_head().state;
-        let may_have_run = report.may_have_run_given(progress.evidence, now);
+        let may_have_run = report.is_run_plausible(progress.evidence, now);
         let mut explanation = Explainer { report, progress, now, state, may_have_run, utc }.explain_command();
         explanation.is_run_unknown = report.is_run_unknown(progress.evidence, now);
+        if explanation.is_run_unknown && !may_have_run {
+            explanation.text +=
+                " It may have run if it was approved at a center that did not answer, so do not issue it again.";
+        }
         if progress.is_voiding_pending {
             explanation.text +=
                 " WARNING: a pending governance operation voids it, unless it runs before that takes effect.";

@@ -126,7 +126,8 @@ impl SignerContext {
             match self.check_cancellation(report) {
                 Ok(Permission { effect: SignatureEffect::Cancel, request: None, .. }) => cancellable.push(report),
                 Ok(_) => return Err(CommandRefusal::NotASigner(report.id)),
-                Err(CommandRefusal::Finished { .. } | CommandRefusal::Expired(_)) => {}
+                Err(CommandRefusal::Finished { .. } | CommandRefusal::Expired(_) | CommandRefusal::Orphaned { .. }) => {
+                }
                 Err(refusal) => return Err(refusal),
             }
         }
@@ -155,6 +156,14 @@ impl SignerContext {
         }
         if self.now > report.command.order.not_after {
             return Err(CommandRefusal::Expired(report.id));
+        }
+        // The target's answer would replace the terminal stage of a command that nobody can approve any more.
+        if report.is_abandoned
+            && report.is_terminal
+            && !report.was_approved
+            && !report.has_other_center(&report.unread_centers)
+        {
+            return Err(CommandRefusal::Orphaned { command: report.id, stage: report.stage });
         }
         Ok(())
     }

@@ -207,15 +207,16 @@ fn count_possible_run_of_burn_whose_approval_may_be_at_unread_center() {
             report.unread_centers = unread_centers.to_vec();
             report.may_have_run(ledger.now)
         };
-        assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, !has_wan]);
+        assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, true]);
+        let mut report = ledger.create_report(&burn);
+        report.unread_centers = vec![OTHER.center];
+        assert_eq!(report.is_run_plausible(RunEvidence::default(), ledger.now), !has_wan);
         log_uplink(&mut ledger, &burn);
         assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, true]);
     }
 }
 
-/// See `journal/bug-approval-at-unread-center.md`.
 #[test]
-#[should_panic(expected = "is_run_unknown is false for an executed burn")]
 fn count_possible_run_of_burn_approved_at_unread_center_with_wan() {
     let mut ledger = Ledger::new();
     let parameters = Parameters { has_wan: true, ..Parameters::default() };
@@ -236,27 +237,63 @@ fn count_possible_run_of_burn_approved_at_unread_center_with_wan() {
     assert!(report.is_run_unknown(RunEvidence::default(), ledger.now), "is_run_unknown is false for an executed burn");
 }
 
-/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
+/// The entries do not show whether the ruling or the answer came first, so only one of the two stages can be terminal.
 #[test]
-#[should_panic(expected = "the terminal stage orphaned has changed to cancelled")]
 fn keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered() {
+    for (is_orphaned_first, answer_delay_ms, expected) in
+        [(false, 0, Reported(Cancelled)), (true, 0, Reported(Cancelled)), (true, 2 * OUTCOME_TIMEOUT_MS, Orphaned)]
+    {
+        let mut ledger = Ledger::new();
+        let burn = create_timed_burn(&ledger);
+        ledger.log_order(HOME, &burn, &[OPERATOR]);
+        ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+        ledger.now = ledger.now.add_ms(answer_delay_ms);
+        for is_ruling in [is_orphaned_first, !is_orphaned_first] {
+            match is_ruling {
+                true => ledger.entries[0].status = EntryStatus::Orphaned,
+                false => ledger.log_outcome(&burn, Cancelled),
+            }
+            let report = ledger.create_report(&burn);
+            assert!(!report.may_have_run(ledger.now) && report.is_settled());
+            let (stage, is_terminal) = report.get_stage_at(ledger.now);
+            assert!(!is_terminal || stage == expected, "the terminal stage {stage} differs from {expected}");
+        }
+        assert_eq!(get_stage(&ledger, &burn), (expected, true));
+    }
+}
+
+#[test]
+fn refuse_cancellation_of_orphaned_unapproved_burn_unless_another_center_is_unread() {
     let mut ledger = Ledger::new();
     let burn = create_timed_burn(&ledger);
     ledger.log_order(HOME, &burn, &[OPERATOR]);
-    ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
     ledger.entries[0].status = EntryStatus::Orphaned;
     assert_eq!(get_stage(&ledger, &burn), (Orphaned, true));
-
-    ledger.log_outcome(&burn, Cancelled);
-    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
-    let (stage, is_terminal) = get_stage(&ledger, &burn);
-    assert!(is_terminal);
-    assert_eq!(stage, Orphaned, "the terminal stage orphaned has changed to {stage}");
+    let signer = SignerContext { principal: OPERATOR, state: ledger.head.state.clone(), now: ledger.now };
+    let mut report = ledger.create_report(&burn);
+    assert_eq!(signer.check_cancellation(&report).unwrap_err().get_reason(), "orphaned");
+    report.unread_centers = vec![OTHER.center];
+    assert!(signer.check_cancellation(&report).is_ok() && report.may_have_run(burn.get_start_time()));
 }
 
-/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
 #[test]
-#[should_panic(expected = "the terminal stage withdrawn has changed to window-ended")]
+fn keep_terminal_stage_of_unapproved_burn_after_revocation_or_new_hazard_table() {
+    let table = HazardTable { routine: vec![RoutineRule { apid: BURN_APID, offset: 0, pattern: Vec::new() }] };
+    for action in [GovernanceAction::RevokePrincipal { id: OPERATOR }, GovernanceAction::SetHazardTable { table }] {
+        let mut ledger = Ledger::new();
+        let burns = [(); 2].map(|()| {
+            let burn = create_timed_burn(&ledger);
+            ledger.log_order(HOME, &burn, &[OPERATOR]);
+            burn
+        });
+        ledger.log_order(HOME, &burns[0].create_cancellation([0; 16]), &[OPERATOR]);
+        ledger.now = burns[1].not_after.add_ms(OUTCOME_TIMEOUT_MS + 1);
+        ledger.apply_governance(action);
+        assert_eq!(burns.map(|burn| get_stage(&ledger, &burn)), [(Withdrawn, true), (WindowEnded, true)]);
+    }
+}
+
+#[test]
 fn keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller() {
     let mut ledger = Ledger::new();
     let burn = create_timed_burn(&ledger);
@@ -272,4 +309,19 @@ fn keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller() {
     let (stage, is_terminal) = get_stage(&ledger, &burn);
     assert!(is_terminal);
     assert_eq!(stage, Withdrawn, "the terminal stage withdrawn has changed to {stage}");
+}
+
+/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
+#[test]
+#[should_panic(expected = "the terminal stage orphaned has changed to cancelled")]
+fn keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
+    ledger.entries[0].status = EntryStatus::Orphaned;
+    assert_eq!(get_stage(&ledger, &burn), (Orphaned, true));
+    ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+    ledger.log_outcome(&burn, Cancelled);
+    let (stage, _) = get_stage(&ledger, &burn);
+    assert_eq!(stage, Orphaned, "the terminal stage orphaned has changed to {stage}");
 }
