@@ -112,9 +112,10 @@ impl Ground {
     fn read_control_entries(&self, context: &mut Context) {
         for log in self.validators.keys().map(|id| id.log).collect::<BTreeSet<_>>() {
             let validators = self.list_validators(log).filter(|validator| !validator.is_faulty);
-            let is_destroyed = validators.clone().any(|validator| validator.is_destroyed);
+            let needs_mirror =
+                validators.clone().next().is_none() || validators.clone().any(|validator| validator.is_destroyed);
             let holder = context.observer.list_anchors(log).find_map(|anchor| {
-                let views = self.validators.values().filter_map(Validator::get_view).filter(|_| is_destroyed);
+                let views = self.validators.values().filter_map(Validator::get_view).filter(|_| needs_mirror);
                 let copies = views.filter_map(|view| Some(view.copies.get(&log)?.active_branch.reader.clone()));
                 let mut branches = validators.clone().flat_map(Validator::list_branches).chain(copies);
                 Some((branches.find(|branch| holds_checkpoint(branch, anchor))?, anchor.size))

@@ -194,3 +194,28 @@ fn log_entry_of_client_that_twins_of_the_leader_have_cut_off() {
     let proofs = keys.into_iter().filter_map(|key| simulation.read_entry(key).into_iter().flatten().next());
     assert_eq!(proofs.filter(|proof| proof.verify(&verifier).unwrap().leaf.entry == entry).count(), 1);
 }
+
+/// The first center is down when the outcome is logged, and the observer disregards the log of a Byzantine one.
+#[test]
+fn find_root_final_outcome_in_log_whose_validators_all_fork_later() {
+    let faults = vec![
+        create_fault(
+            FaultKind::ValidatorDown { nodes: vec![CENTERS[0]], validators: list_validators(1..=6) },
+            0.5,
+            Some(10.0),
+        ),
+        create_fault(
+            FaultKind::CenterFork { nodes: vec![CENTER], validators: list_validators(1..=7) },
+            20.0,
+            Some(21.0),
+        ),
+        create_fault(
+            FaultKind::CenterByzantine { nodes: vec![CENTERS[1]], strategy: CenterStrategy::Hide },
+            25.0,
+            Some(25.5),
+        ),
+    ];
+    let mut simulation =
+        Simulation::new(&create_scenario(&[(1.0, CENTERS[1], 1)], faults), &SimulationOptions::default());
+    assert!(simulation.finish_without_violation().commands[0].outcome_logged_s.is_some());
+}
