@@ -44,16 +44,23 @@ impl Courier {
                     held.priority == Priority::Cancellation && held.is_attached && known.contains(&held.copy_tag)
                 })
         });
+        // A lone operator must not be able to delay another's command by naming it as a predecessor.
+        let find_lone_operator = |signed: &SignedCommand| match signed.order.needs_two_signers(&self.root.registry) {
+            true => None,
+            false => signed.find_operator(self.config.verifier.get_context(), &self.root.registry).ok(),
+        };
+        let lone_operators =
+            BTreeMap::from_iter(cancelled.iter().map(|(id, signed)| (*id, find_lone_operator(signed))));
         let mut triggers = WithheldTriggers::default();
         let mut visited = BTreeSet::new();
         for (&command, &signed) in &cancelled {
             let order = &signed.order;
             let has_own_trigger = self.add_confirmations_and_image(peer, command, &mut triggers);
-            // A lone operator must not be able to delay another's command by naming it as a predecessor.
-            let operator = signed.find_operator(self.config.verifier.get_context(), &self.root.registry).ok();
-            let lone_operator = operator.filter(|_| !order.needs_two_signers(&self.root.registry));
+            let lone_operator = lone_operators[&command];
+            let has_covering_walk =
+                |id: &CommandId| lone_operators.get(id).is_some_and(|other| other.is_none() || *other == lone_operator);
             let mut next = order.predecessor;
-            while let Some(id) = next.filter(|id| !cancelled.contains_key(id) && visited.insert((*id, lone_operator)))
+            while let Some(id) = next.filter(|id| !has_covering_walk(id) && visited.insert((*id, lone_operator)))
                 && let Some(predecessor) = self.find_open_command(order.satellite, id)
             {
                 let is_signer = |operator| predecessor.signatures.iter().any(|(signer, _)| *signer == operator);
@@ -63,9 +70,8 @@ impl Courier {
                 }
                 next = predecessor.order.predecessor;
             }
-            let has_predecessor = (order.predecessor).is_some_and(|id| {
-                !cancelled.contains_key(&id) && self.find_open_command(order.satellite, id).is_some()
-            });
+            let has_predecessor = (order.predecessor)
+                .is_some_and(|id| !has_covering_walk(&id) && self.find_open_command(order.satellite, id).is_some());
             if has_predecessor || has_own_trigger {
                 triggers.triggered_commands.insert(command);
             }

@@ -132,3 +132,19 @@ fn withhold_confirmation_and_image_of_predecessor_of_cancelled_command() {
     assert_eq!(crate::courier::list_sent_indexes(&messages).concat(), [cancellation.index]);
     assert!(!messages.iter().any(|message| matches!(message, CourierMessage::Chunk { .. })));
 }
+
+#[test]
+fn withhold_predecessor_of_cancelled_burn_across_cancelled_routine_step_of_another_operator() {
+    let mut ledger = Ledger::new();
+    ledger.add_third_operator();
+    let step_order = create_successor(create_routine(2), &create_burn(1));
+    let burn_order = create_successor(create_burn(3), &step_order);
+    let step = ledger.log_order(&step_order, &[THIRD_OPERATOR]);
+    let [first, burn] = [&create_burn(1), &burn_order].map(|order| ledger.finalize_order(order));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&first, &step, &burn]);
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&step, &burn]);
+    for (order, signer) in [(&step_order, THIRD_OPERATOR), (&burn_order, OWNER)] {
+        gateway.insert_bundle(START, Source::Local, log_cancellation(&mut ledger, order, signer)).unwrap();
+    }
+    assert!(!list_indexes_of_pass(&mut gateway, TARGET).contains(&first.index));
+}
