@@ -151,10 +151,14 @@ impl BundleStore {
     }
 
     /// Lists the group that must shrink for the bundle with `new_key`: its own if that exceeds its share, or else the largest
-    /// one if the store exceeds its limit. Attached orders count toward neither.
-    pub fn list_overflowing_group(&self, new_key: BundleKey) -> Option<Vec<(CommandId, &HeldBundle)>> {
-        let new_group = self.get_group(self.bundles.get(&new_key).filter(|held| !held.is_attached)?);
-        let charged = || self.bundles.iter().filter(|(_, held)| !held.is_attached);
+    /// one if the store exceeds its limit. Only the bundles for which `is_charged` holds count toward either.
+    pub fn list_overflowing_group(
+        &self,
+        new_key: BundleKey,
+        is_charged: impl Fn(CommandId, &HeldBundle) -> bool,
+    ) -> Option<Vec<(CommandId, &HeldBundle)>> {
+        let new_group = self.get_group(self.bundles.get(&new_key).filter(|held| is_charged(new_key.0, held))?);
+        let charged = || self.bundles.iter().filter(|(key, held)| is_charged(key.0, held));
         let mut group_sizes = BTreeMap::<Group, usize>::new();
         charged().for_each(|(_, held)| *group_sizes.entry(self.get_group(held)).or_default() += held.size);
         let group = if group_sizes[&new_group] > self.max_bytes / GROUP_SHARE_DIVISOR {

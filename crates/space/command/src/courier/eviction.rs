@@ -11,7 +11,10 @@ impl Courier {
     pub(super) fn enforce_store_limits(&mut self, now: MissionTime, new_key: BundleKey) -> bool {
         let mut is_stored = true;
         let mut has_overflowed = false;
-        while is_stored && let Some(candidates) = self.bundles.list_overflowing_group(new_key) {
+        while is_stored
+            && let Some(candidates) =
+                self.bundles.list_overflowing_group(new_key, |command, held| self.is_charged(command, held))
+        {
             let (command, copy_tag) = self.select_eviction(now, candidates, new_key);
             let evicted = self.bundles.remove_bundle(command, copy_tag).expect("the key names a held bundle");
             self.record_unstored_cancellation(get_command(&evicted.bundle));
@@ -33,6 +36,13 @@ impl Courier {
         self.find_kind(held.get_order().satellite, command).is_some()
     }
 
+    /// The gate's limits bound the orders that it has accepted. They cannot be evicted, so they must not fill the store.
+    fn is_charged(&self, command: CommandId, held: &HeldBundle) -> bool {
+        let node = self.config.node;
+        let is_in_gate = held.get_order().satellite == node && self.is_accepted(node, command);
+        !held.is_attached && !is_in_gate
+    }
+
     /// Prefers the `candidates` that can no longer start, and then those that are on board. Of the target that has the most
     /// bytes among them, it selects the bundle that is needed last.
     fn select_eviction(
@@ -44,9 +54,7 @@ impl Courier {
         // A software load entitles the node to its image, and a command keeps its attached orders outside the quota.
         candidates.retain(|(command, held)| {
             let has_attachment = self.bundles.list_control_orders(*command).any(|(_, control)| control.is_attached);
-            let is_pinned = has_attachment
-                || held.get_image().is_some()
-                || (held.get_order().satellite == self.config.node && self.is_accepted(self.config.node, *command));
+            let is_pinned = has_attachment || held.get_image().is_some();
             !is_pinned || (*command, held.copy_tag) == new_key
         });
         let rank_redundancy = |(command, held): &(CommandId, &HeldBundle)| {

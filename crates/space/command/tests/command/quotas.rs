@@ -163,3 +163,23 @@ fn collect_image_of_urgent_load_although_staged_ones_fill_the_store() {
     });
     assert_eq!(target.list_missing_blobs(), [images[2], images[0]]);
 }
+
+#[test]
+fn store_command_of_third_operator_although_accepted_ones_exceed_the_store() {
+    let mut ledger = Ledger::new();
+    ledger.add_third_operator();
+    let mut target = create_filled_courier(&ledger, TARGET, &[]);
+    let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap();
+    let create_order =
+        |nonce| CommandOrder { action: CommandAction::Packet { bytes: bytes.clone() }, ..create_routine(nonce) };
+    for nonce in 0..500 {
+        let bundle = ledger.log_order(&create_order(nonce), &[BOTH_OPERATORS[nonce as usize % 2]]);
+        if target.insert_bundle(MissionTime::ZERO, Source::Local, bundle.clone()).is_ok() {
+            report_acceptances(&ledger, &mut target, create_current_boot(), &[&bundle]);
+        }
+    }
+    for nonce in 500..504 {
+        let bundle = ledger.log_order(&create_order(nonce), &[THIRD_OPERATOR]);
+        assert_eq!(target.insert_bundle(MissionTime::ZERO, Source::Local, bundle), Ok(()));
+    }
+}
