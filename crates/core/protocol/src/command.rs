@@ -240,15 +240,17 @@ impl CommandBundle {
     /// Checks inclusion, signatures and finality. Keys, epochs and classes come from `state`, the newest that the
     /// caller knows. The validity window, incarnation and at-most-once rule are the gate's concern.
     pub fn verify(&self, verifier: &RootVerifier, state: &RootState) -> Result<CommandClass, CommandError> {
-        self.verify_with_key_history(verifier, state, &PrincipalKeyHistory::default())
+        self.verify_with_key_history(verifier, state, &PrincipalKeyHistory::default(), false)
     }
 
     /// Like [`Self::verify`], and a cancellation may be signed with the replaced keys in `key_history`.
+    /// `is_on_board`: its target has verified it on arrival, so the epoch of its receipt may have ended since.
     pub fn verify_with_key_history(
         &self,
         verifier: &RootVerifier,
         state: &RootState,
         key_history: &PrincipalKeyHistory,
+        is_on_board: bool,
     ) -> Result<CommandClass, CommandError> {
         let checkpoint = self.get_checkpoint();
         checkpoint.verify_inclusion(self.leaf.compute_hash(), self.index, &self.inclusion)?;
@@ -263,9 +265,9 @@ impl CommandBundle {
             CommandFinality::GroundFinal(receipt) => {
                 // Retired validators must not release a command. A cancellation only stops one, on the authority of its
                 // signers, and must stay valid for as long as the root-final proof of its command does.
-                let validators = match self.get_command()?.order.action {
-                    CommandAction::Cancel { .. } => state.registry.get_validators(checkpoint.log),
-                    _ => state.get_active_validators(checkpoint.log),
+                let validators = match is_on_board || matches!(signed.order.action, CommandAction::Cancel { .. }) {
+                    true => state.registry.get_validators(checkpoint.log),
+                    false => state.get_active_validators(checkpoint.log),
                 };
                 receipt
                     .verify(verifier.get_context(), validators.ok_or(CommandError::EpochNotOpen(checkpoint.log))?)?;

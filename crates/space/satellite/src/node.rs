@@ -237,6 +237,7 @@ fn provide_gate_inputs<T>(
         read_image: &|image| courier.read_blob(image),
         list_void_copies: &|command| courier.list_void_copies(command),
         list_command_copies: &|command| courier.list_command_copies(command).cloned().collect(),
+        holds_bundle: &|command, bundle| courier.holds_bundle(command, bundle),
         has_cancellation: &|command, signed| courier.has_cancellation(command, signed),
     })
 }

@@ -92,3 +92,19 @@ fn distribute_new_contact_plan_to_every_node() {
     let burn = fleet.submit_burn(TARGET);
     fleet.wait_for_outcome(TARGET, burn, Executed);
 }
+
+#[test]
+fn execute_commands_that_wait_outside_the_gate_when_their_epoch_ends() {
+    let mut fleet = VirtualFleet::start();
+    let execute_at = Some(MissionTime(20 * HOUR_MS));
+    let commands = Vec::from_iter((0..140).map(|_| {
+        let order = CommandOrder { execute_at, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
+        fleet.submit_order(&order)
+    }));
+    fleet.run_for(6 * HOUR_MS);
+    fleet.apply_governance(vec![GovernanceAction::CloseEpoch { log: LogId { center: CENTERS[0], epoch: 0 } }]);
+    fleet.run_for(2 * HOUR_MS);
+    fleet.start_node(TARGET);
+    fleet.run_for(14 * HOUR_MS);
+    assert_eq!(commands.iter().map(|command| fleet.count_executions(*command)).sum::<usize>(), commands.len());
+}

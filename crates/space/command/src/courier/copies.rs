@@ -29,6 +29,11 @@ impl Courier {
         self.bundles.list_copies(command).find(|held| get_command(&held.bundle) == signed)
     }
 
+    /// Returns whether this node has verified and stored `bundle`, which holds `command`.
+    pub fn holds_bundle(&self, command: CommandId, bundle: &CommandBundle) -> bool {
+        self.bundles.list_copies(command).any(|held| *held.bundle == *bundle)
+    }
+
     /// Lists the held copies of `command`.
     pub fn list_command_copies(&self, command: CommandId) -> impl Iterator<Item = &SignedCommand> {
         self.bundles.list_copies(command).map(|held| get_command(&held.bundle))

@@ -44,7 +44,7 @@ impl Courier {
         if size > MAX_BUNDLE_BYTES {
             return Err(BundleError::TooLarge(size));
         }
-        let result = bundle.verify_with_key_history(&self.config.verifier, &self.root, &self.key_history);
+        let result = bundle.verify_with_key_history(&self.config.verifier, &self.root, &self.key_history, false);
         let priority = match (result, &order.action) {
             (Ok(_), CommandAction::Cancel { .. }) => Priority::Cancellation,
             (Ok(CommandClass::Hazardous), _) => Priority::Hazardous,

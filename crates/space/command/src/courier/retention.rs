@@ -63,7 +63,8 @@ impl Courier {
         let verifier = &self.config.verifier;
         let root = &self.root;
         let dropped = self.bundles.retain_bundles(|command, held| {
-            let result = held.bundle.verify_with_key_history(verifier, root, &self.key_history);
+            let is_on_board = held.get_order().satellite == self.config.node;
+            let result = held.bundle.verify_with_key_history(verifier, root, &self.key_history, is_on_board);
             result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
         });
         dropped.iter().for_each(|held| self.reset_peer_knowledge(held));

@@ -81,6 +81,8 @@ pub struct GateInputs<'a> {
     pub list_void_copies: &'a dyn Fn(CommandId) -> Vec<Tag>,
     /// See [`crate::courier::Courier::list_command_copies`].
     pub list_command_copies: &'a dyn Fn(CommandId) -> Vec<SignedCommand>,
+    /// See [`crate::courier::Courier::holds_bundle`].
+    pub holds_bundle: &'a dyn Fn(CommandId, &CommandBundle) -> bool,
     /// See [`crate::courier::Courier::has_cancellation`].
     pub has_cancellation: &'a dyn Fn(CommandId, &SignedCommand) -> bool,
 }
@@ -223,7 +225,12 @@ impl Gate {
         if order.not_after <= self.state.pruned_until && !is_exempt {
             return Err(GateError::Forgotten(order.not_after));
         }
-        let class = bundle.verify_with_key_history(inputs.verifier, root, inputs.key_history)?;
+        let class = bundle.verify_with_key_history(
+            inputs.verifier,
+            root,
+            inputs.key_history,
+            (inputs.holds_bundle)(command, bundle),
+        )?;
         let known = self.state.records.get(&command);
         let known_authority = self.state.get_pending_bundle(&command).map(|known| self.check_authority(inputs, known));
         if self.check_authority(inputs, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {

@@ -203,6 +203,7 @@ impl TestSatellite {
             read_image: &|_| self.image.clone(),
             list_void_copies: &|_| Vec::new(),
             list_command_copies: &|_| Vec::new(),
+            holds_bundle: &|_, _| false,
             has_cancellation: &|_, _| false,
         };
         call_method(&mut self.gate, &inputs)

@@ -338,6 +338,7 @@ impl World {
                 read_image: &|_| None,
                 list_void_copies: &|_| Vec::from_iter(has_void_copy.then_some(Tag(Signer::Unrelated as u64))),
                 list_command_copies: &|_| Vec::new(),
+                holds_bundle: &|_, _| false,
                 has_cancellation: &|_, _| false,
             };
             for name in &self.inbox {
