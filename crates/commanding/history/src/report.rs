@@ -95,7 +95,7 @@ pub struct CommandReport {
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     #[serde(skip)]
     former_authorization: Option<Authorization>,
-    /// Set if no copy is authorized, and its target has only answered a cancellation of it: when that was first logged.
+    /// Set if no copy is authorized, and its target has only signed that it did not run: when that was first logged.
     #[serde(skip)]
     unapproved_outcome_time: Option<MissionTime>,
     /// Whether no center that was read has an approval that can release it, so that an unread center may hide one.
@@ -294,7 +294,7 @@ impl CommandReport {
             && (chains.find_software_version)(order.satellite)
                 .is_none_or(|version| version >= LASTING_CANCELLATION_SOFTWARE_VERSION);
         let head_scope = if accepts_replaced_keys { RegistryScope::HeadWithReplacedKeys } else { RegistryScope::Head };
-        let (copy, authorization, former_authorization) = match outcomes.last() {
+        let (copy, mut authorization, former_authorization) = match outcomes.last() {
             Some(outcome) => {
                 let (copy, authorization) =
                     keys.select_admitted_copy(&copies, sequence.find_admitted_copy(), outcome.time)?;
@@ -302,6 +302,16 @@ impl CommandReport {
             }
             None => judge_copies(keys, copies.clone(), head_scope, has_uplink)?,
         };
+        let has_only_refusals = outcomes
+            .iter()
+            .all(|outcome| matches!(outcome.kind, OutcomeKind::Cancelled | OutcomeKind::Expired | OutcomeKind::Missed));
+        if authorization.class == CommandClass::Routine
+            && has_only_refusals
+            && deliveries.iter().all(|delivery| delivery.time > order.get_start_deadline())
+            && has_ended_unapproved(keys, &copies, order.get_start_deadline().max(issued_at))
+        {
+            authorization = keys.select_copy(&[copy], RegistryScope::Logging)?.1;
+        }
         let has_valid_copy = match last_kind {
             None => authorization.is_authorized,
             Some(_) => !has_ended && keys.select_copy(&copies, head_scope)?.1.is_authorized,
@@ -340,9 +350,7 @@ impl CommandReport {
             }
         }
         let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
-        let answers_cancellation =
-            |outcome: &Outcome| matches!(outcome.kind, OutcomeKind::Cancelled | OutcomeKind::Expired);
-        let unapproved_outcome_time = match !is_authorized && outcomes.iter().all(answers_cancellation) {
+        let unapproved_outcome_time = match !is_authorized && has_only_refusals {
             true => statements.authentic.first().map(|entry| entry.leaf.time),
             false => None,
         };
@@ -533,6 +541,17 @@ fn sort_copies(copies: &mut [LoggedCopy<'_>]) {
     });
 }
 
+/// Returns whether each of `copies` was hazardous and unapproved under every registry up to `end_time`. A later hazard table
+/// has no bearing on such a command.
+fn has_ended_unapproved(keys: FleetKeys<'_>, copies: &[LoggedCopy<'_>], end_time: MissionTime) -> bool {
+    keys.registries.list_registries_until(end_time).all(|registry| {
+        copies.iter().all(|LoggedCopy { command, .. }| {
+            registry.hazard_table.classify_action(&command.order.action) == CommandClass::Hazardous
+                && command.authorize(keys.verifier.get_context(), registry).is_err()
+        })
+    })
+}
+
 /// Selects among the sorted `copies` of a command without an outcome. Returns the copy, its authorization, and the
 /// authorization that it has lost.
 fn judge_copies<'a>(
@@ -545,19 +564,6 @@ fn judge_copies<'a>(
         copies.retain(|copy| !is_orphaned(copy));
     }
     let (copy, authorization) = keys.select_copy(&copies, head_scope)?;
-    // An operation that was logged after the window cannot have released the command, for example by making it routine.
-    let context = keys.verifier.get_context();
-    let is_authorized_under =
-        |registry: &Hashed<Registry>| copies.iter().any(|copy| copy.command.authorize(context, registry).is_ok());
-    let end_time = copy.command.order.not_after.max(copy.logged_at);
-    if authorization.is_authorized
-        && !has_uplink
-        && keys.registries.get_registry_at(end_time) != keys.registries.get_head_registry()
-        && !keys.registries.list_registries_until(end_time).any(is_authorized_under)
-    {
-        let (copy, authorization) = keys.select_copy(&copies, RegistryScope::Logging)?;
-        return Some((copy, authorization, None));
-    }
     // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
     let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
     if !authorization.is_authorized

@@ -325,3 +325,18 @@ fn keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned(
     let (stage, _) = get_stage(&ledger, &burn);
     assert_eq!(stage, Orphaned, "the terminal stage orphaned has changed to {stage}");
 }
+
+#[test]
+fn keep_terminal_stage_of_unapproved_burn_that_a_later_hazard_table_releases() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.now = burn.get_start_deadline();
+    let table = HazardTable { routine: vec![RoutineRule { apid: BURN_APID, offset: 0, pattern: Vec::new() }] };
+    ledger.apply_governance(GovernanceAction::SetHazardTable { table });
+    log_uplink(&mut ledger, &burn);
+    assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
+    ledger.log_outcome(&burn, Missed);
+    assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
+    assert_eq!(ledger.create_report(&burn).class, CommandClass::Hazardous);
+}
