@@ -125,3 +125,24 @@ fn cancel_accepted_command_of_satellite_that_is_off_during_key_rotation() {
     restart_cluster(ALL_NODES);
     cluster.wait_for_status(command, |status| status["stage"] == "cancelled");
 }
+
+#[test]
+fn report_cancellation_to_requester_whose_request_was_never_approved() {
+    let (cluster, burn) = start_with_accepted_burn("+500h");
+    let principal = "set-principal 20 new.key.pub --name operator-3 --roles operator";
+    get_stdout(cluster.run_client(&format!("governance draft rotate.json {principal}")));
+    for number in 1..=2 {
+        get_stdout(sign_rotation(&cluster, number, ""));
+    }
+    get_stdout(cluster.run_client("governance submit rotate.json --wait"));
+    let clients = cluster.directory.path().join("cluster/clients");
+    std::fs::create_dir(clients.join("operator-3")).unwrap();
+    std::fs::copy(clients.join("auditor/profile.toml"), clients.join("operator-3/profile.toml")).unwrap();
+    std::fs::rename(cluster.directory.path().join("new.key"), clients.join("operator-3/secret.key")).unwrap();
+    std::thread::scope(|scope| {
+        let request = scope.spawn(|| cluster.run_json(&format!("command cancel {burn} --as operator-3 --wait")));
+        cluster.wait_for_status(&burn, |status| status["cancellations"][0].is_object());
+        cluster.run_json(&format!("command cancel {burn} --as operator-2"));
+        assert_eq!(request.join().unwrap()["result"], "cancelled");
+    });
+}

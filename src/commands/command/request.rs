@@ -21,7 +21,13 @@ pub async fn cancel_command(
         session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await?;
     let instruction =
         format!("you did not sign this hazardous command, so an approver must also run `orbital command cancel {id}`");
-    let (result, explanation) = match follow_request(session, cancellation, wait, &instruction).await? {
+    let mut stage = follow_request(session, cancellation, wait, &instruction).await?;
+    // The command can end before the satellite answers this cancellation, for example by another one.
+    if wait && !matches!(stage, CommandStage::Reported(_)) {
+        let kind = session.client.get_command_report(session.center, id).await?.get_terminal_outcome();
+        stage = kind.map_or(stage, |kind| CommandStage::Reported(kind.derive_cancellation_outcome()));
+    }
+    let (result, explanation) = match stage {
         CommandStage::AwaitingApproval => ("awaiting-approval", instruction),
         _ if !wait => {
             ("requested", "the command may still execute until the satellite has signed the cancellation".to_owned())

@@ -335,6 +335,15 @@ impl OutcomeKind {
         matches!(self, Self::Failed | Self::WrongIncarnation | Self::EffectUnknown | Self::Forwarded)
     }
 
+    /// Returns the outcome of a cancellation whose command has this terminal outcome.
+    pub fn derive_cancellation_outcome(self) -> Self {
+        match self {
+            Self::Executed | Self::Forwarded | Self::Failed => Self::CancelledTooLate,
+            _ if self.is_effect_unknown() => self,
+            _ => Self::Executed,
+        }
+    }
+
     /// Returns whether the flight software took the command and reported no error.
     pub fn is_success(self) -> bool {
         matches!(self, Self::Executed | Self::Forwarded)

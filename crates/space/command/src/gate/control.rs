@@ -126,12 +126,10 @@ impl Gate {
     }
 
     fn get_cancellation_outcome(&self, target: CommandId) -> Option<OutcomeKind> {
-        use OutcomeKind::{CancelledTooLate, Executed, Failed, Forwarded};
         match *self.state.get_stage(&target)? {
             Stage::Pending { .. } => None,
-            Stage::Started | Stage::Finished { kind: Executed | Forwarded | Failed, .. } => Some(CancelledTooLate),
-            Stage::Finished { kind, .. } if kind.is_effect_unknown() => Some(kind),
-            Stage::Finished { .. } => Some(Executed),
+            Stage::Started => Some(OutcomeKind::CancelledTooLate),
+            Stage::Finished { kind, .. } => Some(kind.derive_cancellation_outcome()),
         }
     }
 
