@@ -8,11 +8,16 @@ that named the first command as its predecessor read as on time, and ended as `m
 **Fix.** A node that holds a command sends its target the signed outcome of the predecessor, if the target has not signed that it kept its disk since. The gate adopts it like any
 returned outcome, also on earlier images. It also takes the record from `list_past_executions`.
 
-**Limit.** A gateway keeps the signed form of a satellite's newest 256 KiB of outcomes, for 30 days. An older predecessor needs the flight software's list.
+**A second trigger.** A gateway keeps only a satellite's newest 256 KiB of signed outcomes, for 30 days, so after 1,200 further commands the successor still expired. A gateway now asks its
+own center's validators for each predecessor that it holds neither as a command nor as an outcome (`FindOutcomes`). They answer from every log that they hold, closed and mirrored ones too.
+A boot that had left the 16 remembered ones also counted as having kept its disk; it no longer does.
 
-**Cost.** One outcome per pass and waiting successor, only after a start from an old disk. No format changes.
+**Rejected.** Sending the outcome with each successor: it can be in another epoch's log. Keeping 60 days of outcomes: a gateway rewrites its whole record after each pass.
 
-**Tests.** `recovery::execute_successor_of_command_whose_record_is_lost` in `orbital-byzantine`, and `restart::start_successor_of_lost_predecessor_that_flight_software_remembers` in `orbital-command`.
+**Limit.** An outcome under a replaced key of the satellite may be forged, so it is not adopted. Its successor needs the flight software's list, and reads as on time meanwhile.
 
-**Expected failure.** `recovery::execute_successor_of_command_whose_outcome_the_gateways_have_dropped` shows the limit: after 1,200 further commands and an old disk, the successor is accepted
-and expires. After 100 further commands it runs. The test does not cover the status, which reads as on time meanwhile.
+**Cost.** One outcome per pass and waiting successor, unless the satellite has signed that it kept its disk. One new message, only within a center, every 10 minutes while an outcome is missing.
+
+**Tests.** `recovery::execute_successor_of_command_whose_record_is_lost` and `execute_successor_of_command_whose_outcome_the_gateways_have_dropped` in `orbital-byzantine`, whose stand-in for
+the validators answers the new request; `prove_requested_success_that_only_its_target_has_signed` in `orbital-finality`; and
+`restart::start_successor_of_lost_predecessor_that_flight_software_remembers` in `orbital-command`.

@@ -14,11 +14,12 @@ its cancellation, also after further restarts. One that arrives waits for that o
 **A second trigger**, from an independent tester (a model): a gateway that got an empty disk over two days after the `cancelled` excluded it, although another gateway announced it.
 Every gateway that the satellite has heard since its start must now exclude it. A faulty gateway can therefore delay a stored recovery command, but not a new one.
 
-**Open.** The command still runs if its window opens before the satellite hears a gateway that remembers
-(`restart::start_no_cancelled_recovery_command_from_old_disk_after_pass_with_only_a_new_gateway`, an expected failure). The fix is a gateway's statement that the command
-is still open. The briefing's `open_commands` could carry it, but release 10e8ad4 acts on that field; this was not tried.
+**A third trigger.** The command still ran if its window opened before the satellite heard a gateway that remembered. Silence proves nothing, so a gateway must now also say that it
+still holds the command. The briefing's `open_commands` carries that. The worry that release 10e8ad4 acts on that field was unfounded: it does not for a recovery command.
 
-**Cost.** After an old disk, a stored recovery command needs a ground pass; an uplink-only one suffices. A new one runs as before.
+**Cost.** After an old disk, a stored recovery command needs a pass over a gateway that holds it; an uplink-only one suffices. An orphaned one, which no gateway holds, expires.
+A new one runs as before. A gate keeps up to 5 KiB more per briefing.
 
-**Tests.** `restart::start_stored_recovery_command_only_in_its_window_after_restart`, `start_recovery_command_from_old_disk_only_once_peers_exclude_its_cancellation`
-and `start_no_recovery_command_from_old_disk_while_any_gateway_announces_its_cancellation`.
+**Tests.** `restart::start_stored_recovery_command_only_in_its_window_after_restart`, `start_recovery_command_from_old_disk_only_once_peers_exclude_its_cancellation`,
+`start_no_cancelled_recovery_command_from_old_disk_after_pass_with_only_a_new_gateway` and `start_no_recovery_command_from_old_disk_while_any_gateway_announces_its_cancellation`;
+`start_stored_recovery_command_after_old_disk_and_empty_gateways_unless_it_was_cancelled` in `orbital-byzantine`.

@@ -13,15 +13,22 @@
 **Rejected.** Keeping `withdrawn` whatever the target signs is simpler, but programs wait for `cancelled`. Ignoring every answer after the last start time leaves a race
 between the read and the clock for each cancelled command.
 
-**Cost.** A withdrawn command stays in lists of open commands until its target answers. A command that was orphaned before its approval can still change to `cancelled`; both mean that it did not run.
+**Cost.** A withdrawn command stays in lists of open commands until its target answers.
 
 **Tests.** `prospects::keep_withdrawn_burn_open_until_its_cancellation_is_answered_or_overdue`, `keep_terminal_stage_of_unapproved_burn_that_is_cancelled_afterwards` and
 `keep_unapproved_burn_open_while_unread_center_may_have_its_approval` in `orbital-history`.
 
-**Open.** Two terminal stages of an unapproved command still change. A review suspected both, and expected-failure tests in `prospects` confirm them on constructed logs.
-The new stage is terminal too, and still says that the command did not run. No fix was attempted.
+**Three more changes.** A review found the first two, and an independent tester (a model) the third.
 
-| Change | Trigger and cause | Test |
-|---|---|---|
-| `orphaned` to `cancelled` | The target answers a cancellation before the last start time, and an outcome takes precedence over the entry's status | `keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered` |
-| `withdrawn` to `window-ended` | The canceller's key is replaced, and the newest registry judges an unanswered cancellation even after the window | `keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller` |
+| Change | Cause | Fix | Test |
+|---|---|---|---|
+| `orphaned` to `cancelled` | The target answered a cancellation | `orphaned` is not terminal while an answer can come. A cancellation is refused once an unapproved command is terminal as `orphaned` | `keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered`, `refuse_cancellation_of_orphaned_unapproved_burn_unless_another_center_is_unread` |
+| `withdrawn` to `window-ended` | The newest registry judged the cancellation, even after the window | After the last start time, a voided cancellation counts | `keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller`, `keep_terminal_stage_of_unapproved_burn_after_revocation_or_new_hazard_table` |
+| `window-ended` to `outcome-unknown` or `expired` | A later hazard table made the command routine | A table that was logged after the last start time does not judge it | The last one, and `keep_terminal_stage_of_unapproved_burn_that_a_later_hazard_table_releases` |
+
+The first test was replaced. It demanded that `orphaned` stays. But a ruling before the answer and one after it leave the same entries, so `cancelled` would then have changed to `orphaned`.
+The new test checks both orders.
+
+**Open.** An *approved* burn that is terminal as `orphaned` can still be cancelled, and then ends as `cancelled`; both say that it did not run
+(`keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned`, an expected failure). Refusing that cancellation too was tried and undone: any operator can log
+the two signatures again, and only a cancellation prevents that run.

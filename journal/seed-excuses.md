@@ -192,5 +192,4 @@ The simulator now shows the observer each honest node's root state.
 | A retirement excused a late start and `unauthorized` from its submission | Only once an honest node holds it as final or witnessed |
 | A retired satellite's command needed no outcome | It gets none unless it is on board, since the satellite's key may have leaked. Its report must say that it cannot start |
 
-Seed 701482 was [the observer's fault](bug-observer-phase-count.md). Seed 701176 passes, which proves little. At 59c83e23 its outcome had receipts from three centers 70 minutes after the run.
-Two of them fork and the third turns Byzantine, and the observer reads logs only from their own honest validators, at the end. That may be why it found none; the cause is not established.
+Seed 701482 was [the observer's fault](bug-observer-phase-count.md). So was [seed 701176](bug-observer-skips-fully-forked-log.md).
