@@ -362,18 +362,19 @@ impl Gate {
     }
 
     /// Ends the pending commands that the flight software has run already, or that a new registry does not authorize.
-    /// Also restores the lost record of a predecessor that the flight software has run.
+    /// Also restores the lost record of a predecessor or a cancelled command that the flight software has run.
     fn end_void_commands(&mut self, inputs: &GateInputs) {
         let previous_hash = self.registry_hash.replace(inputs.root.registry.get_hash());
         for (&command, record) in self.state.records.clone().iter() {
             let Some(bundle) = record.get_pending_bundle() else { continue };
             let is_unauthorized = previous_hash != self.registry_hash && !inputs.is_authorized(inputs.root, bundle);
-            if let Some(predecessor) = get_order(bundle).predecessor.filter(|id| !self.state.records.contains_key(id))
-                && let Some(&time) = inputs.past_executions.get(&predecessor)
+            if let Some(predecessor) = get_order(bundle).predecessor {
+                self.restore_past_execution(inputs, predecessor, record.center);
+            }
+            if let Some(target) = get_order(bundle).compute_cancelled_id()
+                && let Some(outcome) = self.restore_past_execution(inputs, target, record.center)
             {
-                let outcome =
-                    Outcome { command: predecessor, ..self.create_outcome(command, OutcomeKind::Executed, time) };
-                self.adopt_outcome(inputs.root, &outcome);
+                self.new_outcomes.push(outcome);
             }
             if let Some(&time) = inputs.past_executions.get(&command) {
                 let outcome = self.create_outcome(command, OutcomeKind::Executed, time);
@@ -389,6 +390,17 @@ impl Gate {
                 Arc::make_mut(&mut self.state.records).insert(command, Record { runnable_from, ..record.clone() });
             }
         }
+    }
+
+    /// Returns the outcome of `command` if it had no record, and now has that of a run that the flight software remembers.
+    fn restore_past_execution(&mut self, inputs: &GateInputs, command: CommandId, center: NodeId) -> Option<Outcome> {
+        if self.state.records.contains_key(&command) {
+            return None;
+        }
+        let time = *inputs.past_executions.get(&command)?;
+        let outcome = Outcome { command, center, satellite: self.config.satellite, kind: OutcomeKind::Executed, time };
+        self.adopt_outcome(inputs.root, &outcome);
+        self.state.records.contains_key(&command).then_some(outcome)
     }
 
     /// Sets the next poll to when either time bound reaches a time that a pending order names.

@@ -164,3 +164,12 @@ fn apply_cancellation_that_is_logged_before_key_rotation_of_its_signer_is_final(
         );
     }
 }
+
+#[test]
+fn report_run_of_cancelled_command_that_only_flight_software_remembers() {
+    let mut satellite = create_satellite();
+    let burn = create_burn(1).compute_id();
+    satellite.past_executions.insert(burn, MissionTime::ZERO);
+    let cancellation = satellite.uplink_order(&create_burn(1).create_cancellation([0; 16]));
+    assert_eq!([burn, cancellation].map(|id| satellite.list_outcomes(id)), [[Executed], [CancelledTooLate]]);
+}
