@@ -157,6 +157,8 @@ pub enum StallCause {
     NotAdmitted,
     /// The operator's share of the gateway's store is full.
     GatewayFull,
+    /// After each of two uplinks, the target has neither listed the command nor signed anything about it.
+    NotStored,
 }
 
 impl LinkReport {

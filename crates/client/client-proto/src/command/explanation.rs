@@ -275,6 +275,10 @@ impl Explainer<'_> {
                 "The satellite has it, but its gate has not admitted it in two passes. Its operator has too many waiting or \
                  recent commands there, or too many outcomes that are not root-final, or the satellite lacks a root block."
             }
+            StallCause::NotStored => {
+                "It was sent in two passes, and the satellite has not kept it. Its store holds too many commands that are \
+                 due earlier, or it cannot verify this one yet, or both passes ended early."
+            }
             StallCause::GatewayFull => {
                 "A gateway holds too many commands of its operator, and takes those that are due first."
             }

@@ -80,7 +80,7 @@ impl Courier {
 
     /// Returns the latest start time of `held` and its predecessors, so that no successor displaces its predecessor. It is
     /// [`MissionTime::MAX`] if one of them is neither here nor on board. `due_times` caches the results.
-    fn compute_due_time(
+    pub(super) fn compute_due_time(
         &self,
         command: CommandId,
         held: &HeldBundle,

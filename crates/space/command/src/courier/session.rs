@@ -28,6 +28,8 @@ const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
 /// No further message of cancellations precedes the root's head. The peer may need that head to verify them, and an earlier
 /// image drops all data of a peer after 32 failures.
 const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
+/// Commands that are due within this time may start on arrival, so they are sent in ledger order.
+const DUE_LEAD_MS: u64 = 600_000;
 /// After this many two-way passes with its target, an overdue command without a time no longer exceeds a pass's limit.
 const MAX_URGENT_PASS_COUNT: usize = 2;
 
@@ -375,10 +377,18 @@ impl Courier {
             .collect();
         // The commands of a dead satellite stay overdue for days, and must not take the budget from newer ones.
         let is_flooded = |held: &HeldBundle| held.get_order().satellite != peer && is_overdue(now, held);
-        candidates.sort_by_cached_key(|(_, held)| {
+        candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
+        let mut due_times = BTreeMap::new();
+        candidates.sort_by_cached_key(|(command, held)| {
+            // A full store drops what is needed last, so sending that first could fill every pass.
+            let order = held.get_order();
+            let delay_ms = match order.action.is_control() || self.root.registry.is_recovery_order(order) {
+                true => 0,
+                false => self.compute_due_time(*command, held, &mut due_times).get_ms_since(now.add_ms(DUE_LEAD_MS)),
+            };
             let is_awaited = session.triggers.awaits_cancellation(held.get_order());
             let urgency = (is_awaited, self.is_command_at_peer(peer, session, held), held.is_attached);
-            (Reverse(urgency), is_flooded(held), held.bundle.leaf.time, held.bundle.index)
+            (Reverse(urgency), is_flooded(held), delay_ms)
         });
         candidates.retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held));
         let mut items = Vec::new();
@@ -517,6 +527,9 @@ impl Courier {
                         session.queue_revision = None;
                     }
                     if self.config.node.is_center() && peer.is_satellite() {
+                        if session.kind == SessionKind::TwoWayPass && get_command(bundle).order.satellite == peer {
+                            self.stalls.record_uplink(*command);
+                        }
                         let event = DeliveryEvent::Uplinked { satellite: peer };
                         let delivery = Delivery { command: *command, event, time: now };
                         let center = bundle.get_checkpoint().log.center;

@@ -11,22 +11,30 @@ const MIN_LISTING_COUNT: u32 = 2;
 pub struct Stalls {
     /// The commands that the store has refused or evicted, each with its target and the end of its window.
     unstored: BTreeMap<CommandId, (NodeId, MissionTime)>,
-    /// In how many consecutive inventories its target has listed each command without an outcome.
-    listing_counts: BTreeMap<CommandId, u32>,
+    /// For each command without an outcome, the cause that its target's inventories suggest, and how many in a row have.
+    listing_counts: BTreeMap<CommandId, (StallCause, u32)>,
+    /// The commands that were sent to their targets since those targets' last inventories.
+    uplinked_commands: BTreeSet<CommandId>,
+}
+
+impl Stalls {
+    pub fn record_uplink(&mut self, command: CommandId) {
+        self.uplinked_commands.insert(command);
+    }
 }
 
 impl Courier {
-    /// Lists up to [`LinkReport::MAX_STALLED_COUNT`] commands, those that their targets hold first.
+    /// Lists up to [`LinkReport::MAX_STALLED_COUNT`] commands, those that were sent first.
     pub fn list_stalled_commands(&self) -> Vec<(CommandId, StallCause)> {
-        let listed = self.stalls.listing_counts.iter().filter(|(command, count)| {
+        let listed = self.stalls.listing_counts.iter().filter(|(command, (_, count))| {
             let held = self.bundles.find_bundle(**command);
-            **count >= MIN_LISTING_COUNT
+            *count >= MIN_LISTING_COUNT
                 && held.is_some_and(|held| !self.has_outcome(held.get_order().satellite, **command))
         });
         let unstored = self.stalls.unstored.iter().filter(|(command, (target, _))| {
             self.bundles.find_bundle(**command).is_none() && !self.has_outcome(*target, **command)
         });
-        (listed.map(|(command, _)| (*command, StallCause::NotAdmitted)))
+        (listed.map(|(command, (cause, _))| (*command, *cause)))
             .chain(unstored.map(|(command, _)| (*command, StallCause::GatewayFull)))
             .take(LinkReport::MAX_STALLED_COUNT)
             .collect()
@@ -44,10 +52,13 @@ impl Courier {
         }
         let held_for_peer = self.bundles.list_entries().filter(|(_, held)| held.get_order().satellite == peer);
         for (command, tag) in BTreeMap::from_iter(held_for_peer.map(|(command, held)| (*command, held.tag))) {
-            if inventory.contains(&tag) && !self.has_outcome(peer, command) {
-                *self.stalls.listing_counts.entry(command).or_default() += 1;
-            } else {
-                self.stalls.listing_counts.remove(&command);
+            let is_listed = inventory.contains(&tag);
+            let was_uplinked = self.stalls.uplinked_commands.remove(&command);
+            let cause = if is_listed { StallCause::NotAdmitted } else { StallCause::NotStored };
+            let previous = self.stalls.listing_counts.remove(&command).filter(|previous| previous.0 == cause);
+            let count = previous.map_or(0, |(_, count)| count) + u32::from(is_listed || was_uplinked);
+            if count > 0 && !self.has_outcome(peer, command) {
+                self.stalls.listing_counts.insert(command, (cause, count));
             }
         }
     }
@@ -55,6 +66,7 @@ impl Courier {
     pub(super) fn remove_ended_stalls(&mut self, now: MissionTime) {
         let mut stalls = std::mem::take(&mut self.stalls);
         stalls.listing_counts.retain(|command, _| self.bundles.find_bundle(*command).is_some());
+        stalls.uplinked_commands.retain(|command| self.bundles.find_bundle(*command).is_some());
         stalls.unstored.retain(|command, (target, not_after)| {
             now <= *not_after && self.bundles.find_bundle(*command).is_none() && !self.has_outcome(*target, *command)
         });

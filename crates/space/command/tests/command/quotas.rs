@@ -183,3 +183,27 @@ fn store_command_of_third_operator_although_accepted_ones_exceed_the_store() {
         assert_eq!(target.insert_bundle(MissionTime::ZERO, Source::Local, bundle), Ok(()));
     }
 }
+
+#[test]
+fn send_commands_in_the_order_in_which_they_are_needed() {
+    let mut ledger = Ledger::new();
+    let later_burn = create_timed_burn(0, from_hours(20), None);
+    let successor = CommandOrder { predecessor: Some(later_burn.compute_id()), ..create_burn(1) };
+    let orders = [later_burn, successor, create_timed_burn(2, from_hours(2), None), create_burn(3), create_burn(4)];
+    let bundles = orders.map(|order| ledger.finalize_order(&order));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &bundles.each_ref());
+    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, MissionTime::ZERO, TARGET)).concat(), [3, 4, 2, 0, 1]);
+}
+
+#[test]
+fn report_command_that_its_target_lacks_after_two_uplinks() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.finalize_order(&create_burn(1));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn]);
+    for expected in [vec![], vec![], vec![(create_burn(1).compute_id(), StallCause::NotStored)]] {
+        run_pass(&mut gateway, MissionTime::ZERO, TARGET);
+        assert_eq!(gateway.list_stalled_commands(), expected);
+    }
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&burn]);
+    assert_eq!(gateway.list_stalled_commands(), []);
+}

@@ -1,0 +1,12 @@
+# A satellite's full store starved an urgent burn, and showed in no status
+
+**Found by** an independent tester (a model), on real processes, without any fault. An operator's large timed commands exceeded its share of the target's store, which drops those that are needed last.
+
+| Symptom | Cause | Fix | Test in `orbital-command` |
+|---|---|---|---|
+| A burn that was due in 2 hours was not sent in 12 passes | Commands went in ledger order, so every pass began with the dropped ones | They go in the order in which a store keeps them. Those that are due within 10 minutes keep the ledger's order | `send_commands_in_the_order_in_which_they_are_needed` |
+| Dropped commands read as on time, and were missed | A gateway counted only the commands that the target listed | It also counts an uplink after which the target lacks the command. After two, the command awaits `capacity` | `report_command_that_its_target_lacks_after_two_uplinks` |
+
+**Limit.** Commands that exceed the share and are due before the next pass are still missed.
+
+**Cost.** A command that two early ends of passes have cut off also awaits `capacity`, and has no forecast until its outcome.
