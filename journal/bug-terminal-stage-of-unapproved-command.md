@@ -18,13 +18,14 @@ between the read and the clock for each cancelled command.
 **Tests.** `prospects::keep_withdrawn_burn_open_until_its_cancellation_is_answered_or_overdue`, `keep_terminal_stage_of_unapproved_burn_that_is_cancelled_afterwards` and
 `keep_unapproved_burn_open_while_unread_center_may_have_its_approval` in `orbital-history`.
 
-**Three more changes.** A review found the first two, and an independent tester (a model) the third.
+**Four more changes.** A review found the first two, and an independent tester (a model) the others.
 
 | Change | Cause | Fix | Test |
 |---|---|---|---|
 | `orphaned` to `cancelled` | The target answered a cancellation | `orphaned` is not terminal while an answer can come. A cancellation is refused once an unapproved command is terminal as `orphaned` | `keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered`, `refuse_cancellation_of_orphaned_unapproved_burn_unless_another_center_is_unread` |
 | `withdrawn` to `window-ended` | The newest registry judged the cancellation, even after the window | After the last start time, a voided cancellation counts | `keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller`, `keep_terminal_stage_of_unapproved_burn_after_revocation_or_new_hazard_table` |
 | `window-ended` to `outcome-unknown` or `expired` | A later hazard table made the command routine | A table that was logged after the last start time does not judge it | The last one, and `keep_terminal_stage_of_unapproved_burn_that_a_later_hazard_table_releases` |
+| A half-signed request's `window-ended` to `withdrawn` | Its command's outcome arrived after the window | An outcome that is logged after the window sets no stage | `keep_terminal_stage_of_unapproved_request_whose_command_ends_later` |
 
 The first test was replaced. It demanded that `orphaned` stays. But a ruling before the answer and one after it leave the same entries, so `cancelled` would then have changed to `orphaned`.
 The new test checks both orders.

@@ -98,6 +98,8 @@ pub struct CommandReport {
     /// Set if no copy is authorized, and its target has only signed that it did not run: when that was first logged.
     #[serde(skip)]
     unapproved_outcome_time: Option<MissionTime>,
+    #[serde(skip)]
+    terminal_outcome_logged_at: Option<MissionTime>,
     /// Whether no center that was read has an approval that can release it, so that an unread center may hide one.
     #[serde(skip)]
     pub(crate) may_have_unseen_approval: bool,
@@ -391,6 +393,9 @@ impl CommandReport {
             other_copies,
             former_authorization,
             unapproved_outcome_time,
+            terminal_outcome_logged_at: (statements.authentic.iter())
+                .find(|entry| entry.leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind.is_terminal()))
+                .map(|entry| entry.leaf.time),
             may_have_unseen_approval,
             is_unseen_approval_unlikely: !has_uplink && keys.registries.get_head_registry().parameters.has_wan,
             is_abandoned,
@@ -424,7 +429,8 @@ impl CommandReport {
             && !self.was_approved
             && !self.is_terminal
         {
-            self.stage = CommandStage::Withdrawn;
+            let has_expired_first = target.terminal_outcome_logged_at > Some(self.command.order.get_start_deadline());
+            self.stage = if has_expired_first { CommandStage::WindowEnded } else { CommandStage::Withdrawn };
             self.is_terminal = true;
             self.finished_target = Some((target.id, kind));
         }
@@ -560,12 +566,17 @@ fn judge_copies<'a>(
     head_scope: RegistryScope,
     has_uplink: bool,
 ) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
-    if !copies.iter().all(is_orphaned) {
-        copies.retain(|copy| !is_orphaned(copy));
-    }
-    let (copy, authorization) = keys.select_copy(&copies, head_scope)?;
     // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
     let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
+    if !copies.iter().all(is_orphaned) {
+        // A routine copy is sent on its receipt, and runs even if it is orphaned afterwards.
+        let was_released = |copy: &LoggedCopy<'_>| {
+            let selection = keys.select_copy(&[*copy], former_scope);
+            selection.is_some_and(|(_, former)| former.is_authorized && former.class == CommandClass::Routine)
+        };
+        copies.retain(|copy| !is_orphaned(copy) || was_released(copy));
+    }
+    let (copy, authorization) = keys.select_copy(&copies, head_scope)?;
     if !authorization.is_authorized
         && let Some((former_copy, former)) = keys.select_copy(&copies, former_scope)
         && former.is_authorized

@@ -340,3 +340,29 @@ fn keep_terminal_stage_of_unapproved_burn_that_a_later_hazard_table_releases() {
     assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
     assert_eq!(ledger.create_report(&burn).class, CommandClass::Hazardous);
 }
+
+#[test]
+fn keep_terminal_stage_of_unapproved_request_whose_command_ends_later() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    let mut request = burn.create_cancellation([0; 16]);
+    request.extensions.needs_approver = true;
+    ledger.log_order(HOME, &request, &[OPERATOR]);
+    ledger.now = burn.not_after.add_ms(1);
+    assert_eq!(get_stage(&ledger, &request), (WindowEnded, true));
+    ledger.log_outcome(&burn, Executed);
+    assert_eq!(get_stage(&ledger, &request), (WindowEnded, true));
+}
+
+#[test]
+fn count_possible_run_of_routine_command_whose_approval_is_orphaned() {
+    let mut ledger = Ledger::new();
+    let mut step = ledger.create_order(HOUSEKEEPING_APID);
+    step.extensions.needs_approver = true;
+    ledger.log_order(HOME, &step, &[OPERATOR]);
+    ledger.log_order(OTHER, &step, &[OPERATOR, APPROVER]);
+    ledger.entries.last_mut().unwrap().status = EntryStatus::Orphaned;
+    ledger.now = step.not_after.add_ms(1);
+    assert!(ledger.create_report(&step).may_have_run(ledger.now));
+    assert_eq!(get_stage(&ledger, &step), (Orphaned, false));
+}
