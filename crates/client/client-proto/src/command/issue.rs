@@ -119,13 +119,14 @@ impl Submitter {
         self.submit_commands(commands.collect::<Result<_, _>>()?).await
     }
 
-    /// Logs a cancellation of each command that has not ended and has none yet, and returns their number. Unless this
-    /// client may cancel all of them alone, it logs none.
+    /// Logs a cancellation of each command that has not ended and has none by this client at this center, and returns their
+    /// number. Unless this client may cancel all of them alone, it logs none.
     pub async fn cancel_campaign(&self, reports: &[CommandReport], now: MissionTime) -> Result<usize, ClientError> {
-        let cancellable = match self.fetch_signer_context(now).await?.check_campaign_cancellation(reports) {
-            Err(CommandRefusal::NothingToCancel(_)) => return Ok(0),
-            result => result?,
-        };
+        let cancellable =
+            match self.fetch_signer_context(now).await?.check_campaign_cancellation(reports, Some(self.get_center())) {
+                Err(CommandRefusal::NothingToCancel(_)) => return Ok(0),
+                result => result?,
+            };
         let commands = cancellable.into_iter().map(|report| self.sign_new_order(self.create_cancellation(report)));
         self.submit_commands(commands.collect::<Result<_, _>>()?).await
     }

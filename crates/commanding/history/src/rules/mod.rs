@@ -111,16 +111,17 @@ impl SignerContext {
         Ok(unapproved)
     }
 
-    /// Returns the commands of a whole campaign that have neither ended nor a cancellation. The principal must be able
-    /// to cancel each of them alone.
+    /// Returns the commands of a whole campaign that have not ended, except where a cancellation at `center` would be
+    /// redundant. The principal must be able to cancel each of them alone. `center` is `None` if it is not chosen yet.
     pub fn check_campaign_cancellation<'a>(
         &self,
         reports: &'a [CommandReport],
+        center: Option<NodeId>,
     ) -> Result<Vec<&'a CommandReport>, CommandRefusal> {
         let last = CommandReport::verify_campaign(reports)?;
         let mut cancellable = Vec::new();
         for report in reports {
-            if report.find_effective_cancellation().is_some() {
+            if report.cancellations.iter().any(|request| self.covers_new_cancellation(request, center)) {
                 continue;
             }
             match self.check_cancellation(report) {
@@ -135,6 +136,14 @@ impl SignerContext {
             return Err(CommandRefusal::NothingToCancel(last.id));
         }
         Ok(cancellable)
+    }
+
+    /// Until the target has signed for `request`, a revocation of its signer or a fault of its center can stop it.
+    fn covers_new_cancellation(&self, request: &CommandRequest, center: Option<NodeId>) -> bool {
+        let has_same_route =
+            center.map_or(self.state.registry.parameters.has_wan, |center| center == request.location.log.center);
+        let is_repetition = self.is_signer(&request.signers) && has_same_route;
+        request.is_effective() && (is_repetition || request.stage == CommandStage::Reported(OutcomeKind::Executed))
     }
 
     fn check_second_signature(&self, report: &CommandReport) -> Result<(), CommandRefusal> {

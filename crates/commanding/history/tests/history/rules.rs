@@ -147,3 +147,18 @@ fn keep_orphaned_command_open_only_if_its_receipt_sufficed() {
         assert_eq!(ledger.create_report(&order).is_terminal, is_terminal, "apid {apid}");
     }
 }
+
+#[test]
+fn repeat_campaign_cancellation_for_another_signer_or_center() {
+    let mut ledger = create_ledger();
+    let mut burn = ledger.create_order(BURN_APID);
+    burn.extensions.campaign =
+        Some(CampaignLink { name: "raise".into(), index: 0, command_count: 1, previous: None }.into());
+    ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
+    ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[APPROVER]);
+    let reports = [ledger.create_report(&burn)];
+    let results = [(APPROVER, HOME), (APPROVER, OTHER), (OPERATOR, HOME)].map(|(principal, log)| {
+        create_signer(&ledger, principal).check_campaign_cancellation(&reports, Some(log.center)).is_ok()
+    });
+    assert_eq!(results, [false, true, true]);
+}

@@ -114,7 +114,7 @@ impl CampaignActions {
             )
         };
         let approval = signer.check_campaign_approval(reports);
-        let cancellation = signer.check_campaign_cancellation(reports);
+        let cancellation = signer.check_campaign_cancellation(reports, None);
         Self {
             approve: ActionBody::from_campaign_check(approval, SignatureEffect::Release, format_approval),
             cancel: ActionBody::from_campaign_check(cancellation, SignatureEffect::Cancel, format_cancellation),

@@ -125,7 +125,7 @@ pub(super) async fn cancel_campaign(
 ) -> SubmissionResponse {
     let check = async {
         let reports = read_reports(&request.state, id).await?;
-        request.create_signer_context().check_campaign_cancellation(&reports)?;
+        request.create_signer_context().check_campaign_cancellation(&reports, None)?;
         check_members(&request, &reports, CommandOrder::compute_cancelled_id)
     };
     request.relay_submission(check).await
