@@ -13,3 +13,6 @@
 
 **Tests.** `prospects::count_possible_run_of_burn_approved_at_unread_center_with_wan` and `count_possible_run_of_burn_whose_approval_may_be_at_unread_center` in `orbital-history`.
 The second had asserted the exemption. The case with a WAN was not run on a cluster.
+
+**The list's filter.** A tester (a model) found that `condition=run-unknown` omitted such a burn: it judged reports that name no unread center. It now passes those centers to the same rule.
+The first test covers that function; only the tester's script covered the route.

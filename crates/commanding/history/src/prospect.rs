@@ -93,6 +93,16 @@ impl CommandReport {
             && self.may_have_run_given(evidence, now)
     }
 
+    /// Does what [`Self::is_run_unknown`] does for a report of a catalog, which names no `unread_centers` itself.
+    pub fn is_run_unknown_given(&self, unread_centers: &[NodeId], evidence: RunEvidence, now: MissionTime) -> bool {
+        if unread_centers.is_empty() || self.get_terminal_outcome().is_some() {
+            return self.is_run_unknown(evidence, now);
+        }
+        let mut report = self.clone();
+        report.unread_centers = unread_centers.to_vec();
+        report.is_run_unknown(evidence, now)
+    }
+
     /// Returns `None` if the command can still start with no other intervention than its approval or confirmation.
     pub fn find_start_obstacle(&self, state: &RootState, now: MissionTime) -> Option<StartObstacle> {
         let (stage, is_terminal) = self.get_stage_at(now);

@@ -232,6 +232,7 @@ fn count_possible_run_of_burn_approved_at_unread_center_with_wan() {
 
     ledger.entries.retain(|entry| ![approval, execution].contains(&entry.location));
     let mut report = ledger.create_report(&burn);
+    assert!(report.is_run_unknown_given(&[OTHER.center], RunEvidence::default(), ledger.now));
     report.unread_centers = vec![OTHER.center];
     assert_eq!(report.get_stage_at(ledger.now), (AwaitingApproval, false));
     assert!(report.is_run_unknown(RunEvidence::default(), ledger.now), "is_run_unknown is false for an executed burn");

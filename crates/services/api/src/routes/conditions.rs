@@ -21,7 +21,7 @@ pub(super) enum Condition {
 
 pub(super) enum ConditionFilter {
     Approvable(BTreeSet<CommandId>),
-    RunUnknown { evidence: BTreeMap<CommandId, RunEvidence>, has_unread_center: bool },
+    RunUnknown { evidence: BTreeMap<CommandId, RunEvidence>, unread_centers: Vec<NodeId> },
 }
 
 impl ConditionFilter {
@@ -43,7 +43,7 @@ impl ConditionFilter {
                 let needs_evidence = |report: &&CommandReport| {
                     (report.expects_forecast() || report.needs_uplink_evidence(now))
                         && now <= report.command.order.not_after
-                        && report.is_run_unknown(RunEvidence::default(), now)
+                        && report.is_run_unknown_given(unread_centers, RunEvidence::default(), now)
                 };
                 let mut reports = Vec::from_iter(catalog.list_reports().filter(needs_evidence));
                 reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));
@@ -52,7 +52,7 @@ impl ConditionFilter {
                 drop(catalog);
                 let results = forecast_reports(state, &reports).await;
                 let evidence = results.into_iter().map(|(id, progress)| (id, progress.evidence)).collect();
-                Self::RunUnknown { evidence, has_unread_center: !unread_centers.is_empty() }
+                Self::RunUnknown { evidence, unread_centers: unread_centers.to_vec() }
             }
         }
     }
@@ -61,10 +61,8 @@ impl ConditionFilter {
     pub fn matches_report(&self, report: &CommandReport, now: MissionTime) -> bool {
         match self {
             Self::Approvable(ids) => ids.contains(&report.id),
-            Self::RunUnknown { evidence, has_unread_center } => {
-                let mut evidence = evidence.get(&report.id).copied().unwrap_or_default();
-                evidence.may_lack_uplink_entry |= has_unread_center;
-                report.is_run_unknown(evidence, now)
+            Self::RunUnknown { evidence, unread_centers } => {
+                report.is_run_unknown_given(unread_centers, evidence.get(&report.id).copied().unwrap_or_default(), now)
             }
         }
     }
