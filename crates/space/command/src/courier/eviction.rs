@@ -19,6 +19,7 @@ impl Courier {
             let evicted = self.bundles.remove_bundle(command, copy_tag).expect("the key names a held bundle");
             self.record_unstored_cancellation(get_command(&evicted.bundle));
             self.record_unstored_command(command, evicted.get_order());
+            self.attach_control_orders(command);
             self.is_dirty |= (command, copy_tag) != new_key;
             is_stored = (command, copy_tag) != new_key;
             has_overflowed = true;
@@ -51,10 +52,13 @@ impl Courier {
         mut candidates: Vec<(CommandId, &HeldBundle)>,
         new_key: BundleKey,
     ) -> (CommandId, Tag) {
-        // A software load entitles the node to its image, and a command keeps its attached orders outside the quota.
+        // A software load entitles the node to its image, and a command keeps its attached orders outside the quota. Only
+        // a target's answer frees that space, so it is kept only against commands for the same target.
+        let new_target = self.bundles.find_bundle(new_key.0).map(|held| held.get_order().satellite);
         candidates.retain(|(command, held)| {
             let has_attachment = self.bundles.list_control_orders(*command).any(|(_, control)| control.is_attached);
-            let is_pinned = has_attachment || held.get_image().is_some();
+            let is_pinned =
+                (has_attachment && Some(held.get_order().satellite) == new_target) || held.get_image().is_some();
             !is_pinned || (*command, held.copy_tag) == new_key
         });
         let rank_redundancy = |(command, held): &(CommandId, &HeldBundle)| {

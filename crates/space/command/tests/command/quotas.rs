@@ -207,3 +207,18 @@ fn report_command_that_its_target_lacks_after_two_uplinks() {
     report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&burn]);
     assert_eq!(gateway.list_stalled_commands(), []);
 }
+
+#[test]
+fn store_command_although_cancelled_ones_of_another_target_fill_the_share() {
+    let mut ledger = Ledger::new();
+    let mut carrier = create_filled_courier(&ledger, NodeId(4), &[]);
+    let bytes = create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap();
+    let create_order =
+        |nonce| CommandOrder { action: CommandAction::Packet { bytes: bytes.clone() }, ..create_routine(nonce) };
+    let mut insert_order = |order: &CommandOrder| {
+        carrier.insert_bundle(MissionTime::ZERO, Source::Local, ledger.log_order(order, &[OWNER]))
+    };
+    let backlog = Vec::from_iter((0..).map(create_order).take_while(|order| insert_order(order).is_ok()));
+    backlog.iter().for_each(|order| insert_order(&order.create_cancellation([0; 16])).unwrap());
+    assert_eq!(insert_order(&CommandOrder { satellite: NodeId(2), ..create_order(0) }), Ok(()));
+}
