@@ -376,7 +376,17 @@ The step `hacked-center` has the strategy `flood` again, and ends with new keys 
 
 Run 16, at full speed and 100 entries/s, was stopped: at a load average of 450 to 620, its first operation took 284 s. In run 17, at half speed, it took 28 s. But the
 replacement of center 1006 took 300 s, the readmission could not be drafted because a gateway gave no report, and so the root never resumed and no recorder finished.
-Whether only the load caused that is unknown. The checker's rules for a withheld anchor and for a retired target have therefore judged no real run.
+Whether only the load caused that is unknown.
+
+Run 18 (58cfa788, `--single-machine --finality two-phase`, beside other work at a load average of up to 450) went through every step, and 57 of 61 rules held. Those of
+forwarded digests and durable entries were among them. Each violation was at the hacked center:
+
+| Result | Cause | State |
+|---|---|---|
+| `anchor-matches-log`, `center-accepts` | The driver declared the withheld log from `flood` on, but `hide` already anchors an invented tree, which stops the validators | The declaration starts with `hide`; not run again |
+| `event-stream-matches-log`, `everything-settles` | A subscription has no gap, so it stops where the anchored entries do not exist, and never reaches the next epoch | Open: the recorders must subscribe again in that epoch |
+| The audits of that center's validators fail | They correctly report a copy that ends before the anchor | Open: the driver must expect exactly that finding |
+| The step `growth` fails | A retirement is refused while another operation is pending | The driver drafts it again, as the error says; not run again |
 
 ## Promises without a rule
 

@@ -1,5 +1,6 @@
 """Faults of whole centers or of the fleet, and governance. Recovery follows the steps of the manual."""
 
+import itertools
 import json
 import shutil
 from pathlib import Path
@@ -85,7 +86,18 @@ def add_and_retire_nodes(machine: Machine) -> None:
         ["set-contact-plan", "grown-plan.ionrc"],
     )
     machine.run_orbital("submit", "action", "added", "--as=unrecorded", f"--center={ADDED_CENTER}", "--timeout=60s")
-    apply_operation(machine, "retirement", ["retire-satellite", satellite], ["retire-center", ADDED_CENTER])
+    apply_retirement(machine, ["retire-satellite", satellite], ["retire-center", ADDED_CENTER])
+
+
+def apply_retirement(machine: Machine, *actions: list[Argument]) -> None:
+    """Drafts the retirement again whenever it is refused because of a concurrent operation."""
+    for number in itertools.count(1):
+        try:
+            return apply_operation(machine, f"retirement-{number}", *actions)
+        except RuntimeError as error:
+            if "into a new file" not in str(error):
+                raise
+        machine.sleep_for(2)
 
 
 def readmit_satellites(machine: Machine, names: list[str], delay_s: float) -> None:
@@ -170,11 +182,10 @@ def run_hacked_center(machine: Machine, center: int, strategy_duration_s: float)
     for name in machine.select_local(names[:1]):
         machine.declare_fault("hacked_centers", center)
         write_key(machine.cluster / name / "fleet.key", machine.key_seed)
-    run_subcommand(machine, names[:1], strategy_duration_s, "byzantine", "gateway", "--strategy=hide")
     start_ms = machine.get_unix_ms()
     if machine.select_local(names[:1]):
         machine.declare_fault("withheld_logs", {"log": {"center": center, "epoch": 0}, "start_ms": start_ms})
-    for strategy in ["flood", "delay"]:
+    for strategy in ["hide", "flood", "delay"]:
         run_subcommand(machine, names[:1], strategy_duration_s, "byzantine", "gateway", f"--strategy={strategy}")
     with keep_stopped(machine, names):
         machine.set_node_options(names, key="next.key")
