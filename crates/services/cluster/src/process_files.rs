@@ -32,7 +32,20 @@ impl ProcessWriter<'_> {
         let validators = peers.list_validators();
         let gateways = peers.list_gateways();
         let node = create_node_files();
+        // A node that was removed keeps its settings, its votes and its counter.
+        let was_removed = path.exists();
         match id {
+            ProcessId::Validator { .. } if was_removed => ValidatorConfig::update_file(&path, |config| {
+                config.listen = listen;
+                config.validators = validators;
+                config.gateways = gateways;
+            })?,
+            ProcessId::Gateway(_) if was_removed => GatewayConfig::update_file(&path, |config| {
+                config.listen = listen;
+                config.radio = radio;
+                config.validators = validators;
+                config.gateways = gateways;
+            })?,
             ProcessId::Validator { center, number } => {
                 let scrub_bytes_per_s = ValidatorConfig::get_default_scrub_rate();
                 ValidatorConfig {
@@ -57,21 +70,25 @@ impl ProcessWriter<'_> {
                     .write_file(&path)?;
             }
             ProcessId::Satellite(satellite) => {
-                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
-                    .write_file(&path)?;
-                // A node that was removed keeps its votes and its counter.
-                if orbital_satellite::is_provisioned(&data_directory)
-                    .map_err(ClusterError::from_io("read", &data_directory))?
+                if was_removed {
+                    SatelliteConfig::update_file(&path, |config| config.radio = radio)?;
+                } else {
+                    SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
+                        .write_file(&path)?;
+                }
+                let config = SatelliteConfig::read_file(&path)?;
+                let data_directory = &config.node.data_directory;
+                if orbital_satellite::is_provisioned(data_directory)
+                    .map_err(ClusterError::from_io("read", data_directory))?
                 {
                     return Ok(());
                 }
-                let config = SatelliteConfig::read_file(&path)?;
                 // A file stands in for the counter's medium, except in a fleet whose nodes hold their own keys.
                 if self.has_secret_keys {
                     write_text(&config.get_counter().path, "")?;
                 }
                 let result = orbital_satellite::provision_satellite(&config).map_err(std::io::Error::other);
-                result.map_err(ClusterError::from_io("provision", &data_directory))?;
+                result.map_err(ClusterError::from_io("provision", data_directory))?;
             }
             ProcessId::Emulator => EmulatorConfig {
                 version,

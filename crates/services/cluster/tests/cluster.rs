@@ -134,3 +134,27 @@ fn keep_counter_of_satellite_that_is_added_again() {
     assert!(!expected.is_empty());
     assert_eq!(read_counter(), expected);
 }
+
+#[test]
+fn keep_settings_of_nodes_that_are_added_again() {
+    let (_directory, mut cluster) = create_temporary_cluster(&create_options(true));
+    let placement =
+        orbital_cluster::Placement { hosts: vec![[127, 0, 0, 1].into()], placements: Vec::new(), first_port: None };
+    for node in [NodeId(4), NodeId(1002)] {
+        let mut ids = cluster.get_process_ids();
+        ids.retain(|id| id.get_center() == Some(node) || *id == ProcessId::Satellite(node));
+        for path in ids.iter().map(|id| cluster.get_config_path(*id)) {
+            let text = std::fs::read_to_string(&path).unwrap();
+            std::fs::write(path, text.replace("[node]\n", "[node]\nnext_key = \"other.key\"\n")).unwrap();
+        }
+        cluster.remove_node(node).unwrap();
+        cluster.add_node(node, &ids, &placement, true).unwrap();
+        for id in ids {
+            let text = std::fs::read_to_string(cluster.get_config_path(id)).unwrap();
+            assert!(
+                text.contains("other.key") && text.contains(&cluster.get_address(id).unwrap().to_string()),
+                "{text}"
+            );
+        }
+    }
+}
