@@ -184,6 +184,10 @@ fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: 
             let mut upload = BranchUpload::start_upload(archive.clone(), reader, anchored_size, branch, receipt)?;
             run_steps(|| upload.upload_chunk())?;
         }
+        let branch_count = archive.read_branches().map_or(0, |branches| branches.len());
+        if branch_count > 0 {
+            eprintln!("note: {log} has forked; losing branches in {location}: {branch_count}");
+        }
     }
     Ok(())
 }

@@ -109,18 +109,8 @@ impl Archiver {
             return Ok(if is_head_current { ArchiveProgress::Finished } else { ArchiveProgress::MissingAnchor });
         }
         let (last_record_offset, end_offset) = self.locate_last_record(&anchor)?;
-        // The root has ruled against the tail's branch. To a log that merely lags behind the tail, other bytes are damage.
-        if self.uploaded_offset < end_offset
-            && let Some(tail) = &self.tail
-            && (matches!(state.status, EpochStatus::Forked { .. })
-                || tail.receipt.checkpoint.size <= self.reader.get_size())
-            && self.has_other_bytes(self.uploaded_offset..end_offset.min(tail.end_offset))?
-            && !self.reader.holds_checkpoint(&tail.receipt.checkpoint)?
-        {
-            self.archive.write_tail(None)?;
-            self.tail = None;
-        }
         if self.uploaded_offset < end_offset {
+            self.detach_conflicting_tail(end_offset, matches!(state.status, EpochStatus::Forked { .. }))?;
             self.uploaded_offset = self.upload_part(self.uploaded_offset..end_offset)?;
             return Ok(ArchiveProgress::Unfinished);
         }
@@ -141,11 +131,31 @@ impl Archiver {
         let (last_record_offset, end_offset) = self.locate_last_record(prefix)?;
         self.uploaded_offset = self.uploaded_offset.max(self.reader.get_released_offset());
         if self.uploaded_offset < end_offset {
+            self.detach_conflicting_tail(end_offset, false)?;
             self.uploaded_offset = self.upload_part(self.uploaded_offset..end_offset)?;
             return Ok(ArchiveProgress::Unfinished);
         }
         self.prefix = Some(FinalPrefix { size: prefix.size, last_record_offset, end_offset });
         Ok(ArchiveProgress::Finished)
+    }
+
+    /// Keeps the tail as a losing branch if the next part of the root-final bytes below `end_offset` would replace its
+    /// records. It may be their only copy.
+    fn detach_conflicting_tail(&mut self, end_offset: u64, has_forked: bool) -> Result<(), StorageError> {
+        let Some(tail) = &self.tail else { return Ok(()) };
+        let start_offset = self.head.as_ref().map_or(0, |head| head.last_record_offset);
+        if !self.has_other_bytes(self.uploaded_offset.max(start_offset)..end_offset.min(tail.end_offset))?
+            || self.reader.holds_checkpoint(&tail.receipt.checkpoint)?
+        {
+            return Ok(());
+        }
+        // To a log that merely lags behind the tail, other bytes are damage.
+        let may_lag = !has_forked && self.reader.get_size() < tail.receipt.checkpoint.size;
+        if !may_lag || self.archive.is_tail_intact(start_offset, tail)? {
+            self.archive.detach_tail(start_offset, tail)?;
+            self.tail = None;
+        }
+        Ok(())
     }
 
     /// Returns whether the local records exceed `retained_bytes` by a segment.

@@ -1,9 +1,10 @@
 //! Copies losing branches to an archive, and back into a restored log.
 
-use super::{ArchiveProgress, EntryLog, LogReader};
-use crate::archive::{ArchivedBranch, LogArchive, PART_BYTES, discard_corrupt};
-use crate::{RecordError, StorageError};
+use super::{ArchiveProgress, EntryLog, LogReader, decode_records};
+use crate::archive::{ArchiveTail, ArchivedBranch, LogArchive, PART_BYTES, discard_corrupt};
+use crate::{LogRecord, RecordError, StorageError};
 use orbital_protocol::{Checkpoint, Receipt};
+use std::ops::Range;
 
 /// Compares the archive's copy of one branch with the branch, one chunk per step, and writes what differs.
 pub struct BranchUpload {
@@ -61,6 +62,47 @@ impl BranchUpload {
             self.archive.write_branches(&branches)?;
         }
         Ok(ArchiveProgress::Finished)
+    }
+}
+
+impl LogArchive {
+    /// Returns whether every record of `tail` from `start_offset` on passes its checksum.
+    pub(super) fn is_tail_intact(&self, start_offset: u64, tail: &ArchiveTail) -> Result<bool, StorageError> {
+        Ok(self.visit_intact_records(start_offset..tail.end_offset, |_| Ok(()))? == tail.end_offset)
+    }
+
+    /// Turns `tail`, whose records start at `start_offset`, into a losing branch, so that its bytes may be overwritten.
+    pub(super) fn detach_tail(&self, start_offset: u64, tail: &ArchiveTail) -> Result<(), StorageError> {
+        let tree = &tail.receipt.checkpoint;
+        let mut branches = discard_corrupt(self.read_branches().map(Some))?.unwrap_or_default();
+        if branches.iter().all(|branch| branch.receipt.checkpoint != *tree) {
+            let mut chunk_count = 0;
+            self.visit_intact_records(start_offset..tail.end_offset, |records| {
+                self.write_branch_chunk(tree, chunk_count, records)?;
+                chunk_count += 1;
+                Ok(())
+            })?;
+            branches.push(ArchivedBranch { receipt: tail.receipt.clone(), chunk_count });
+            self.write_branches(&branches)?;
+        }
+        self.write_tail(None)
+    }
+
+    /// Visits the records in `range` in chunks, up to the first damaged one. Returns the offset after them.
+    fn visit_intact_records(
+        &self,
+        mut range: Range<u64>,
+        mut visit_records: impl FnMut(&[LogRecord]) -> Result<(), StorageError>,
+    ) -> Result<u64, StorageError> {
+        loop {
+            let bytes = self.read_record_bytes(range.start..range.end.min(range.start + PART_BYTES))?;
+            let (records, byte_count) = decode_records(&bytes, range.start);
+            if records.is_empty() {
+                return Ok(range.start);
+            }
+            visit_records(&records)?;
+            range.start += byte_count as u64;
+        }
     }
 }
 

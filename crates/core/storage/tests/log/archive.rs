@@ -268,6 +268,31 @@ fn replace_ground_final_tail_only_after_root_rules_against_it() {
 }
 
 #[test]
+fn keep_a_tail_that_the_anchored_branch_replaces_as_a_losing_branch() {
+    let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
+    for (winner_size, is_prefix) in [(100, false), (3000, false), (3000, true)] {
+        let store = Arc::<MemoryStore>::default();
+        let [loser, winner] = [(1, 1000), (2, winner_size)].map(|(seed, size)| Model::create_with_size(seed, size));
+        let receipt = fleet.sign_receipt(loser.compute_checkpoint(loser.get_size()), 1..=5);
+        let mut archiver = open_archiver(&create_log(&FaultyDisk::new(0), &loser), &store);
+        run_steps(|| archiver.upload_records(&fleet.genesis.create_snapshot())).unwrap();
+        run_steps(|| archiver.upload_tail(&receipt)).unwrap();
+
+        let mut log = create_log(&FaultyDisk::new(0), &winner);
+        let mut archiver = open_archiver(&log, &store);
+        if is_prefix {
+            run_steps(|| archiver.upload_prefix(&winner.compute_checkpoint(50))).unwrap();
+        }
+        run_steps(|| archiver.upload_records(&create_snapshot(&winner, 50))).unwrap();
+        let archive = LogArchive::new(store, 0);
+        let branches = archive.read_branches().unwrap();
+        assert_eq!(Vec::from_iter(branches.iter().map(|branch| &branch.receipt)), [&receipt]);
+        log.restore_branch(&archive, &branches[0]).unwrap();
+        loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+    }
+}
+
+#[test]
 fn keep_tail_when_lagging_log_repairs_archive() {
     let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let store = Arc::<MemoryStore>::default();
