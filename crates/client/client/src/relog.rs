@@ -43,6 +43,8 @@ pub enum RelogOmission {
     IncompleteList(ClientError),
     #[error("validator {0} of the forked center has not answered, and may hold a further branch")]
     UnreadValidator(ValidatorId),
+    #[error("the center has forked, but no holder has listed a second branch")]
+    MissingBranch,
     #[error("the branch of size {} with root {} cannot be read or compared: {cause}", tree.size, tree.root)]
     UnreadBranch { tree: Checkpoint, cause: ClientError },
     #[error(
@@ -112,6 +114,9 @@ impl Client {
         let cursor = metadata.get(&CURSOR_KEY).map(|bytes| codec::decode_versioned(CURSOR_FORMAT_VERSION, bytes));
         let cursor: Cursor = cursor.transpose()?.unwrap_or_default();
         let trees = self.wait_for_holders(log, &mut report.omissions).await?;
+        if report.omissions.is_empty() && self.get_session().has_forked(log) && self.is_single_branch(&trees).await {
+            report.omissions.push(RelogOmission::MissingBranch);
+        }
         let mut run = RelogRun { client: self, outbox, registries: self.collect_registries().await, cursor, report };
         for (tree, indexes) in run.cursor.rejected_ranges.clone() {
             let result = run.copy_range(tree, indexes, false).await;
@@ -126,6 +131,18 @@ impl Client {
             run.report.omissions.push(RelogOmission::InvalidSignature { tree, indexes });
         }
         Ok(run.report)
+    }
+
+    /// Returns whether the anchor and every tree are proven to be prefixes of the largest of them.
+    async fn is_single_branch(&self, certified: &CertifiedTrees) -> bool {
+        let trees = [&certified.trees[..], &[certified.anchor]].concat();
+        let largest = *trees.iter().max_by_key(|tree| tree.size).unwrap_or(&certified.anchor);
+        for tree in trees {
+            if !self.find_first_new_index(tree, &[largest]).await.is_ok_and(|index| index == tree.size) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Collects the trees of `log` until every holder has answered, for at most the request timeout.

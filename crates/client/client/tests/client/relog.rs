@@ -150,3 +150,20 @@ async fn log_stored_copies_and_distrust_cursor_without_a_tree() {
     assert!(fixture.relog_entries().await.is_empty());
     assert_eq!(fixture.list_copies(), create_entries([9, 0, 1, 2, 3]));
 }
+
+#[tokio::test]
+async fn report_a_fork_whose_second_branch_no_holder_lists() {
+    let mut fixture = Fixture::close_log(MockFleet::start_fleet(), Vec::new());
+    let [smaller, larger] = [(0, 0..3), (1, 3..6)].map(|(branch, tags)| {
+        fixture.append_submission(branch, tags, OPERATOR);
+        let tree = Checkpoint::read(&fixture.fleet.lock_world().logs[&(LOG, branch)], LOG, 3).unwrap();
+        CheckpointCertificate::Receipt(FLEET.sign_receipt(tree, 1..=5))
+    });
+    let evidence = ForkEvidence { smaller, larger, prefix: None };
+    let genesis = FLEET.genesis.create_snapshot();
+    fixture.head = FLEET.finalize_block(&genesis, |state| state.apply_evidence(&FLEET.context, &evidence).unwrap());
+    assert!(matches!(fixture.relog_entries().await[..], [RelogOmission::MissingBranch]));
+    fixture.fleet.update_validators(CENTER, 1..=2, |validator| validator.branch = 1);
+    assert!(fixture.relog_entries().await.is_empty());
+    assert_eq!(fixture.list_copies(), create_entries(0..6));
+}

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{LogRequest, LogResponse, SourceFault, SourceId, SourceReply};
 use orbital_merkle::{CompactRange, MerkleError};
-use orbital_protocol::{Checkpoint, LogView, Receipt, ledger::MAX_BRANCH_COUNT};
+use orbital_protocol::{Checkpoint, LogId, LogView, Receipt, ledger::MAX_BRANCH_COUNT};
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 pub type BranchView = Box<dyn LogView + Send>;
@@ -26,7 +26,8 @@ pub(super) struct BranchCopies {
     current: Option<(Arc<Receipt>, Option<CompactRange>)>,
     /// Whether every source has once listed its branches, or failed.
     has_surveyed: bool,
-    /// Whether every source has listed its branches or failed, and all that they offer is stored.
+    /// Whether every source has listed its branches or failed, and all that they offer is stored. A failed one counts only
+    /// once both sides of a fork are stored.
     is_complete: bool,
     /// Whether as many peers as a quorum leaves out have once offered nothing more, or a copy has failed locally.
     pub has_caught_up_with_peers: bool,
@@ -41,6 +42,18 @@ impl BranchCopies {
 
     pub fn holds_tree(&self, tree: &Checkpoint) -> Result<bool, MerkleError> {
         self.stored_views.iter().try_fold(false, |is_held, view| Ok(is_held || holds_checkpoint(&**view, tree)?))
+    }
+
+    /// Returns whether any local branch differs from the longest one.
+    fn holds_fork(&self, log: LogId, active: &dyn LogView) -> Result<bool, MerkleError> {
+        let views = self.stored_views.iter().map(|view| &**view as &dyn LogView).chain([active]);
+        let longest = views.clone().max_by_key(|view| view.get_size()).unwrap_or(active);
+        for view in views {
+            if !holds_checkpoint(longest, &Checkpoint::read(view, log, view.get_size())?)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Takes the tree after a write to the unfinished copy, or `None` once there is no such copy.
@@ -123,9 +136,12 @@ impl Replicator {
             peer.summary.is_some() && peer.branch_receipts.is_some() && !peer.list_branch_receipts().any(is_missing)
         };
         let peer_count = self.list_peers().filter(offers_nothing).count();
+        let is_complete = receipts.is_empty()
+            && self.sources.has_all_branch_lists()
+            && (!self.has_unreachable_source() || self.branches.holds_fork(self.config.log, view)?);
         let branches = &mut self.branches;
         branches.has_caught_up_with_peers |= peer_count >= self.rotation.get_fault_count(self.config.own_center);
-        branches.is_complete = receipts.is_empty() && self.sources.has_all_branch_lists();
+        branches.is_complete = is_complete;
         // Otherwise a prefix of a branch would be stored before the whole.
         branches.has_surveyed |= self.sources.has_all_branch_lists();
         let Some(first_receipt) = receipts.first().filter(|_| branches.has_surveyed) else { return Ok(()) };
@@ -145,6 +161,12 @@ impl Replicator {
             _ => self.start_fetch(view, view.get_size(), FetchGoal::BranchSearch, target)?,
         }
         Ok(())
+    }
+
+    /// Those of a retired center may be gone for good.
+    fn has_unreachable_source(&self) -> bool {
+        let registry = &self.head.state.registry;
+        self.sources.list.iter().any(|source| source.has_failed() && !registry.is_center_retired(source.id.center))
     }
 
     /// Reports the receipts that a local branch holds. Returns the other offered ones: that of an unfinished copy, and

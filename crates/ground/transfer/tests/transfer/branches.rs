@@ -177,3 +177,20 @@ fn follow_a_witnessed_anchor_unless_it_contradicts_a_final_one() {
         assert_eq!(compute_checkpoint(&network.local.log), compute_checkpoint(&expected));
     }
 }
+
+#[test]
+fn report_a_missing_side_of_a_fork_while_a_source_is_unreachable() {
+    // The winner is the common prefix, or one side of the fork.
+    for winner_count in [10, 30] {
+        let (mut network, prefix) = create_forked_network(winner_count);
+        if winner_count == 10 {
+            network.set_logs([3], &network.extend_log(&prefix, 5, 3));
+        }
+        network.sources.retain(|number, _| *number > 2);
+        network.run_for(SETTLING_TIME);
+        assert!(network.replicator.may_lack_branch(), "{winner_count}");
+        network.set_logs([1], &network.extend_log(&prefix, 5, 2));
+        network.run_for(SETTLING_TIME);
+        assert!(!network.replicator.may_lack_branch(), "{winner_count}");
+    }
+}
