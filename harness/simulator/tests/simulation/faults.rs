@@ -281,6 +281,11 @@ fn end_lease_during_pause_that_stops_the_clocks() {
     let options = SimulationOptions { heartbeat_interval_ms: Some(100), ..SimulationOptions::default() };
     let mut simulation = Simulation::new(&create_scenario(&[], Vec::new()), &options);
     simulation.log_note(CENTERS[0], Branch::First, "before the pause");
+    // The simulator postpones the heartbeats of idle validators.
+    for tag in 0..5 {
+        simulation.submit_entry(CENTERS[0], Branch::First, Entry::OperatorAction { bytes: vec![tag] }).unwrap();
+        simulation.run_until(simulation.get_time().add_ms(100)).unwrap();
+    }
     simulation.isolate_validator(CENTERS[0], ValidatorId(7), 10_000).unwrap();
     simulation.log_note(CENTERS[0], Branch::First, "during the pause");
     assert_eq!(simulation.create_report().violations, []);
