@@ -29,7 +29,7 @@ pub struct CenterCopy {
     pub omissions: Vec<String>,
     /// The unverified root heads that were stored with the logs.
     pub heads: Vec<RootSnapshot>,
-    /// The unverified witnessed anchors that were stored with the logs. An archive has none.
+    /// The unverified witnessed anchors that were stored with the logs.
     pub witnessed_anchors: Vec<RootAnchor>,
     /// The unverified newest receipt of each log that has one.
     pub receipts: BTreeMap<LogId, Receipt>,
@@ -94,6 +94,10 @@ impl CenterCopy {
 
     fn find_center(&self) -> Option<NodeId> {
         self.logs.values().next().map(|log| log.get_log_id().center)
+    }
+
+    pub fn find_witnessed_anchor(&self, log: LogId) -> Option<&RootAnchor> {
+        self.witnessed_anchors.iter().find(|anchor| anchor.get_checkpoint().log == log)
     }
 
     pub fn is_archive(&self) -> bool {
@@ -339,7 +343,8 @@ impl CenterCopy {
     /// Returns the center's newest epoch according to the head of `archive`, or 0.
     fn add_archived_log(&mut self, archive: LogArchive, epoch: u32) -> anyhow::Result<u32> {
         self.operations.extend(archive.read_operations()?);
-        // A running archiver writes the head before the tail that extends it.
+        // A running archiver writes the head before the tail that extends it, and the witnessed anchor last.
+        let witnessed_anchor = archive.read_witnessed_anchor()?;
         let tail = archive.read_tail()?;
         let Some(head) = archive.read_head()? else {
             if tail.is_some() || archive.has_record_byte(0)? {
@@ -363,6 +368,7 @@ impl CenterCopy {
         let epoch_count =
             head.snapshot.state.registry.centers.get(&head.log.center).map_or(0, |center| center.epochs.len());
         self.heads.push(head.snapshot);
+        self.witnessed_anchors.extend(witnessed_anchor);
         Ok(epoch_count.saturating_sub(1).try_into()?)
     }
 }

@@ -11,6 +11,7 @@ use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogRecord, StorageError};
 use orbital_validator::{
     get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
+    write_witnessed_anchor,
 };
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::{
@@ -139,7 +140,10 @@ fn back_up_logs(
 fn list_lost_entries(head: &RootSnapshot, center: NodeId, reports: &[LogReport]) -> Vec<(LogId, String)> {
     let mut losses = Vec::new();
     for (&log, state) in head.state.chain.logs.iter().filter(|(log, _)| log.center == center) {
-        let size = reports.iter().find(|report| report.log == log).map_or(0, |report| report.root_final_count);
+        let size = reports
+            .iter()
+            .find(|report| report.log == log)
+            .map_or(0, |report| report.root_final_count + report.witnessed_count);
         if size < state.get_size() {
             losses
                 .push((log, format!("cannot prove entries {size} to {} of {log} as root-final", state.get_size() - 1)));
@@ -178,6 +182,10 @@ fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: 
         }
         if let Some(receipt) = copy.receipts.get(&log) {
             run_steps(|| archiver.upload_tail(receipt))?;
+        }
+        if let Some(anchor) = copy.find_witnessed_anchor(log) {
+            anchor.verify(&verifier, &heads[0].state.registry)?;
+            archiver.upload_witnessed_anchor(anchor)?;
         }
         for (branch, receipt) in copy.open_orphaned_branches(reader)? {
             let anchored_size = archive.read_head()?.and_then(|head| head.get_anchor()).map_or(0, |anchor| anchor.size);
@@ -233,7 +241,10 @@ fn find_matching_head<'a>(report: &LogReport, copy: &'a CenterCopy) -> Option<&'
 }
 
 /// Also warns of the finding, if there is one.
-fn describe_extent(LogReport { log, entry_count, root_final_count, finding, .. }: &LogReport) -> String {
+fn describe_extent(
+    LogReport { log, entry_count, root_final_count, witnessed_count, finding, .. }: &LogReport,
+) -> String {
+    let root_final_count = root_final_count + witnessed_count;
     if let Some(finding) = finding {
         eprintln!("warning: {log}: {}", finding.cause);
     }
@@ -359,16 +370,28 @@ fn restore_logs(
     }
     let mut omissions = Vec::new();
     let mut has_branches = false;
+    let verifier = create_verifier(&genesis);
+    verifier.verify_snapshot(&head)?;
     for report in &reports {
         let mut receipts = Vec::new();
+        let mut witnessed_anchor = None;
         if let Some(source @ LogCopy::Archive { archive, .. }) = copy.logs.get(&report.log.epoch) {
             let mut restored = match restored_logs.remove(&report.log) {
                 Some(restored) => restored,
                 None => RestoredLog::open_log(&staging_directory, source, own_archive, &genesis)?,
             };
-            receipts =
-                restore_branches(&mut restored.writer, archive, &create_verifier(&genesis), &head, &mut omissions);
+            receipts = restore_branches(&mut restored.writer, archive, &verifier, &head, &mut omissions);
             has_branches |= !receipts.is_empty();
+            // The audit skips an anchor that the newest head has passed.
+            if let Some(anchor) = copy.find_witnessed_anchor(report.log)
+                && anchor.get_size() > report.root_final_count
+                && restored.writer.get_reader().holds_checkpoint(anchor.get_checkpoint())?
+            {
+                anchor
+                    .verify(&verifier, &head.state.registry)
+                    .context("nothing was restored: invalid witnessed anchor")?;
+                witnessed_anchor = Some(anchor);
+            }
         }
         write_stored_state(
             &staging_directory,
@@ -376,6 +399,9 @@ fn restore_logs(
             head.clone(),
             receipts.iter().chain(copy.receipts.get(&report.log)),
         )?;
+        if let Some(anchor) = witnessed_anchor {
+            write_witnessed_anchor(&staging_directory, anchor)?;
+        }
         if let Some(matching_head) = find_matching_head(report, &copy) {
             write_matching_head(&staging_directory, report.log, matching_head)?;
         }

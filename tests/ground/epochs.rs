@@ -1,10 +1,11 @@
 //! Validators that follow root heads. The test plays the gateway and the satellites.
 
 use super::{
+    archives::run_store,
     audit::{audit_source, get_data_path},
     center::*,
     load::*,
-    maintenance::{commit_records, read_log_records, read_stored_records},
+    maintenance::{commit_records, read_log_records, read_stored_records, replace_log, wait_for_status},
     mirrors::MIRROR_CENTER,
 };
 use orbital_client::{ClientError, EntryLocation, Refusal, Session, SessionOptions};
@@ -559,4 +560,31 @@ async fn vote_on_an_empty_disk_only_with_the_closing_epoch() {
     assert!(!is_ready(&center, 7).await);
     gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
     wait_until("validator 7 is ready", async || is_ready(&center, 7).await && has_records(&center, 7)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prove_witnessed_entries_of_a_backup_whose_later_entries_are_lost() {
+    let mut center = TestCenter::start_processes().await;
+    let records = commit_records(&center, 2, 10).await;
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let lost_log = replace_log(&mut center, 2, &records);
+    let lost_head = center.fleet.finalize_log(&center.head, &lost_log, LOG);
+    let log = replace_log(&mut center, 1, &records[..1]);
+    let receipt = center.fleet.sign_receipt(log.compute_checkpoint(), 1..=5);
+    let anchor = center.fleet.witness_log(&center.head, &log, LOG).get_anchor(LOG).unwrap();
+    let data_path = get_data_path(&center, 1);
+    orbital_validator::write_stored_state(&data_path, LOG, center.head.clone(), Some(&receipt)).unwrap();
+    orbital_validator::write_witnessed_anchor(&data_path, &anchor).unwrap();
+    let backup = center.cluster.get_directory().join("backup");
+    run_store(&center, 1, "backup", backup.to_str().unwrap()).unwrap();
+
+    NUMBERS.for_each(|number| center.cluster.wipe_data(get_process_id(number)).unwrap());
+    run_store(&center, 1, "restore", backup.to_str().unwrap()).unwrap();
+    center.head = lost_head;
+    let gateway = TestGateway::start(&center);
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    for number in 1..=2 {
+        center.start_process(number);
+        wait_for_status(&center, number, 9, None, Ok(EntryStatus::RootFinal)).await;
+    }
 }

@@ -48,7 +48,8 @@ impl RootAnchor {
         self.get_checkpoint().size
     }
 
-    fn verify(&self, verifier: &RootVerifier, registry: &Registry) -> Result<(), ProofError> {
+    /// `verifier` must have verified the head of `registry`.
+    pub fn verify(&self, verifier: &RootVerifier, registry: &Registry) -> Result<(), ProofError> {
         let EpochRecord { checkpoint, status, dispute, .. } = &self.proof.record;
         let validators = registry.get_validators(checkpoint.log);
         let validators = validators.ok_or(CertificateError::Malformed("the final head lacks the anchor's log"))?;

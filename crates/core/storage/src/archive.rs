@@ -3,13 +3,16 @@
 //! `epoch-E/records-N` holds bytes `N * PART_BYTES..` of the record stream, unchanged. `epoch-E/head` is written after
 //! the parts that it covers, and holds the root head whose anchor they reach. `epoch-E/tail` does the same for the
 //! later, ground-final records and their receipt. `epoch-E/owner` is written first, and names the genesis and the log.
+//! `epoch-E/witnessed` is written after the tail, and holds an anchor within it that witness votes have made root-final.
 //! `epoch-E/governance` holds operations that other centers logged, which name the keys of this log's authors.
 //! `epoch-E/branches` lists the losing branches, whose records are in `epoch-E/branch-ROOT-N`.
 
 use crate::checksum::{append_checksum, strip_checksum};
 use crate::{FORMAT_VERSION, LogRecord, StorageError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Checkpoint, Hash, LogId, LoggedOperation, Receipt, RootSnapshot, RootVerifier, codec};
+use orbital_protocol::{
+    Checkpoint, Hash, LogId, LoggedOperation, Receipt, RootAnchor, RootSnapshot, RootVerifier, codec,
+};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -90,6 +93,15 @@ impl LogArchive {
 
     pub fn read_tail(&self) -> Result<Option<ArchiveTail>, StorageError> {
         Ok(self.read_value("tail")?.flatten())
+    }
+
+    /// Returns an unverified anchor.
+    pub fn read_witnessed_anchor(&self) -> Result<Option<RootAnchor>, StorageError> {
+        Ok(self.read_value("witnessed")?.flatten())
+    }
+
+    pub(crate) fn write_witnessed_anchor(&self, anchor: Option<&RootAnchor>) -> Result<(), StorageError> {
+        self.write_value("witnessed", &anchor)
     }
 
     /// Returns whether an archiver has opened this epoch.

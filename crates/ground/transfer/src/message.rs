@@ -4,7 +4,7 @@ use crate::{CertifiedChunk, ChunkRequest, RecordChunk, RecordSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{Hash, PrefixProof};
 use orbital_protocol::{
-    Checkpoint, Ed25519PublicKey, EntryProof, NodeId, Receipt, Registry, RootSnapshot, ValidatorId,
+    Checkpoint, Ed25519PublicKey, EntryProof, NodeId, Receipt, Registry, RootAnchor, RootSnapshot, ValidatorId,
     ledger::list_assigned_mirrors,
 };
 use std::{fmt, sync::Arc};
@@ -97,6 +97,8 @@ pub enum LogRequest {
     Completeness {
         certified_size: u64,
     },
+    /// The largest witnessed anchor that the source's log holds beyond that of its [`Self::MatchingHead`].
+    MatchingAnchor,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,6 +116,7 @@ pub enum LogResponse {
     Branches(Vec<Arc<Receipt>>),
     /// Affirms [`LogRequest::Completeness`].
     Complete,
+    MatchingAnchor(Box<RootAnchor>),
 }
 
 /// What a source claims to hold. Only the receipt can be verified.

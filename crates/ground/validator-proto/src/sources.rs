@@ -71,6 +71,13 @@ impl<Reader: BranchReader> EpochView<Reader> {
             LogRequest::MatchingHead => {
                 Some(LogResponse::MatchingHead(self.matching_prover.as_ref()?.get_knowledge().snapshot.clone()))
             }
+            LogRequest::MatchingAnchor => self
+                .prover
+                .get_knowledge()
+                .matching_witnessed_anchor
+                .clone()
+                .map(Box::new)
+                .map(LogResponse::MatchingAnchor),
             LogRequest::ControlIndexes { from_index, anchor_size } => {
                 self.read_control_page(*from_index, *anchor_size).map(LogResponse::ControlIndexes)
             }

@@ -8,7 +8,9 @@ use super::syncer::DurableLog;
 use super::{LogReader, LogSyncer};
 use crate::StorageError;
 use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name};
-use orbital_protocol::{Checkpoint, EpochStatus, LogView, MAX_SUBMISSION_BYTES, Receipt, RootSnapshot, RootVerifier};
+use orbital_protocol::{
+    Checkpoint, EpochStatus, LogView, MAX_SUBMISSION_BYTES, Receipt, RootAnchor, RootSnapshot, RootVerifier,
+};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -66,6 +68,9 @@ impl Archiver {
             Err(StorageError::Corrupt { .. }) => archive.write_tail(None).map(|()| None)?,
             tail => tail?,
         };
+        if matches!(archive.read_witnessed_anchor(), Err(StorageError::Corrupt { .. })) {
+            archive.write_witnessed_anchor(None)?;
+        }
         let uploaded_offset = match &tail {
             Some(tail) if reader.holds_checkpoint(&tail.receipt.checkpoint)? => tail.end_offset,
             _ => head.as_ref().map_or(0, |head| head.last_record_offset),
@@ -199,6 +204,21 @@ impl Archiver {
             self.has_tail_object = true;
         }
         Ok(ArchiveProgress::Finished)
+    }
+
+    /// Stores a verified witnessed anchor, if the tail holds it and the archive has no larger one. Once later entries are lost,
+    /// nothing else proves its entries.
+    pub fn upload_witnessed_anchor(&self, anchor: &RootAnchor) -> Result<(), StorageError> {
+        let Some(tail) = self.tail.as_ref().map(|tail| &tail.receipt.checkpoint) else { return Ok(()) };
+        if anchor.get_size() <= tail.size
+            && self.reader.holds_checkpoint(tail)?
+            && self.reader.holds_checkpoint(anchor.get_checkpoint())?
+            && discard_corrupt(self.archive.read_witnessed_anchor())?
+                .is_none_or(|stored| stored.get_size() < anchor.get_size())
+        {
+            self.archive.write_witnessed_anchor(Some(anchor))?;
+        }
+        Ok(())
     }
 
     /// Works toward deleting the oldest local segment, provided that `retained_bytes` of newer records remain.

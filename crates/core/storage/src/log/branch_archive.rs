@@ -85,6 +85,7 @@ impl LogArchive {
             branches.push(ArchivedBranch { receipt: tail.receipt.clone(), chunk_count });
             self.write_branches(&branches)?;
         }
+        self.write_witnessed_anchor(None)?;
         self.write_tail(None)
     }
 

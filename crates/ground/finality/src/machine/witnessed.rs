@@ -55,8 +55,19 @@ impl Finality {
 
     /// Releases the commands under the largest witnessed anchor, once the local log holds it.
     pub(super) fn match_witnessed_anchor(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        let prover = self.prover.clone();
+        let Some(anchor) = &prover.knowledge.witnessed_anchor else { return Ok(()) };
+        self.adopt_matching_anchor(view, now, anchor)
+    }
+
+    /// Proves entries under a verified witnessed `anchor`, if the local log holds it and no larger one.
+    pub fn adopt_matching_anchor(
+        &mut self,
+        view: &dyn LogView,
+        now: MissionTime,
+        anchor: &RootAnchor,
+    ) -> Result<(), FinalityError> {
         let knowledge = &self.prover.knowledge;
-        let Some(anchor) = &knowledge.witnessed_anchor else { return Ok(()) };
         let is_matched =
             knowledge.list_matching_records().any(|proof| proof.record.checkpoint.size >= anchor.get_size());
         if is_matched || !self.is_local_checkpoint(view, anchor.get_checkpoint())? {

@@ -26,6 +26,7 @@ mod branches;
 mod exchange;
 mod fetch;
 mod mirror_monitor;
+mod older_anchor;
 mod planning;
 mod requests;
 mod sources;
@@ -100,6 +101,8 @@ pub struct ReplicatorEffects {
     pub orphaned_receipts: Vec<Arc<Receipt>>,
     /// A verified older root head whose anchor the log holds.
     pub matching_head: Option<Arc<RootSnapshot>>,
+    /// A verified witnessed anchor that the log holds, below the head's anchor that it lacks.
+    pub matching_anchor: Option<RootAnchor>,
     /// Verified receipts that may contradict the log, or that a mirror holds beyond its end.
     pub conflicting_receipts: Vec<Arc<Receipt>>,
     pub source_faults: Vec<(SourceId, SourceFault)>,
@@ -114,6 +117,8 @@ pub struct Replicator {
     matching_size: u64,
     /// A verified head with an anchor between `matching_size` and the anchor of `head`.
     older_head: Option<Arc<RootSnapshot>>,
+    /// The size of the last [`ReplicatorEffects::matching_anchor`].
+    older_anchor_size: u64,
     /// See [`Self::handle_witnessed_anchor`].
     witnessed_anchor: Option<AnchorCertificate>,
     /// The size of the largest receipt that was found to match the log.
@@ -162,6 +167,7 @@ impl Replicator {
             head,
             matching_size: 0,
             older_head: None,
+            older_anchor_size: 0,
             witnessed_anchor: None,
             certified_size: 0,
             stored_certificate_size: 0,
@@ -280,9 +286,14 @@ impl Replicator {
                 let result = self.handle_summary(view, id, reply);
                 self.record_mirror_reply(now, view, id);
                 self.request_branch_list(now, id, had_summary);
+                self.request_older_anchor(now, view, id);
                 result.map_err(TransferError::from)
             }
-            LogRequest::Branches => self.handle_branch_list(id, reply).map_err(TransferError::from),
+            LogRequest::Branches => {
+                self.request_older_anchor(now, view, id);
+                self.handle_branch_list(id, reply).map_err(TransferError::from)
+            }
+            LogRequest::MatchingAnchor => self.handle_older_anchor(view, reply).map_err(TransferError::from),
             LogRequest::MatchingHead => self.handle_older_head(reply).map_err(TransferError::from),
             LogRequest::CertifiedRecords { .. } => self.handle_peer_chunk(now, view, id, reply),
             _ => self.handle_fetch_reply(now, view, id, reply, duration),

@@ -191,7 +191,7 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Err(Interruption::Refusal(Refusal::Unavailable)) => false,
             result => result.map(|()| true)?,
         };
-        let end_index = if is_complete { u64::MAX } else { epoch.get_matching_size() };
+        let end_index = if is_complete { u64::MAX } else { epoch.get_held_anchor_size() };
         answer_in_job(move || match locate_control_entries(&epoch, start_index..end_index, max_count)? {
             // The end of the log is lost. An empty list would state that it had no further control entry.
             locations if locations.is_empty() && !is_complete => Err(Refusal::Unavailable),

@@ -29,6 +29,7 @@ pub(crate) enum FinalityInput {
     GatewayCaughtUp(NodeId),
     Certificate(CheckpointCertificate),
     OlderHead(Arc<RootSnapshot>),
+    OlderAnchor(Box<RootAnchor>),
     Evidence(Box<ForkEvidence>),
     Revocation(SignedGovernance),
     Claims(NodeId, ResolutionRequest),
@@ -237,6 +238,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(&self.reader, certificate)?,
             FinalityInput::OlderHead(head) => self.machine.handle_older_head(&self.reader, now, &head)?,
+            FinalityInput::OlderAnchor(anchor) => self.machine.adopt_matching_anchor(&self.reader, now, &anchor)?,
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
             FinalityInput::Revocation(signed) => self.machine.handle_revocation(&signed)?,
             FinalityInput::Query(query_id, query) => {

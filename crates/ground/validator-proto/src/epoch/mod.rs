@@ -335,6 +335,9 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                 TransferEvent::Extension(extension) => self.edit_view().extension = Some(extension),
                 TransferEvent::Receipt(receipt) => self.record_receipt(receipt, Duration::ZERO),
                 TransferEvent::ConflictingReceipt(receipt) => self.report_conflict(Arc::unwrap_or_clone(receipt)),
+                TransferEvent::MatchingAnchor(anchor) => {
+                    self.finality.push_input(Origin::Local, FinalityInput::OlderAnchor(anchor))
+                }
                 TransferEvent::MatchingHead(head) => {
                     if self.view.get_head().is_newer_than(&head) {
                         self.finality.push_input(Origin::Local, FinalityInput::OlderHead(head.clone()));

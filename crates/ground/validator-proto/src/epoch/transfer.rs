@@ -55,6 +55,7 @@ pub(crate) enum TransferEvent<Reader> {
     Receipt(Arc<Receipt>),
     ConflictingReceipt(Arc<Receipt>),
     MatchingHead(Arc<RootSnapshot>),
+    MatchingAnchor(Box<RootAnchor>),
 }
 
 /// Its times are monotonic.
@@ -196,6 +197,7 @@ impl<Log: EpochLog> TransferStage<Log> {
             }
         }
         self.events.extend(effects.matching_head.map(TransferEvent::MatchingHead));
+        self.events.extend(effects.matching_anchor.map(Box::new).map(TransferEvent::MatchingAnchor));
         self.events.extend(effects.conflicting_receipts.into_iter().map(TransferEvent::ConflictingReceipt));
         for (source, fault) in effects.source_faults {
             log_source_fault(log, source, &fault);

@@ -8,7 +8,7 @@ pub(crate) use log_sync::DISK_FULL_RETRY_INTERVAL;
 pub(crate) use store::StoredLog;
 pub use stored_head::{
     read_matching_head, read_stored_head, read_stored_state, read_witnessed_anchor, write_matching_head,
-    write_stored_head, write_stored_state,
+    write_stored_head, write_stored_state, write_witnessed_anchor,
 };
 
 use crate::{

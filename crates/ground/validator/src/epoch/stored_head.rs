@@ -1,6 +1,7 @@
 //! The root head in an epoch's directory, for tools that work on a validator's data.
 
 use super::{MATCHING_HEAD_FORMAT_VERSION, MATCHING_HEAD_NAME, STATE_NAME, decode_stored, get_epoch_directory_name};
+use anyhow::Context;
 use orbital_finality::RootKnowledge;
 use orbital_protocol::{LogId, Receipt, RootAnchor, RootSnapshot, codec};
 use orbital_storage::{Directory, StateStore, StoredState};
@@ -50,6 +51,21 @@ pub fn write_stored_state<'a>(
 ) -> anyhow::Result<()> {
     let receipts = receipts.into_iter().cloned().map(Arc::new).collect();
     let state = EpochState { knowledge: RootKnowledge::from_snapshot(Arc::new(snapshot)), receipts };
+    write_epoch_state(data_directory, log, &state)
+}
+
+/// Adds a verified witnessed anchor that the log holds to the stored state. The caller holds the lock on `data_directory`.
+pub fn write_witnessed_anchor(data_directory: &Path, anchor: &RootAnchor) -> anyhow::Result<()> {
+    let log = anchor.get_checkpoint().log;
+    let mut state = read_epoch_state(data_directory, log)?.with_context(|| format!("{log} has no stored head"))?;
+    if anchor.get_size() > state.knowledge.snapshot.state.get_log_size(log) {
+        state.knowledge.witnessed_anchor = Some(anchor.clone());
+    }
+    state.knowledge.matching_witnessed_anchor = Some(anchor.clone());
+    write_epoch_state(data_directory, log, &state)
+}
+
+fn write_epoch_state(data_directory: &Path, log: LogId, state: &EpochState) -> anyhow::Result<()> {
     let directory = Directory::open(data_directory.join(get_epoch_directory_name(log)))?;
     Ok(StateStore::open(&directory, STATE_NAME)?.0.write_state(&state.encode_state())?)
 }

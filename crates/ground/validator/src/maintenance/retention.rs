@@ -188,11 +188,14 @@ impl RetentionTask {
             self.tail_receipt = epoch.active_branch.receipt.clone();
             self.next_tail_at = Instant::now() + TAIL_INTERVAL;
         }
-        if let Some(receipt) = self.tail_receipt.take()
-            && archiver.upload_tail(&receipt)? == ArchiveProgress::Unfinished
-        {
-            self.tail_receipt = Some(receipt);
-            return Ok(true);
+        if let Some(receipt) = self.tail_receipt.take() {
+            if archiver.upload_tail(&receipt)? == ArchiveProgress::Unfinished {
+                self.tail_receipt = Some(receipt);
+                return Ok(true);
+            }
+            if let Some(anchor) = &epoch.prover.get_knowledge().matching_witnessed_anchor {
+                archiver.upload_witnessed_anchor(anchor)?;
+            }
         }
         Ok(archiver.release_segment(&self.syncer, retained_bytes)? == ArchiveProgress::Unfinished
             || archiver.restore_pinned_pages()? == ArchiveProgress::Unfinished
