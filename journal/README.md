@@ -108,32 +108,39 @@ were not measured with it.
 
 One entry per bug: who found it, its cause, the fix, the test and the cost.
 
+- [Accepted commands made a satellite refuse all others](bug-accepted-commands-fill-store.md)
 - [The planner service cancelled every pass of a new satellite](bug-added-satellite-loses-passes.md)
 - [An adopted queue starved, and was dropped at a stop](bug-adopted-queue-starves.md)
 - [A burn that had run read "It needs an approval"](bug-approval-at-unread-center.md)
 - [The approver was shown something other than a packet meant](bug-approver-sees-other-meaning.md)
 - [An archive that had lost objects kept a hole in silence](bug-archive-hole.md)
 - [Starting, submitting, anchoring, repairing and stopping waited for the archive](bug-archive-on-critical-path.md)
+- [A backup overwrote the only copy of acknowledged entries](bug-archive-overwrites-certified-tail.md)
+- [A backup lost the proof of entries that witness votes had made root-final](bug-backup-drops-witnessed-anchor.md)
 - [Three faults of backup and restore with ordinary locations](bug-backup-locations.md)
 - [The successor of a cancelled command read as waiting](bug-blocked-successor-reads-waiting.md)
 - [An operator's request was taken as met, or never made](bug-booking-requests.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
 - [Late steps of a campaign kept its first steps out of the gateways](bug-campaign-exceeds-gateway-quota.md)
+- [`cancel --wait` printed `not-cancelled` for a cancelled burn](bug-cancel-wait-denies-cancellation.md)
 - [A quota separated a command from its cancellation](bug-cancellation-beyond-quota.md)
 - [One operator's cancellations made another's burn miss](bug-cancellation-flood-delays-burn.md)
+- [A cancellation hid a run that the flight software remembered](bug-cancellation-hides-remembered-run.md)
 - [A cancellation was void once its epoch had ended](bug-cancellation-of-ended-epoch.md)
+- [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
 - [A current client logs nothing at a center of 10e8ad4](bug-client-before-center.md)
 - [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)
 - [Commands that ran after their epoch had closed were uplinked again](bug-closed-epoch-reopens-commands.md)
 - [Acknowledged entries of an epoch that closed during a crash were denied](bug-closed-epoch-write-ahead-log.md)
 - [A closed output turned a failure into exit code 0](bug-closed-output-hides-failure.md)
 - [A validator with an empty disk voted before it held a closing epoch](bug-closing-epoch-on-empty-disk.md)
+- [Adding a removed node replaced its configuration](bug-cluster-add-drops-settings.md)
 - [Adding a removed satellite again emptied its counter](bug-cluster-add-empties-counter.md)
 - [Over 8 MiB of open commands put validators into a redial loop](bug-command-backlog-redial-loop.md)
 - [The list of commands skipped entries and called itself complete](bug-command-list-gaps.md)
 - [A command of an unread center read as "not logged"](bug-command-of-unread-center.md)
 - [A command overtook a cancellation that its validator had deferred](bug-command-overtakes-deferred-cancellation.md)
-- [One approver can give both signatures through a mission gate](bug-command-port-has-no-sender.md)
+- [One approver could give both signatures through a mission gate](bug-command-port-has-no-sender.md)
 - [Two commands expired although a pass could have delivered them](bug-commands-expire-under-load.md)
 - [A load with a complete image read "57% sent", and as not run after its run](bug-complete-image-reads-unsent.md)
 - [The console misstated what would become of commands](bug-console-misstates-commands.md)
@@ -149,6 +156,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
 - [A validator with an empty disk voted before it held the closed epochs](bug-empty-disk-votes-early.md)
 - [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
+- [A change of validators deleted commands on board](bug-epoch-end-drops-queued-commands.md)
 - [An evicted plan change returned, and reverted a newer one](bug-evicted-plan-change-returns.md)
 - [Expediting booked passes in a declared outage](bug-expedite-in-outage.md)
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
@@ -158,6 +166,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [What the bug fixes cost](bug-fix-costs.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
+- [A satellite's full store starved an urgent burn, and showed in no status](bug-full-satellite-store.md)
 - [The mission gate kept too little state per telecommand](bug-gate-forgets-telecommand-state.md)
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
 - [Valid operations could end governance for good](bug-governance-lockout.md)
@@ -175,12 +184,15 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
 - [The planner flew one pass above its limit](bug-late-cancellation-exceeds-budget.md)
 - [A center on old disks kept acknowledging below a known anchor](bug-late-certificate.md)
+- [A validator answered from before a pause that had stopped its clocks](bug-lease-outlasts-pause.md)
 - [`log` printed only the largest contested branch](bug-log-omits-contested-branch.md)
 - [A longer second branch hid a fork from its mirror](bug-longer-branch-hides-fork.md)
 - [A lookup could miss a cancellation on a losing branch](bug-lookup-skips-losing-branch.md)
 - [A losing branch lived only on the disks that had been on it](bug-losing-branch-has-no-copy.md)
 - [After a rollback, the commands of the losing branch read as never logged](bug-losing-commands-never-logged.md)
 - [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
+- [A mirror proved nothing while a fork's winner was only witnessed](bug-mirror-ignores-witnessed-winner.md)
+- [A killed mirror kept a branch that it could not prove](bug-mirror-keeps-branch-without-receipt.md)
 - [Root-final entries read as absent or lost while a mirror held them](bug-mirror-not-asked.md)
 - [The mission gate acted on its saved root head](bug-mission-gate-stale-head.md)
 - [The mission gate lost digests, telecommands and telemetry without a count](bug-mission-gate-uncounted-losses.md)
@@ -188,7 +200,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Moving both mirrors of a retired center lost its log](bug-moved-mirrors-lose-retired-log.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
 - [Seed 701482 reported a broken P5](bug-observer-phase-count.md)
+- [Seed 701176: the observer did not read a log whose validators had all forked](bug-observer-skips-fully-forked-log.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
+- [A routine step that had run read "ended before approval"](bug-orphaned-approval-reads-never-run.md)
 - [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
 - [An orphaned governance entry left every history proof incomplete](bug-orphaned-operation-breaks-proofs.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
@@ -215,7 +229,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [`relog` took validators that had not fetched the epoch for holders without a tail](bug-relog-trusts-unfetched-copy.md)
 - [The copies of a removed center failed the audit](bug-removed-center-audit.md)
 - [Validator keys in another order stopped the center](bug-reordered-validator-keys.md)
+- [A second `campaign cancel` logged nothing, and the burn ran](bug-repeated-campaign-cancellation.md)
 - [A repeated edit reverted another planner's concurrent change](bug-repeated-edit-reverts-concurrent-change.md)
+- [Replaced validators that still ran repeated executed commands](bug-replaced-validators-repeat-commands.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
@@ -226,13 +242,14 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
-- [A key rotation voided a cancellation without a warning](bug-rotation-voids-cancellation.md)
+- [A key rotation voided a cancellation](bug-rotation-voids-cancellation.md)
 - [A run was dated before the full disk that delayed it](bug-run-dated-before-full-disk.md)
 - [A command that had run awaited `capacity` or its uplink](bug-run-reads-as-unsent.md)
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
 - [The search index could be of another branch than the log](bug-search-index-of-other-branch.md)
 - [The approver of a second copy could not cancel](bug-second-approver-cannot-cancel.md)
+- [A second cancellation released the trigger of a cancelled burn](bug-second-cancellation-releases-trigger.md)
 - [A packet without a secondary header passed a PUS rule as routine](bug-secondary-header-flag.md)
 - [The send window stuck if the unloaded latency was near the target](bug-send-window.md)
 - [The sequencer stalled after lost disks, and in term 65,536](bug-sequencer-stalls.md)
@@ -251,15 +268,17 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
 - [After a takeover, a pass read `booked` that its station had cancelled](bug-takeover-omits-imminent-passes.md)
-- [A planner instance that takes over gets a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
+- [A planner instance that took over got a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
 - [A terminal `withdrawn` changed to `cancelled`](bug-terminal-stage-of-unapproved-command.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
 - [A wrong but plausible clock, and a counter that is restored with its disk](bug-undetectable-start-faults.md)
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
 - [An outbox kept its entries under an invented anchor](bug-unprovable-anchor-keeps-outbox.md)
+- [A losing branch counted as copied while its holders were unreachable](bug-unreachable-branch-reads-as-copied.md)
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [An upgraded mission gate logged digests twice](bug-upgrade-repeats-submission.md)
+- [An archive outage at the first start after an upgrade stopped anchors and commands](bug-upgrade-without-archive.md)
 - [Three limits of a validator that needed an operator or let one party take everything](bug-validator-limits.md)
 - [A burn at the end of its window was accepted, and always missed](bug-window-cuts-tolerance.md)
 - [A gateway on an empty disk rejected a pending revocation for good](bug-wiped-gateway-drops-revocation.md)
