@@ -169,7 +169,8 @@ async fn draft_action(
     preconditions::check_remaining_principals(&operation, &head.state.registry, &pending_state.registry)?;
     // A further action of the same file can still open an epoch or set a plan.
     let share_result = preconditions::check_planner_shares(session, &before.registry, &after.registry).await;
-    if let Err(error) = preconditions::check_open_epochs(before, &after).and(share_result) {
+    let revival_result = preconditions::check_voided_changes(session, &before.registry, &after.registry).await;
+    if let Err(error) = preconditions::check_open_epochs(before, &after).and(share_result).and(revival_result) {
         eprintln!("warning: `submit` will refuse this file as it is: {error:#}");
     }
     versions::check_versions(session, before, &after).await?;

@@ -4,7 +4,13 @@
 
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, bail, ensure};
+use futures::future::join_all;
 use orbital_protocol::*;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// A dead center delays an operation that changes the planners or the base plan by this long.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Checks the `sequence` of an operation that is not queued, and so applies only to the registry from which it was drafted.
 pub fn check_exclusive_sequence(sequence: u64, head: &Registry, pending: &Registry) -> anyhow::Result<()> {
@@ -129,6 +135,58 @@ pub async fn check_planner_shares(session: &ClientSession, before: &Registry, af
          needs `set-contact-plan` with the file of `orbital plan status --output`, after which outages and booking \
          requests must be logged again"
     );
+    Ok(())
+}
+
+/// Checks that no voided plan change becomes valid again. A node knows only the newest registry, so it would take such a
+/// change from a log, or from a peer that has missed the voiding.
+pub async fn check_voided_changes(session: &ClientSession, before: &Registry, after: &Registry) -> anyhow::Result<()> {
+    let list_planners = |registry: &Registry| {
+        let planners = registry.principals.iter().filter(|(_, principal)| principal.roles.contains(&Role::Planner));
+        BTreeSet::from_iter(planners.map(|(id, principal)| (*id, principal.key, registry.contact_plan.digest)))
+    };
+    if list_planners(after).is_subset(&list_planners(before)) {
+        return Ok(());
+    }
+    let client = &session.client;
+    let now = session.get_time()?;
+    let is_revived = |signed: &SignedPlanChange| {
+        let validities = [before, after].map(|registry| {
+            PlanChangeSet::new(registry)
+                .insert_change(client.get_session().get_context(), now, signed.clone().into())
+                .is_ok()
+        });
+        validities == [false, true]
+    };
+    let find_revived_change = async |log| {
+        let mut start = EntryLocation { log, index: 0 };
+        loop {
+            let page = tokio::time::timeout(PAGE_TIMEOUT, client.list_control_entries(start)).await??;
+            let Some((last, _)) = page.last() else { return anyhow::Ok(None) };
+            start.index = last.index + 1;
+            for (_, leaf) in page {
+                if let Entry::PlanChange(signed) = leaf.entry
+                    && is_revived(&signed)
+                {
+                    return Ok(Some(signed.change));
+                }
+            }
+        }
+    };
+    let logs = Vec::from_iter(client.get_session().get_head().state.chain.logs.keys().copied());
+    for (log, result) in logs.iter().zip(join_all(logs.iter().map(|log| find_revived_change(*log))).await) {
+        match result {
+            Ok(None) => {}
+            Ok(Some(PlanChange { planner, expires_at, .. })) => bail!(
+                "a voided plan change of planner {planner}, which lasts until {}, would be valid again; the operation must \
+                 also give that planner a new key, or set a base plan that the fleet has not had",
+                session.utc.format_time(expires_at)
+            ),
+            Err(error) => {
+                eprintln!("warning: the operation may revive plan changes of {log}, which was not read: {error}")
+            }
+        }
+    }
     Ok(())
 }
 
