@@ -91,8 +91,10 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The commands of {{ $value }} centers cannot be read, so alerts about them may be missing." }
       - alert: OrbitalPlannerDown
-        # A standby takes over within 2 minutes after the lease has expired.
-        expr: orbital_planner_active == 0
+        # A standby takes over within 2 minutes after the lease has expired. The metric vanishes if governance voids the heartbeats.
+        expr: >-
+          orbital_planner_active == 0
+          or ((max_over_time(orbital_planner_active[1d]) unless orbital_planner_active) and on (job, instance) orbital_gateway_plan_remaining_seconds)
         for: 5m
         labels: { severity: critical }
         annotations: { summary: "No planner is active. The fleet flies its last plan, and no lost pass is replaced." }

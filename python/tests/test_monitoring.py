@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+import httpx
 import pytest
 import yaml
 from conftest import BURN, REPOSITORY, Deployment, format_plan, run_deployment, wait_until
@@ -76,6 +77,7 @@ MIRROR_METRICS = {
 PLANNER_METRICS = set(re.findall(r"orbital_planner_\w+", RULE_FILE.read_text()))
 FLEET_OF_FOUR = {"orbital_root_voting_satellites": 4, "orbital_root_quorum_size": 3, "orbital_root_satellites": 4}
 FURTHER_CASES = {
+    "OrbitalPlannerDown": ({"orbital_planner_active": 1, "orbital_gateway_plan_remaining_seconds": 10**6}, "1 stale"),
     "OrbitalSatelliteDown": ({"orbital_satellite_declared_outage": 1, "orbital_satellite_down": 1}, "0x900"),
     "OrbitalStationDown": ({"orbital_station_declared_outage": 1, "orbital_station_down": 1}, "0x900"),
     "OrbitalQuorumMargin": (FLEET_OF_FOUR, "3x900"),
@@ -134,3 +136,39 @@ def test_fire_each_alert_only_on_its_condition(tmp_path):
             tests.append({"interval": "1m", "input_series": series, "promql_expr_test": [check]})
     (tmp_path / "tests.yml").write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "tests.yml"], check=True)
+
+
+HANGING_SYNC_SOURCE = """
+#include <sys/syscall.h>
+#include <unistd.h>
+static void wait_for_disk(void) { while (access(TRIGGER_PATH, F_OK) == 0) usleep(50000); }
+int fsync(int descriptor) { wait_for_disk(); return syscall(SYS_fsync, descriptor); }
+int fdatasync(int descriptor) { wait_for_disk(); return syscall(SYS_fdatasync, descriptor); }
+"""
+
+
+@pytest.fixture
+def hanging_deployment(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Deployment]:
+    """Every sync blocks while the file `disk-hangs` exists."""
+    options = ("-shared", "-fPIC", "-xc", f'-DTRIGGER_PATH="{tmp_path}/disk-hangs"', "-o", tmp_path / "hang.so")
+    subprocess.run(["cc", *options, "-"], input=HANGING_SYNC_SOURCE, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "hang.so"))
+    yield from run_deployment(tmp_path, speed=10)
+
+
+def test_report_center_as_unhealthy_while_its_syncs_hang(hanging_deployment: Deployment) -> None:
+    deployment = hanging_deployment
+    trigger_path = deployment.directory / "disk-hangs"
+    trigger_path.touch()
+
+    def probe_health() -> int:
+        deployment.run_orbital("submit", "action", "probe", "--timeout", "2s", check=False)
+        return httpx.get(f"{deployment.url}/health", timeout=60).status_code
+
+    with pytest.MonkeyPatch.context() as client_environment:
+        client_environment.delenv("LD_PRELOAD")
+        try:
+            wait_until(lambda: probe_health() == 503)
+        finally:
+            trigger_path.unlink()
+        wait_until(lambda: probe_health() == 200)

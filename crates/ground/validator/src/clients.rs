@@ -170,6 +170,7 @@ impl ClientConnection {
             if let Ok(Response::Status(status)) = &mut result {
                 status.scrub_error_count = node.scrub_error_count.load(Ordering::Relaxed);
                 status.available_disk_bytes = node.measure_available_disk_bytes();
+                status.is_ready &= !node.epochs.read().get(&status.log).is_some_and(|epoch| epoch.is_wal_blocked());
             }
             let frame = Frame::encode_message(&ServerMessage::Response { id, result });
             reply_address.send_answer(Answer::Response(frame, [permit, key_permit]));

@@ -16,7 +16,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// The bytes between two snapshots, which bound the replay at a restart. Each snapshot syncs the entry log, and all
@@ -164,7 +164,10 @@ impl Worker {
     /// Retries for as long as the disk is full. Returns false if the writer is stopped meanwhile.
     fn commit_records(&mut self) -> Result<bool, StorageError> {
         while !self.is_stopping.load(Ordering::Acquire) {
-            match self.limit_snapshots().and_then(|()| self.wal.commit_records()) {
+            *self.epoch.wal_commit_start.lock() = Some(Instant::now());
+            let result = self.limit_snapshots().and_then(|()| self.wal.commit_records());
+            *self.epoch.wal_commit_start.lock() = None;
+            match result {
                 Ok(()) => {
                     self.durable_record_number = self.wal.get_next_record_number();
                     self.set_disk_full(false);

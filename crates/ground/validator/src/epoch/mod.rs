@@ -26,6 +26,7 @@ use std::{
     str::FromStr,
     sync::Arc,
     thread::JoinHandle,
+    time::{Duration, Instant},
 };
 
 const STATE_NAME: &str = "root";
@@ -33,6 +34,8 @@ const MATCHING_HEAD_FORMAT_VERSION: u8 = 1;
 const MATCHING_HEAD_NAME: &str = "matching-head";
 /// A mirror is rarely read, so it keeps less of its log in memory.
 const MIRROR_CACHE_DIVISOR: usize = 8;
+/// A validator whose write-ahead log takes longer to commit reports that it is not ready.
+const MAX_WAL_COMMIT_DURATION: Duration = Duration::from_secs(10);
 const EPOCH_DIRECTORY_PREFIX: &str = "epoch-";
 const LOG_DIRECTORY_NAME: &str = "log";
 const DAMAGED_LOG_PREFIX: &str = "damaged-log-";
@@ -77,6 +80,8 @@ pub(crate) struct Epoch {
     /// The number of orphaned branches on the disk. It is locked while the active one is scrubbed or set aside.
     pub orphaned_branch_count: Mutex<usize>,
     pub log_sync: LogSync,
+    /// When the commit of the write-ahead log that is under way began.
+    pub wal_commit_start: Mutex<Option<Instant>>,
     pub threads: Mutex<Vec<JoinHandle<()>>>,
     pub maintenance: MaintenanceSignals,
 }
@@ -116,6 +121,7 @@ impl Epoch {
             directory,
             orphaned_branch_count: Mutex::new(writer.get_orphaned_branches().len()),
             log_sync,
+            wal_commit_start: Mutex::default(),
             threads: Mutex::default(),
             maintenance: MaintenanceSignals::default(),
         });
@@ -132,6 +138,10 @@ impl Epoch {
         }
         node.epochs.write().insert(log, epoch);
         Ok(opened)
+    }
+
+    pub fn is_wal_blocked(&self) -> bool {
+        self.wal_commit_start.lock().is_some_and(|start| start.elapsed() > MAX_WAL_COMMIT_DURATION)
     }
 
     /// Stops the threads, after a last sync of the entry log. The node and its driver must have stopped.
