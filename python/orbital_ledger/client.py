@@ -330,9 +330,15 @@ class Client:
 
     def _fetch_command(self, command_id: str, report: Json) -> VerifiedEntry:
         log, index = report["location"]["log"], report["location"]["index"]
-        command = self._get_reader(log["center"]).get_entry(Position(log["epoch"], index))
-        order = _extract_command(command)["order"]
-        require(compute_command_id(order) == command_id, f"entry is not command {command_id}")
+        reader, position = self._get_reader(log["center"]), Position(log["epoch"], index)
+        if report["status"] in ("contested", "orphaned"):
+            # A read by position would return the entry of the winning branch.
+            kind = "outcome" if report["claimed_location"] else "command"
+            for entry in reader.search_entries({"kind": kind, "satellite": report["command"]["order"]["satellite"]}):
+                if entry.position == position and _holds_command(entry, command_id):
+                    return entry
+        command = reader.get_entry(position)
+        require(_holds_command(command, command_id), f"entry is not command {command_id}")
         return command
 
     def _verify_report(self, command_id: str, report: Json) -> CommandStatus:
@@ -402,7 +408,7 @@ class Client:
         reason: str | None = None,
         now_ms: int | None = None,
         not_before: datetime | str | None = None,
-        valid_for_ms: int = DEFAULT_VALIDITY_MS,
+        valid_for_ms: int | None = None,
         execute_at_ms: int | None = None,
         execute_at: datetime | str | None = None,
         tolerance_ms: int | None = None,
@@ -412,12 +418,12 @@ class Client:
         incarnations = {item["satellite"]: item["incarnation"] for item in overview["satellites"]}
         start_ms = self._select_time("not_before", not_before, now_ms)
         start_ms = overview["time_ms"] if start_ms is None else start_ms
-        return {
+        order = {
             "nonce": secrets.token_hex(16),
             "satellite": satellite,
             "incarnation": incarnations.get(satellite, 0),
             "not_before": start_ms,
-            "not_after": start_ms + valid_for_ms,
+            "not_after": start_ms + (DEFAULT_VALIDITY_MS if valid_for_ms is None else valid_for_ms),
             "execute_at": self._select_time("execute_at", execute_at, execute_at_ms),
             "predecessor": predecessor,
             "issued_at": min(start_ms, overview["time_ms"]),
@@ -426,6 +432,7 @@ class Client:
             "reason": reason,
             "action": action,
         }
+        return order | {"not_after": self._orders.compute_window_end(order, valid_for_ms is None)}
 
     def _select_time(self, name: str, utc: datetime | str | None, time_ms: int | None) -> int | None:
         if utc is not None and time_ms is not None:
@@ -476,6 +483,11 @@ def _require_permission(action: Json) -> Json:
 
 def _create_cancellation(target: Json) -> Json:
     return dict(json.loads(_native.create_cancellation(json.dumps(target), secrets.token_bytes(16))))
+
+
+def _holds_command(entry: VerifiedEntry, command_id: str) -> bool:
+    has_order = entry.entry["kind"] == "command" or entry.entry.get("copy") is not None
+    return has_order and compute_command_id(_extract_command(entry)["order"]) == command_id
 
 
 def _extract_command(entry: VerifiedEntry) -> Json:

@@ -80,3 +80,11 @@ def test_release_packet_of_mission_gate_after_owner_and_approver(deployment: Dep
         assert operator.get_command(command_id).actions["approve"]["reason"] == "already-signed"
         approver.approve_command(command_id)
     wait_until(lambda: operator.get_command(command_id).stage == "executed")
+
+
+def test_leave_timed_command_time_to_start(operator: Client) -> None:
+    now_ms = operator.get_overview()["time_ms"]
+    end_ms = now_ms + 48 * 3_600_000
+    with pytest.raises(ValueError, match="leaves no time to start"):
+        operator.issue_command(3, BURN, now_ms=now_ms, execute_at_ms=end_ms, valid_for_ms=end_ms - now_ms)
+    assert operator.preview_command(3, BURN, now_ms=now_ms, execute_at_ms=end_ms).order["not_after"] == end_ms + 60_000

@@ -7,6 +7,8 @@ import signal
 
 from conftest import BURN, Deployment, wait_until
 
+from orbital_ledger import ApiError, CommandStatus
+
 from .browser import Page, format_row_selector
 from .test_prospects import HOUR_MS, get_time_ms
 
@@ -93,6 +95,19 @@ def test_show_losing_branch_below_anchor_and_its_cancellation(two_center_deploym
             in deployment.run_orbital("command", "status", burn_id, "--timeout", "3s", check=False).stdout
         )
     )
+
+    # Another entry has the position of the orphaned cancellation.
+    cancellation_id = (
+        deployment.open_http("auditor").get(f"/v1/centers/1001/commands/{burn_id}").json()["cancellations"][0]["id"]
+    )
+
+    def read_cancellation() -> CommandStatus | None:
+        try:
+            return deployment.create_client("operator-1").get_command(cancellation_id)
+        except ApiError:
+            return None
+
+    assert wait_until(read_cancellation).command.status == "orphaned"
 
     # A new server has only the root's record and the branches.
     deployment.stop_main_server()

@@ -2,7 +2,7 @@
 
 use crate::verifier::{Genesis, Verifier, create_proof_error};
 use crate::{create_value_error, format_json, parse_json};
-use orbital_orders::{CampaignFile, Dictionaries, DraftContext, UtcScale};
+use orbital_orders::{CampaignFile, Dictionaries, DraftContext, UtcScale, reserve_start_time};
 use orbital_protocol::*;
 use pyo3::prelude::*;
 
@@ -57,6 +57,12 @@ impl OrderCodec {
 
     fn decode_order(&self, order_json: &str) -> PyResult<String> {
         Ok(format_json(&self.dictionaries.decode_order(&self.head.state.registry, &parse_json("order", order_json)?)))
+    }
+
+    fn compute_window_end(&self, order_json: &str, has_default_window: bool) -> PyResult<u64> {
+        let mut order = parse_json("order", order_json)?;
+        reserve_start_time(&mut order, has_default_window, self.utc).map_err(create_value_error)?;
+        Ok(order.not_after.0)
     }
 
     /// Calls `read_image` with each image path in the file. It returns the image's bytes.

@@ -59,10 +59,8 @@ impl DraftContext {
             action,
         };
         let has_default_window = schedule.not_after.is_none() && schedule.valid_for.is_none();
-        if has_default_window && order.execute_at.is_some_and(|time| time <= order.not_after) {
-            order.not_after = order.not_after.max(compute_min_window_end(&order));
-        }
-        self.check_order(&order)?;
+        let window_result = reserve_start_time(&mut order, has_default_window, self.utc);
+        self.check_order(&order).and(window_result)?;
         Ok(order)
     }
 
@@ -90,22 +88,26 @@ impl DraftContext {
                 Ok(()) if order.get_start_deadline() < self.now => {
                     format!("the command must start by {deadline}, but the mission time is already {now}")
                 }
-                Ok(()) if order.execute_at.is_some() && order.not_after < compute_min_window_end(order) => {
-                    format!(
-                        "the validity window ends at {end}, which leaves no time to start at execute_at; let it last until {} or later",
-                        self.utc.format_time(compute_min_window_end(order))
-                    )
-                }
                 result => return Ok(result?),
             },
         ))
     }
 }
 
-/// The window's end cuts a timed command's tolerance short, which may leave no less than the default tolerance.
-fn compute_min_window_end(order: &CommandOrder) -> MissionTime {
+/// The window's end cuts a timed command's tolerance short, which may leave no less than the default tolerance. Extends a
+/// default window that does, and fails for another.
+pub fn reserve_start_time(order: &mut CommandOrder, has_default_window: bool, utc: UtcScale) -> Result<(), OrderError> {
+    let Some(execute_at) = order.execute_at.filter(|time| *time <= order.not_after) else { return Ok(()) };
     let tolerance_ms = order.extensions.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS).min(DEFAULT_TOLERANCE_MS);
-    order.get_start_time().add_ms(tolerance_ms)
+    let min_end = execute_at.add_ms(tolerance_ms);
+    if order.not_after < min_end && !has_default_window {
+        let [end, min_end] = [order.not_after, min_end].map(|time| utc.format_time(time));
+        return Err(OrderError::InvalidInput(format!(
+            "the validity window ends at {end}, which leaves no time to start at execute_at; let it last until {min_end} or later"
+        )));
+    }
+    order.not_after = order.not_after.max(min_end);
+    Ok(())
 }
 
 /// Fails unless `bytes` are exactly one CCSDS packet.
