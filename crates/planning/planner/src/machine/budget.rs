@@ -69,7 +69,8 @@ pub(super) struct Budget {
 impl Budget {
     /// A `schedule` that ends within `reach_ms` of the last opportunity is taken to cover all opportunities.
     pub fn new(schedule: &ContactPlan, opportunities: &[Pass], reach_ms: u64) -> Self {
-        let passes = schedule.list_passes();
+        let mut passes = schedule.list_passes();
+        passes.truncate(count_regular_passes(&passes, reach_ms));
         let [first, last] =
             [passes.first(), passes.last()].map(|pass| pass.map_or(MissionTime::ZERO, |pass| pass.start));
         let last_start = opportunities.last().map_or(last, |pass| pass.start.max(last));
@@ -91,6 +92,18 @@ impl Budget {
         let continued_ms = period.end.min(self.last_start).get_ms_since(period.start.max(self.period.end));
         self.counts.count_passes(account, period) + self.compute_rate(account) * continued_ms as f64
     }
+}
+
+/// Counts the sorted `passes` before a gap of over `reach_ms` from which on a minority of them follows at under half the
+/// rate. Those are distant bookings, and say nothing about the budget of their period.
+fn count_regular_passes(passes: &[Pass], reach_ms: u64) -> usize {
+    let measure_ms = |first: usize, last: usize| passes[last].start.get_ms_since(passes[first].start) as f64;
+    let is_end = |&count: &usize| {
+        let later_rate = (passes.len() - count) as f64 / measure_ms(count - 1, passes.len() - 1);
+        measure_ms(count - 1, count) > reach_ms as f64
+            && 2.0 * later_rate * measure_ms(0, count - 1).max(DAY_MS as f64) < count as f64
+    };
+    (passes.len() / 2 + 1..passes.len()).find(is_end).unwrap_or(passes.len())
 }
 
 /// The distance of a schedule from each limit, which a search keeps up to date.

@@ -226,6 +226,23 @@ fn renew_period_without_ground_passes_before_later_bookings() {
 }
 
 #[test]
+fn renew_plan_although_budget_has_distant_booking() {
+    for distant_hour in [44, 480] {
+        let mut fleet = create_fleet(2);
+        let regular = fleet.budget.filter_contacts(|contact| contact.start < convert_hours(16));
+        let start = convert_hours(distant_hour);
+        let distant =
+            Contact { start, end: start.add_ms(MINUTE_MS), sender: NodeId(1), receiver: CENTER, bytes_per_s: 2000 };
+        fleet.budget = regular.merge_plan(&ContactPlan::new([distant, distant.reverse_direction()]));
+        fleet.plan = fleet.budget.clone();
+        fleet.run_until(convert_hours(1));
+        let [regular_count, renewed_count] = [8..16, 16..24]
+            .map(|hours| count_passes(&fleet.plan, |pass| !pass.is_crosslink() && is_in_hours(pass, hours.clone())));
+        assert!(4 * renewed_count >= 3 * regular_count, "{renewed_count} of {regular_count}");
+    }
+}
+
+#[test]
 fn keep_passes_of_node_that_opportunities_do_not_name() {
     for node in [NodeId(3), CENTER] {
         let mut fleet = create_fleet(0);
