@@ -204,3 +204,45 @@ fn refuse_a_new_key_for_the_number_of_a_retired_satellite() {
     );
     get_stdout(cluster.run_client("governance draft return.json set-satellite 4 own.key.pub"));
 }
+
+#[test]
+fn refuse_operation_that_revives_voided_plan_change() {
+    let cluster = TestCluster::start_with_passes(1, ALL_NODES);
+    cluster.write_file(
+        "added.ionrc",
+        "a contact +9000000 +9000480 1001 2 2000\na contact +9000000 +9000480 2 1001 2000\n",
+    );
+    cluster.run_json("plan update --add added.ionrc --as planner");
+    cluster.write_file("old.key.pub", get_stdout(cluster.run_orbital("key show cluster/clients/planner/secret.key")));
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    let set_planner = |key: &str, role: &str| {
+        let file = format!("{key}-{role}.json");
+        cluster.draft_and_sign(&file, &[&format!("set-principal 6 {key}.key.pub --name planner --roles {role}")]);
+        cluster.run_client(&format!("governance submit {file} --wait"))
+    };
+    get_stdout(set_planner("old", "auditor"));
+    assert_refusal(set_planner("old", "planner"), "a voided plan change of planner 6");
+    get_stdout(set_planner("new", "planner"));
+}
+
+#[test]
+fn book_no_pass_at_retired_center() {
+    let cluster = TestCluster::start_with_passes(3, ALL_NODES);
+    cluster.draft_and_sign("retirement.json", &["retire-center 1003"]);
+    get_stdout(cluster.run_client("governance submit retirement.json --wait"));
+    for center in [1001, 1002] {
+        cluster.run_json(&format!("plan outage {center} --duration 100d --as planner"));
+    }
+    let format_pass = |slot: u32| {
+        let period = format!("+{} +{}", 600 * slot + 490, 600 * slot + 590);
+        let satellite = 1 + (slot + 2) % 4;
+        format!("a contact {period} 1003 {satellite} 2000\na contact {period} {satellite} 1003 2000\n")
+    };
+    cluster.write_file("offered.ionrc", (0..2_000).map(format_pass).collect::<String>());
+    let id = cluster.run_json("command issue --satellite 2 --apid 0x100 --data 01 --valid-for 20d")["id"].take();
+    let output = cluster
+        .run_client(&format!("plan expedite --command {} --opportunities offered.ionrc --json", id.as_str().unwrap()));
+    assert!(!String::from_utf8_lossy(&output.stdout).contains(r#""peer": 1003"#), "{output:?}");
+    cluster.write_file("added.ionrc", format_pass(10_000));
+    assert_refusal(cluster.run_client("plan update --add added.ionrc --as planner"), "names node 1003");
+}

@@ -369,3 +369,46 @@ fn keep_allowance_of_urgent_passes_through_restart() {
     let pass_count = count_urgent_passes();
     assert!(pass_count <= 2, "the restarted service has spent the allowance again: pass_count is {pass_count}");
 }
+
+#[test]
+fn keep_pass_that_was_added_while_no_heartbeat_was_in_force() {
+    let cluster = TestCluster::create_with_planners();
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway,emulator"));
+    cluster.write_file("added.ionrc", "a contact +288600 +289080 1001 2 2000\na contact +288600 +289080 2 1001 2000\n");
+    cluster.run_json("plan update --add added.ionrc --as planner");
+    cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
+    let command = create_command(cluster.directory.path(), "planner --config cluster/planner-1/node.toml");
+    let _planner = ChildProcess::spawn_command(command).unwrap();
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 81..88));
+    assert!(has_pass(&cluster.read_current_plan().list_passes(), 1001, 80..81));
+}
+
+#[test]
+fn forecast_no_delivery_through_passes_in_declared_outages() {
+    let cluster = TestCluster::create_with_options(" --speed 1");
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway,emulator,satellite"));
+    let id = cluster.approve_new_command("--satellite 2 --apid 0x100 --data 01 --execute-at +12h");
+    let get_probability = |status: &Value| status["forecast"]["on_time_probability"].as_f64();
+    cluster.wait_for_status(&id, |status| get_probability(status) > Some(0.5));
+    for center in [1001, 1002] {
+        cluster.run_json(&format!("plan outage {center} --duration 24h --as planner"));
+    }
+    assert_eq!(get_probability(&cluster.wait_for_status(&id, |status| get_probability(status).is_some())), Some(0.0));
+}
+
+#[test]
+fn expedite_without_overlapping_passes_in_declared_outage() {
+    let cluster = TestCluster::create_with_options(" --speed 1");
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway,emulator,satellite"));
+    let id = cluster.approve_new_command("--satellite 2 --apid 0x100 --data 01");
+    cluster.run_json("plan outage 1001 --duration 24h --as planner");
+    let plan = read_contact_plan(&cluster.directory.path().join("plan.ionrc")).unwrap();
+    let move_booking =
+        |booking: PassBooking| PassBooking { pass: Pass { peer: NodeId(1002), ..booking.pass }, ..booking };
+    cluster.write_file(
+        "moved.ionrc",
+        ContactPlan::from_bookings(plan.list_bookings().into_iter().map(move_booking)).format_ionrc(),
+    );
+    let report = cluster.run_json(&format!("plan expedite --command {id} --opportunities moved.ionrc"));
+    assert_eq!(report["bookings"], serde_json::json!([]));
+}

@@ -45,9 +45,9 @@ impl<'a> CommandView<'a> {
             })
             .await;
         } else if reports.iter().any(|report| report.depends_on_gateways(now))
-            && let Ok(Ok(plan)) = tokio::time::timeout(PLAN_TIMEOUT, session.client.get_contact_plan()).await
+            && let Ok(Ok(plan)) = tokio::time::timeout(PLAN_TIMEOUT, session.client.get_fleet_plan()).await
         {
-            let results = session.client.inspect_deliveries(&reports, &plan, now).await;
+            let results = session.client.inspect_deliveries(&reports, &plan.select_expected_passes(now), now).await;
             views.iter_mut().zip(results).for_each(|(view, progress)| view.progress = progress);
         }
         for (view, report) in views.iter_mut().zip(reports) {
@@ -117,9 +117,12 @@ async fn add_forecasts(
     views: &mut [CommandView<'_>],
     compute_progress: impl AsyncFnOnce(&ContactPlan) -> Result<Vec<CommandProgress>, ClientError>,
 ) {
-    let forecasts = async { compute_progress(&session.client.get_contact_plan().await?).await };
+    let forecasts = async {
+        let plan = session.client.get_fleet_plan().await?.select_expected_passes(session.get_time()?);
+        anyhow::Ok(compute_progress(&plan).await?)
+    };
     let result = tokio::time::timeout(session.get_timeout(), forecasts).await.context("no gateway answered");
-    match result.and_then(|result| Ok(result?)) {
+    match result.flatten() {
         Ok(results) => views.iter_mut().zip(results).for_each(|(view, progress)| view.progress = progress),
         Err(error) => eprintln!("warning: no forecast: {error:#}"),
     }

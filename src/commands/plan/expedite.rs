@@ -144,7 +144,8 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
     let command =
         WaitingCommand::from_progress(registry, progress.clone(), &health, now, clock_speed, center, order.satellite)?;
     let notices = NoticeSummary::from_changes(&changes, now);
-    let [plan, opportunities] = [plan, opportunities].map(|passes| notices.select_available_passes(&passes));
+    let opportunities = notices.select_bookable_passes(&opportunities, &plan, arguments.slew.get_slew_ms());
+    let plan = notices.select_available_passes(&plan);
     let request = Request { loader, plan, opportunities, command };
     let forecast_input = ForecastInput {
         now,

@@ -63,14 +63,16 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let previous = plan.current.select_unfinished_contacts(now);
     let (target, listed) = read_target(arguments, &plan, session.utc, now)?;
     let target = target.select_unfinished_contacts(now);
-    // The plan may still have passes of a retired satellite, but a change adds none.
+    // The plan may still have passes of a retired node, but a change adds none.
     let is_registered = |contact: &Contact| {
-        [contact.sender, contact.receiver].iter().all(|&node| registry.get_node_keys(node).is_some())
+        [contact.sender, contact.receiver]
+            .iter()
+            .all(|&node| registry.get_node_keys(node).is_some() && !registry.is_center_retired(node))
     };
     let added = target.subtract_plan(&previous);
     let removed = previous.subtract_plan(&target);
     let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
-    let centers: Vec<_> = registry.centers.keys().copied().collect();
+    let centers: Vec<_> = registry.list_active_centers().collect();
     target
         .filter_contacts(is_registered)
         .merge_plan(&added)
@@ -85,13 +87,15 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let changes = plan.draft_changes(&target, client.get_principal()?, now)?;
     if !arguments.dry_run {
         session.require_role(Role::Planner)?;
-        let notices = create_notices(
-            &plan,
-            &listed,
-            &added.merge_plan(&listed.subtract_plan(&listed.subtract_plan(&target))),
-            &removed,
-            now,
-        );
+        let summary = NoticeSummary::from_changes(&plan.changes, now);
+        let kept = added.merge_plan(&listed.subtract_plan(&listed.subtract_plan(&target)));
+        let mut notices = create_notices(&summary, &listed, &kept, &removed);
+        // A service whose heartbeats were voided looks unused. A fleet that has none must keep its limit for outages.
+        if summary.service.state == ServiceState::Unused
+            && !plan.has_spare_notices(client.get_principal()?, notices.len())
+        {
+            notices = create_notices(&summary, &ContactPlan::default(), &added, &removed);
+        }
         if !notices.is_empty() {
             log_notices(session, &plan, &notices).await?;
         }
@@ -116,16 +120,11 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
 /// Returns the requests that keep the planner service from reverting the changes to `listed` passes, and that replace
 /// earlier requests for any changed pass. `added` includes the listed passes that the plan already has.
 fn create_notices(
-    plan: &FleetPlan,
+    summary: &NoticeSummary,
     listed: &ContactPlan,
     added: &ContactPlan,
     removed: &ContactPlan,
-    now: MissionTime,
 ) -> Vec<Notice> {
-    let summary = NoticeSummary::from_changes(&plan.changes, now);
-    if summary.service.state == ServiceState::Unused {
-        return Vec::new();
-    }
     let requested =
         listed.merge_plan(&ContactPlan::from_bookings(summary.list_requests().map(|request| request.booking)));
     let split_passes = |changed: &ContactPlan| {

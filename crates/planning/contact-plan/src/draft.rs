@@ -3,7 +3,8 @@
 use crate::edits::{Edits, SplitEdits, split_edits};
 use crate::notice::is_notice;
 use crate::{
-    Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, PlanDifference,
+    Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, NoticeSummary,
+    PlanDifference,
 };
 use orbital_protocol::{
     Hash, MAX_PLAN_CHANGE_COUNT, PlanChange, PlanChangeSet, PrincipalId, Registry, SignedPlanChange,
@@ -15,6 +16,8 @@ use std::sync::Arc;
 
 /// A change outlives its last contact by this long, because a deadline counts from a time in the past.
 const RETENTION_MS: u64 = 48 * 3_600_000;
+/// A share keeps room for this many heartbeats that a draft has not seen.
+const CONCURRENT_HEARTBEAT_COUNT: usize = 4;
 
 /// The plan of a running fleet, with its parts.
 #[derive(Clone, Debug)]
@@ -63,6 +66,13 @@ impl FleetPlan {
         self.base.1
     }
 
+    /// Returns the plan on which a forecast may rely: `current` without the coming passes that operators have declared
+    /// unavailable. One that has started stays, since it may have delivered a command.
+    pub fn select_expected_passes(&self, now: MissionTime) -> ContactPlan {
+        let available = NoticeSummary::from_changes(&self.changes, now).select_available_passes(&self.current);
+        available.merge_plan(&self.current.filter_contacts(|contact| contact.start <= now))
+    }
+
     /// Lists the changes that are no notices, in the order in which they apply.
     pub fn list_differences(&self) -> impl DoubleEndedIterator<Item = &PlanChange> {
         self.changes.list_changes().map(|(_, signed)| &signed.change).filter(|change| !is_notice(change))
@@ -73,7 +83,7 @@ impl FleetPlan {
     pub fn check_notice_count(&self, planner: PrincipalId, added_count: usize) -> Result<(), NoticeError> {
         let share = self.changes.get_share();
         let difference_count = self.list_differences().filter(|change| change.planner == planner).count();
-        let free_count = (share - self.get_heartbeat_reserve()).saturating_sub(difference_count);
+        let free_count = share.saturating_sub(self.get_heartbeat_reserve(planner) + difference_count);
         let max_count = free_count.clamp(share / 8, share / 2);
         if self.count_notices(planner) + added_count <= max_count {
             Ok(())
@@ -82,32 +92,49 @@ impl FleetPlan {
         }
     }
 
-    /// Counts the notices other than heartbeats, also those that a later one has withdrawn or replaced.
-    fn count_notices(&self, planner: PrincipalId) -> usize {
-        let changes = self.changes.list_changes().map(|(_, signed)| &signed.change);
-        let notices = changes.filter(|change| change.planner == planner).filter_map(Notice::from_change);
-        notices.filter(|(notice, _)| !matches!(notice, Notice::Heartbeat(_))).count()
+    /// Returns whether `added_count` more notices leave `planner` half of the eighth of its share that notices always have.
+    pub fn has_spare_notices(&self, planner: PrincipalId, added_count: usize) -> bool {
+        self.count_notices(planner) + added_count <= self.changes.get_share() / 16
     }
 
-    fn get_heartbeat_reserve(&self) -> usize {
-        self.changes.get_share() / 4 - self.changes.get_share() / 8
+    /// Counts the notices other than heartbeats, also those that a later one has withdrawn or replaced.
+    fn count_notices(&self, planner: PrincipalId) -> usize {
+        self.list_notices(planner).filter(|notice| !matches!(notice, Notice::Heartbeat(_))).count()
+    }
+
+    fn list_notices(&self, planner: PrincipalId) -> impl Iterator<Item = Notice> {
+        let changes = self.changes.list_changes().map(|(_, signed)| &signed.change);
+        changes
+            .filter(move |change| change.planner == planner)
+            .filter_map(|change| Some(Notice::from_change(change)?.0))
+    }
+
+    /// An eighth of the share, or more if the heartbeats need it, since their number does not depend on the share.
+    fn get_heartbeat_reserve(&self, planner: PrincipalId) -> usize {
+        let min_count = self.changes.get_share() / 4 - self.changes.get_share() / 8;
+        let heartbeat_count = self.list_notices(planner).count() - self.count_notices(planner);
+        min_count.max(heartbeat_count + min_count.min(CONCURRENT_HEARTBEAT_COUNT))
     }
 
     /// Returns on how many differences of `planner` the plan may rely.
     fn get_difference_capacity(&self, planner: PrincipalId) -> usize {
         let share = self.changes.get_share();
-        (share - self.get_heartbeat_reserve()).saturating_sub(self.count_notices(planner).max(share / 8))
+        share.saturating_sub(self.get_heartbeat_reserve(planner) + self.count_notices(planner).max(share / 8))
     }
 
     /// Counts the outages, withdrawals and requests that the shares under `registry` would evict, at once or with heartbeats.
     pub fn count_evicted_notices(&self, registry: &Registry, now: MissionTime) -> usize {
         let mut smaller = self.clone();
         smaller.changes.set_registry(registry);
-        let max_count = smaller.changes.get_share() - smaller.get_heartbeat_reserve();
+        let get_max_count =
+            |planner| smaller.changes.get_share().saturating_sub(smaller.get_heartbeat_reserve(planner));
         let planners = BTreeSet::from_iter(smaller.changes.list_changes().map(|(_, signed)| signed.change.planner));
         let mut unexpired = self.clone();
         unexpired.changes.remove_expired_changes(now);
-        planners.into_iter().map(|planner| unexpired.count_notices(planner).saturating_sub(max_count)).sum()
+        planners
+            .into_iter()
+            .map(|planner| unexpired.count_notices(planner).saturating_sub(get_max_count(planner)))
+            .sum()
     }
 
     /// Counts the unfinished passes that would change under `registry` only because it gives each planner a smaller share,
@@ -156,9 +183,27 @@ impl FleetPlan {
         if edited.remove_excess_contacts(&self.base.0) != target {
             requested.removed = unlimited.subtract_plan(&target);
         }
+        if requested.removed.get_contacts().is_empty() && requested.added.get_contacts().is_empty() {
+            return Ok(Vec::new());
+        }
+        self.draft_edits(&requested, &target, planner, now)
+    }
+
+    /// Returns the changes that `planner` must log before a heartbeat, which would otherwise evict a needed difference.
+    pub fn draft_repetitions(&self, planner: PrincipalId, now: MissionTime) -> Result<Vec<PlanChange>, DraftError> {
+        self.draft_edits(&Edits::default(), &self.current, planner, now)
+    }
+
+    fn draft_edits(
+        &self,
+        requested: &Edits,
+        target: &ContactPlan,
+        planner: PrincipalId,
+        now: MissionTime,
+    ) -> Result<Vec<PlanChange>, DraftError> {
         let capacity = self.get_difference_capacity(planner);
-        let held = self.list_needed_edits(&target, planner, MissionTime(now.0.saturating_sub(RETENTION_MS / 2)));
-        let differences = split_edits(&requested, held, capacity).ok_or(DraftError::TooLarge(capacity))?;
+        let held = self.list_needed_edits(target, planner, MissionTime(now.0.saturating_sub(RETENTION_MS / 2)));
+        let differences = split_edits(requested, held, capacity).ok_or(DraftError::TooLarge(capacity))?;
         self.wrap_differences(differences, planner, now)
     }
 

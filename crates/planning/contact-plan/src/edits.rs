@@ -55,9 +55,6 @@ pub(crate) struct SplitEdits {
 pub(crate) fn split_edits(requested: &Edits, held: Vec<Edits>, capacity: usize) -> Option<SplitEdits> {
     let mut split = SplitEdits::default();
     let mut edits = VecDeque::from(requested.list_pass_edits());
-    if edits.is_empty() {
-        return Some(split);
-    }
     while !edits.is_empty() && split.requested.len() <= capacity {
         split.requested.push(take_difference(&mut edits));
     }

@@ -157,7 +157,7 @@ impl NodePeriod {
     }
 
     fn validate_fields(&self, registry: &Registry, now: MissionTime) -> Result<(), NoticeError> {
-        if registry.get_node_keys(self.node).is_none() {
+        if registry.get_node_keys(self.node).is_none() || registry.is_center_retired(self.node) {
             Err(NoticeError::UnknownNode(self.node))
         } else if self.end <= self.start {
             Err(NoticeError::EmptyPeriod)

@@ -160,6 +160,15 @@ impl NoticeSummary {
         })
     }
 
+    /// Returns the available `opportunities` that need no radio of an unavailable pass, which keeps it until it leaves `plan`.
+    pub fn select_bookable_passes(&self, opportunities: &ContactPlan, plan: &ContactPlan, slew_ms: u64) -> ContactPlan {
+        let unavailable = plan.subtract_plan(&self.select_available_passes(plan)).list_passes();
+        let available = self.select_available_passes(opportunities);
+        available.filter_contacts(|contact| {
+            !unavailable.iter().any(|pass| pass.has_radio_conflict(&contact.into(), slew_ms))
+        })
+    }
+
     /// Lists by start the passes of `plan`, and the requests that concern none of them.
     pub fn list_statuses(&self, plan: &ContactPlan) -> Vec<BookingStatus> {
         let mut statuses = Vec::new();

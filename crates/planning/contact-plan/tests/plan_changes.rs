@@ -610,3 +610,36 @@ fn apply_cancellation_that_is_delayed_across_half_of_the_differences_of_a_share(
 fn apply_cancellation_that_is_delayed_across_a_whole_share_of_updates() {
     check_delayed_cancellations(40, 16);
 }
+
+fn insert_heartbeat(fixture: &mut Fixture, time_ms: u64) {
+    let heartbeat =
+        Heartbeat { instance: "any".into(), term: None, expires_at: MissionTime::MAX, report: Default::default() };
+    insert_notice(fixture, Notice::Heartbeat(heartbeat), time_ms);
+}
+
+#[test]
+fn keep_updates_beside_more_heartbeats_than_an_eighth_of_the_share() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 16);
+    (0..12).for_each(|time_ms| insert_heartbeat(&mut fixture, time_ms));
+    for pass_count in 1..=60 {
+        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+}
+
+#[test]
+fn repeat_differences_before_heartbeats_evict_them() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 16);
+    for pass_count in 1..=24 {
+        fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], MissionTime::ZERO).unwrap();
+    }
+    let mut heartbeat_count = 0;
+    while let Ok(changes) = fixture.get_plan().draft_repetitions(PLANNERS[0], MissionTime::ZERO) {
+        for change in changes {
+            assert_eq!(fixture.insert_signed_change(change, PLANNERS[0]), Ok(true));
+        }
+        insert_heartbeat(&mut fixture, heartbeat_count);
+        heartbeat_count += 1;
+        assert_eq!(fixture.get_plan().current, create_plan(24, 600, 0));
+    }
+    assert_eq!(heartbeat_count, 24);
+}

@@ -84,14 +84,16 @@ impl HeartbeatTask {
         if is_resigning || expires_at <= now || status.instances.iter().any(is_current) {
             return Ok(());
         }
+        let planner = self.ledger.client.get_principal()?;
+        let mut changes = plan.draft_repetitions(planner, now)?;
         self.claimed_term = term;
         let heartbeat = Heartbeat { instance: self.instance.clone(), term, expires_at, report };
-        let planner = self.ledger.client.get_principal()?;
         let mut change = Notice::Heartbeat(heartbeat).create_change(planner, plan.get_base_digest(), now);
         if status.retained_until.get_ms_since(now) < RETENTION_MS - DAY_MS {
             change.expires_at = change.expires_at.max(now.add_ms(RETENTION_MS));
         }
-        self.ledger.log_changes(&[change]).await
+        changes.push(change);
+        self.ledger.log_changes(&changes).await
     }
 }
 

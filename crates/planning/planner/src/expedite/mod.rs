@@ -77,7 +77,9 @@ impl WaitingCommand {
         center: NodeId,
         target: NodeId,
     ) -> Result<Self, ExpediteError> {
-        let excluded_nodes = select_excluded_nodes(health, &progress, target).map_err(ExpediteError::Unreachable)?;
+        let mut excluded_nodes =
+            select_excluded_nodes(health, &progress, target).map_err(ExpediteError::Unreachable)?;
+        excluded_nodes.extend(registry.centers.keys().filter(|center| registry.is_center_retired(**center)));
         let nodes = registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied());
         let mut fleet =
             Fleet::from_nodes(&nodes.collect(), registry.committee.has_witness_votes(), registry.parameters.has_wan);

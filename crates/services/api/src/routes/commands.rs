@@ -144,8 +144,9 @@ async fn read_targets(state: &ServerState, reports: &[CommandReport]) -> BTreeMa
 /// Forecasts commands that were issued together in one computation, unless all of them are in the cache.
 async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTreeMap<CommandId, CommandProgress> {
     let compute_group = async {
-        let plan = state.get_contact_plan().await.ok()?;
+        let plan = state.get_fleet_plan().await.ok()?;
         let now = state.clock.get_time();
+        let plan = plan.select_expected_passes(now);
         Some(Arc::new(match reports[0].expects_forecast() {
             true => state.client.forecast_commands(reports, &plan, now).await.ok()?,
             false => state.client.inspect_deliveries(reports, &plan, now).await,

@@ -61,9 +61,9 @@ async fn compute_gain(
             ApiError::from_temporary_failure("the server cannot read its file of opportunities")
         })?;
         let notices = orbital_contact_plan::NoticeSummary::from_changes(&plan.changes, now);
-        let [plan, opportunities] =
-            [&plan.current, &opportunities].map(|passes| notices.select_available_passes(passes));
         let options = ExpediteOptions { miss_probability: 0.0, ..ExpediteOptions::default() };
+        let opportunities = notices.select_bookable_passes(&opportunities, &plan.current, options.slew_ms);
+        let plan = notices.select_available_passes(&plan.current);
         let result = expedite_command(&plan, &opportunities, &command, &options).map_err(convert_error)?;
         Ok(ExpeditingGain {
             pass_count: result.bookings.len(),
