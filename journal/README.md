@@ -120,6 +120,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Three faults of backup and restore with ordinary locations](bug-backup-locations.md)
 - [The successor of a cancelled command read as waiting](bug-blocked-successor-reads-waiting.md)
 - [An operator's request was taken as met, or never made](bug-booking-requests.md)
+- [A pass that was added after a key rotation was cancelled](bug-booking-without-heartbeat.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
 - [Late steps of a campaign kept its first steps out of the gateways](bug-campaign-exceeds-gateway-quota.md)
 - [`cancel --wait` printed `not-cancelled` for a cancelled burn](bug-cancel-wait-denies-cancellation.md)
@@ -153,17 +154,20 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A deleted search directory was never rebuilt](bug-deleted-search-directory.md)
 - [Long names in a dictionary exhausted memory](bug-dictionary-long-names.md)
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
+- [A distant booking in the base plan stopped all renewals](bug-distant-booking-empties-budget.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
 - [A validator with an empty disk voted before it held the closed epochs](bug-empty-disk-votes-early.md)
 - [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
 - [A change of validators deleted commands on board](bug-epoch-end-drops-queued-commands.md)
 - [An evicted plan change returned, and reverted a newer one](bug-evicted-plan-change-returns.md)
+- [`plan expedite` booked passes that could not be used](bug-expedite-books-unusable-passes.md)
 - [Expediting booked passes in a declared outage](bug-expedite-in-outage.md)
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
 - [A validator that fetched a log larger than its disk archived nothing](bug-fetch-exceeds-disk.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)
 - [The first `get` of a removed center failed](bug-first-read-of-removed-center.md)
 - [What the bug fixes cost](bug-fix-costs.md)
+- [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
 - [A satellite's full store starved an urgent burn, and showed in no status](bug-full-satellite-store.md)
@@ -172,7 +176,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Valid operations could end governance for good](bug-governance-lockout.md)
 - [The server's root head went back at a restart](bug-head-goes-back-after-restart.md)
 - [A client accused an honest validator of withholding a head](bug-head-replaces-witnessed-anchor.md)
+- [`/health` was 200 while the syncs of a quorum hung](bug-health-ignores-hanging-sync.md)
 - [`/health` was 200 while the center committed nothing](bug-health-without-commits.md)
+- [Heartbeats evicted confirmed plan changes](bug-heartbeats-evict-plan-changes.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
@@ -214,6 +220,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A planner instance that could book nothing kept the lease](bug-planner-lease.md)
 - [Incomplete elements were accepted, and ordinary files refused](bug-planning-inputs.md)
 - [A predecessor started a cancelled burn before its cancellation arrived](bug-predecessor-overtakes-cancellation.md)
+- [Python issued a burn that had no time to start](bug-python-draft-leaves-no-tolerance.md)
+- [Python could neither read nor cancel a command of a losing branch](bug-python-misses-orphaned-command.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
 - [During a fork, a range read ended at the anchor](bug-range-ends-at-contested-entries.md)
 - [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
@@ -235,6 +243,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
+- [A validator's restart revived a voided plan change](bug-restart-revives-voided-plan-change.md)
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
 - [A restore without an epoch, and an audit without the mirrors, exited with 0](bug-restore-and-audit-omissions.md)
 - [The first start after a restore took an empty mount point for the archive](bug-restore-marks-mount-point.md)

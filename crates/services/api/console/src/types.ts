@@ -150,7 +150,8 @@ export interface Awaited {
 /** The server's answer on whether the signed-in principal may take an action. */
 export interface Permission {
   is_allowed: boolean;
-  effect: "release" | "cancel" | "confirm" | "request-cancellation" | "request-confirmation" | "request-approval" | null;
+  effect:
+    "release" | "cancel" | "confirm" | "request-cancellation" | "request-confirmation" | "request-approval" | null;
   /** Another person's request, which the action approves. */
   request: string | null;
   /** What the signature does, or why it is refused. */
