@@ -115,6 +115,9 @@ fn refuse_revoked_key_at_every_center_before_root_finality_and_apply_every_opera
     wait_until("a gateway holds the pending principal", || {
         fixture.draft_action("revocation", "revoke-principal 21").is_ok()
     });
+    fixture.run_orbital("key generate rotated.key").unwrap();
+    fixture.draft_action("rotation", "set-principal 1 rotated.key.pub --name operator-1 --roles operator,approver").unwrap();
+    assert!(fixture.submit_operation("rotation", "--as operator-1 --wait").unwrap_err().contains("own key"));
     fixture.draft_action("revocation", "revoke-principal 1").unwrap();
     assert!(fixture.submit_operation("revocation", "--as operator-1 --wait").unwrap_err().contains("own key"));
     fixture.submit_operation("revocation", "--as operator-1").unwrap();
@@ -189,11 +192,14 @@ fn keep_revocations_that_are_pending_during_a_replacement_of_the_governance_keys
     };
     fixture.draft_action("earlier", "revoke-principal 2").unwrap();
     fixture.draft_action("outdated", "revoke-principal 4").unwrap();
+    fixture.run_orbital("key generate alice.key").unwrap();
+    fixture.draft_action("addition", "set-principal 20 alice.key.pub --name alice --roles auditor").unwrap();
     fixture.submit_operation("earlier", "--as operator-1").unwrap();
     fixture.run_orbital("key generate new.key").unwrap();
     draft_until("replacement", "set-governance-keys --threshold 1 new.key.pub", "revoke-key");
     fixture.submit_operation("replacement", "--as operator-1").unwrap();
     draft_until("later", "revoke-principal 4", "require-signers");
+    assert!(fixture.submit_operation("addition", "--as operator-1").unwrap_err().contains("draft it again"));
     assert!(fixture.submit_operation("outdated", "--as operator-1").unwrap_err().contains("draft it again"));
     assert!(fixture.submit_operation("later", "--as operator-1").unwrap_err().contains("signer_count 0"));
     fixture.run_orbital("governance sign later --key new.key --genesis genesis.json").unwrap();

@@ -259,3 +259,54 @@ async fn fail_backup_without_keys_and_restore_them_with_the_entries() {
     run_store(&center, 2, "restore", &backup).unwrap();
     assert_eq!(audit_source(&center, &[&get_data_path(&center, 2)]).unwrap()["finding"], Value::Null);
 }
+
+/// Backs up a log of one root-final entry with a losing branch of one entry. Returns the backup's location.
+fn back_up_losing_branch(center: &mut TestCenter, is_signed: bool) -> String {
+    let data_path = get_data_path(center, 1);
+    let directory = Directory::open(get_log_directory(&data_path, LOG)).unwrap();
+    let mut writer = EntryLog::open(&directory, LOG, LogOptions::default()).unwrap();
+    let [mut loser, winner] = [0, 1].map(|tag| LogRecord {
+        first_index: 0,
+        time: MissionTime::ZERO,
+        signed: center.sign_submission(LOG, CLIENTS[0], 0, 1, tag),
+    });
+    loser.signed.signature.0[0] ^= u8::from(!is_signed);
+    let receipt = center.fleet.sign_receipt(writer.append_records(&[loser], &[], |_| true).unwrap().checkpoint, 1..=5);
+    writer.detach_branch(0).unwrap();
+    writer.append_records(&[winner], &[], |_| true).unwrap();
+    writer.get_syncer().sync_log().unwrap();
+    center.head = center.fleet.finalize_log(&center.head, &writer.get_reader(), LOG);
+    write_stored_state(&data_path, LOG, center.head.clone(), Some(&receipt)).unwrap();
+    let backup = center.cluster.get_directory().join("backup").to_str().unwrap().to_owned();
+    run_store(center, 1, "backup", &backup).unwrap();
+    backup
+}
+
+fn assert_branch_is_restored(center: &TestCenter, number: u8, backup: &str) {
+    run_store(center, number, "restore", backup).unwrap();
+    let directory = Directory::open(get_log_directory(&get_data_path(center, number), LOG)).unwrap();
+    let log = EntryLog::open(&directory, LOG, LogOptions::default()).unwrap();
+    assert_eq!((log.get_size(), log.get_orphaned_branches().len()), (1, 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repair_and_restore_a_backup_whose_losing_branch_lacks_a_signature() {
+    let mut center = TestCenter::create();
+    let backup = back_up_losing_branch(&mut center, false);
+    fs::remove_file(format!("{backup}/epoch-0/records-00000000")).unwrap();
+    run_store(&center, 1, "backup", &backup).unwrap();
+    assert_branch_is_restored(&center, 2, &backup);
+    let report = run_audit(&center, &[&get_data_path(&center, 2)]).unwrap();
+    assert_eq!(report["logs"][0]["finding"]["cause"]["kind"], "branch-signature");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_a_losing_branch_after_the_loss_of_either_list() {
+    let mut center = TestCenter::create();
+    let backup = back_up_losing_branch(&mut center, true);
+    for (number, name) in [(2, "branches"), (3, "branches-copy")] {
+        fs::remove_file(format!("{backup}/epoch-0/{name}")).unwrap();
+        assert_branch_is_restored(&center, number, &backup);
+        run_store(&center, 1, "backup", &backup).unwrap();
+    }
+}
