@@ -116,7 +116,9 @@ fn refuse_revoked_key_at_every_center_before_root_finality_and_apply_every_opera
         fixture.draft_action("revocation", "revoke-principal 21").is_ok()
     });
     fixture.run_orbital("key generate rotated.key").unwrap();
-    fixture.draft_action("rotation", "set-principal 1 rotated.key.pub --name operator-1 --roles operator,approver").unwrap();
+    fixture
+        .draft_action("rotation", "set-principal 1 rotated.key.pub --name operator-1 --roles operator,approver")
+        .unwrap();
     assert!(fixture.submit_operation("rotation", "--as operator-1 --wait").unwrap_err().contains("own key"));
     fixture.draft_action("revocation", "revoke-principal 1").unwrap();
     assert!(fixture.submit_operation("revocation", "--as operator-1 --wait").unwrap_err().contains("own key"));

@@ -267,7 +267,10 @@ impl CenterCopy {
             _ => LogInspection::default(),
         };
         for branch in &inspection.orphaned_branches {
-            if let Some(finding) = auditor.audit_orphaned_branch(branch.clone())?.finding {
+            if let Some(mut finding) = auditor.audit_orphaned_branch(branch.clone())?.finding {
+                if let Cause::Signature { client, sequence } = finding.cause {
+                    finding.cause = Cause::BranchSignature { client, sequence };
+                }
                 return Ok(Some(finding));
             }
         }

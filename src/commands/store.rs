@@ -229,7 +229,7 @@ fn require_unaltered(copy: &CenterCopy, genesis: &Genesis) -> anyhow::Result<Vec
 fn is_altered(report: &LogReport, copy: &CenterCopy) -> bool {
     let receipt_size = copy.receipts.get(&report.log).map_or(0, |receipt| receipt.checkpoint.size);
     match report.finding.as_ref().map(|finding| &finding.cause) {
-        None | Some(Cause::UnknownKey { .. }) => false,
+        None | Some(Cause::UnknownKey { .. } | Cause::BranchSignature { .. }) => false,
         Some(Cause::Missing { .. }) => report.entry_count > report.root_final_count.max(receipt_size),
         Some(_) => true,
     }
@@ -410,7 +410,11 @@ fn restore_logs(
     // The trees do not cover the signatures of the losing branches.
     if has_branches {
         let staged = CenterCopy::open_location(&staging_directory.to_string_lossy(), own_archive.and(Some(location)))?;
-        require_unaltered(&staged, &genesis).context("nothing was restored")?;
+        for report in require_unaltered(&staged, &genesis).context("nothing was restored")? {
+            if let Some(cause @ Cause::BranchSignature { .. }) = report.finding.map(|finding| finding.cause) {
+                eprintln!("warning: {}: {cause}", report.log);
+            }
+        }
     }
     copy.omissions.extend(omissions);
     install_staged_files(data_directory)?;

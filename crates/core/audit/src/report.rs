@@ -34,6 +34,11 @@ pub enum Cause {
     Checksum { offset: u64 },
     #[error("submission {sequence} of client {client} does not have that client's signature")]
     Signature { client: PrincipalId, sequence: u64 },
+    #[error(
+        "in a losing branch, submission {sequence} of client {client} does not have that client's signature; the culprits \
+         of the fork may have invented it"
+    )]
+    BranchSignature { client: PrincipalId, sequence: u64 },
     #[error("the record is for another log, or its index, sequence number or time is out of order")]
     Order,
     #[error("the entries do not match the store's own tree")]

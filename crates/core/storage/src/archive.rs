@@ -5,7 +5,7 @@
 //! later, ground-final records and their receipt. `epoch-E/owner` is written first, and names the genesis and the log.
 //! `epoch-E/witnessed` is written after the tail, and holds an anchor within it that witness votes have made root-final.
 //! `epoch-E/governance` holds operations that other centers logged, which name the keys of this log's authors.
-//! `epoch-E/branches` lists the losing branches, whose records are in `epoch-E/branch-ROOT-N`.
+//! `epoch-E/branches` and `epoch-E/branches-copy` each list the losing branches, whose records are in `epoch-E/branch-ROOT-N`.
 
 use crate::checksum::{append_checksum, strip_checksum};
 use crate::{FORMAT_VERSION, LogRecord, StorageError};
@@ -125,10 +125,24 @@ impl LogArchive {
     }
 
     pub fn read_branches(&self) -> Result<Vec<ArchivedBranch>, StorageError> {
-        Ok(self.read_value("branches")?.unwrap_or_default())
+        // Without the copy, a lost list would read as an archive that has no branch.
+        match self.read_value("branches")? {
+            Some(branches) => Ok(branches),
+            None => Ok(self.read_value("branches-copy")?.unwrap_or_default()),
+        }
+    }
+
+    /// Writes a lost or damaged list of the branches again from the other one.
+    pub(crate) fn repair_branch_lists(&self) -> Result<(), StorageError> {
+        let read_list = |name| discard_corrupt(self.read_value::<Vec<ArchivedBranch>>(name));
+        match (read_list("branches")?, read_list("branches-copy")?) {
+            (Some(branches), None) | (None, Some(branches)) => self.write_branches(&branches),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn write_branches(&self, branches: &[ArchivedBranch]) -> Result<(), StorageError> {
+        self.write_value("branches-copy", &branches)?;
         self.write_value("branches", &branches)
     }
 

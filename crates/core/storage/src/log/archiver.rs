@@ -68,6 +68,7 @@ impl Archiver {
             Err(StorageError::Corrupt { .. }) => archive.write_tail(None).map(|()| None)?,
             tail => tail?,
         };
+        archive.repair_branch_lists()?;
         if matches!(archive.read_witnessed_anchor(), Err(StorageError::Corrupt { .. })) {
             archive.write_witnessed_anchor(None)?;
         }
@@ -350,6 +351,7 @@ impl Archiver {
 
     fn restore_metadata(&self) -> Result<(), StorageError> {
         self.archive.claim_epoch(self.reader.get_log_id(), &self.verifier)?;
+        self.archive.repair_branch_lists()?;
         if let Some(head) = &self.head
             && discard_corrupt(self.archive.read_head())?.is_none()
         {
