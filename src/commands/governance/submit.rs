@@ -89,9 +89,15 @@ async fn check_operation(
         }
         eprintln!("warning: only a part of this operation will take effect: {error:#}");
     }
+    let principal = client.get_principal()?;
+    let get_key = |state: &RootState| state.registry.get_client(principal).map(|(key, _)| *key);
     ensure!(
-        !should_wait || expected_state.registry.get_client(client.get_principal()?).is_some(),
-        "this operation revokes the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
+        !should_wait || get_key(&expected_state) == get_key(&head.state),
+        "this operation revokes or replaces the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
+    );
+    ensure!(
+        operation.has_revocation() || governance.verify(context, &pending_state.registry.governance_keys).is_ok(),
+        "the pending governance keys may take effect first, and have not signed this operation; draft it again, and sign with the current and the new keys"
     );
     super::versions::check_versions(session, &head.state, &expected_state).await?;
     let mut next_state = pending_state.clone();
@@ -164,7 +170,8 @@ async fn wait_for_effect(
         if let Err(error) = client.refresh_head(session.center).await
             && !error.is_retryable()
         {
-            return Err(error.into());
+            // As a refusal, the error would state that the operation has no effect.
+            bail!("the operation is logged and may be in effect, but its result cannot be read: {error}");
         }
     }
 }
