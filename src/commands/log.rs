@@ -102,7 +102,11 @@ async fn print_log(session: &ClientSession, start: EntryLocation, mut remaining_
         let batch = match session.client.read_entries(location, max_count.try_into().unwrap_or(u32::MAX)).await {
             Err(ClientError::EntryNotFound(_) | ClientError::Forked(_) | ClientError::Orphaned(_)) => break,
             Err(error @ ClientError::MirrorEnded(_)) => {
-                eprintln!("warning: {error}");
+                // A mirror with evidence of a fork ends its batches at the anchor. The proof of the next entry has that evidence.
+                let _absent_entry = session.client.get_entry(location, None).await;
+                if !session.client.get_session().has_forked(location.log) {
+                    eprintln!("warning: {error}");
+                }
                 break;
             }
             Err(ClientError::Refused(Refusal::Unavailable))

@@ -1,6 +1,8 @@
 //! Slow sources of a mirror, and the anchors of a center whose mirror is slow, dead or on another branch.
 
-use super::{center::*, connection::RawConnection, epochs::TestGateway, maintenance::*, mirrors::*};
+use super::{
+    audit::run_orbital, center::*, connection::RawConnection, epochs::TestGateway, maintenance::*, mirrors::*,
+};
 use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_net::ledger::{ClientMessage, Request, Response};
@@ -139,4 +141,35 @@ async fn prove_losing_entry_at_a_mirror_while_the_winner_is_only_witnessed() {
         let description = format!("the mirror proves an entry as {expected:?}");
         wait_until(&description, async || read_mirrored_status(&center, record).await == Some(expected)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn list_contested_entries_from_a_mirror_while_their_center_is_down() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let get_mirror_id = |number| ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(number) };
+    let records = commit_records(&center, 2, 5).await;
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let mut other_records = records.clone();
+    other_records[1].signed = center.sign_submission(LOG, CLIENTS[0], 1, 5, 1);
+    for (number, records) in [(1, records), (2, other_records)] {
+        let checkpoint = replace_log(&mut center, number, &records).compute_checkpoint();
+        let receipt = center.fleet.sign_receipt(checkpoint, 1..=5);
+        let data_directory = center.cluster.get_data_directory(get_process_id(number));
+        orbital_validator::write_stored_state(&data_directory, LOG, center.head.clone(), Some(&receipt)).unwrap();
+        center.start_process(number);
+    }
+    for id in NUMBERS.map(get_mirror_id) {
+        ValidatorConfig::update_file(&center.cluster.get_config_path(id), |config| config.mirror.min_free_bytes = 0)
+            .unwrap();
+        center.supervisor.start_process(id).unwrap();
+        let has_evidence = async || center.supervisor.read_log_tail(id).contains("certified two branches");
+        wait_until("the mirror has the evidence", has_evidence).await;
+    }
+    (1..=2).for_each(|number| center.kill_process(number));
+    let profile = center.cluster.get_profile_path("auditor");
+    let lists_contested_entry = async || {
+        let output = run_orbital(&[&"log", &"--profile", &profile, &"--center", &"1001", &"--timeout", &"5s"]);
+        String::from_utf8_lossy(&output.stdout).contains("contested")
+    };
+    wait_until("`log` lists a contested entry", lists_contested_entry).await;
 }
