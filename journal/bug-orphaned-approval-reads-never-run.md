@@ -6,6 +6,8 @@
 
 **Fix.** An orphaned copy counts if its receipt sufficed to send it. The step reads `orphaned`, and may have run.
 
+The tester's script still failed after that: the entry of the uplink was lost with the same branch, and the gateways reported none unlogged. A contested or orphaned command now counts as possibly on board.
+
 **Cost.** Such a campaign can no longer be approved again. Cancel it, and issue a new one.
 
 **Test.** `prospects::count_possible_run_of_routine_command_whose_approval_is_orphaned` in `orbital-history`.

@@ -65,9 +65,10 @@ impl CommandReport {
         if self.get_stage_at(now).0 == CommandStage::OutcomeUnknown {
             return true;
         }
-        let may_be_on_board =
-            !(self.deliveries.is_empty() && self.outcomes.is_empty() && self.unread_centers.is_empty())
-                || evidence.may_lack_uplink_entry;
+        let may_be_on_board = !(self.deliveries.is_empty() && self.outcomes.is_empty() && self.unread_centers.is_empty())
+                || evidence.may_lack_uplink_entry
+                // The entry of its uplink may be on the same branch.
+                || matches!(self.status, EntryStatus::Contested | EntryStatus::Orphaned);
         (self.was_deliverable() || self.may_have_unread_approval())
             && may_be_on_board
             && now >= self.earliest_run_time

@@ -364,6 +364,7 @@ fn count_possible_run_of_routine_command_whose_approval_is_orphaned() {
     ledger.log_order(OTHER, &step, &[OPERATOR, APPROVER]);
     ledger.entries.last_mut().unwrap().status = EntryStatus::Orphaned;
     ledger.now = step.not_after.add_ms(1);
-    assert!(ledger.create_report(&step).may_have_run(ledger.now));
+    let no_uplink = RunEvidence { may_lack_uplink_entry: false, ..RunEvidence::default() };
+    assert!(ledger.create_report(&step).may_have_run_given(no_uplink, ledger.now));
     assert_eq!(get_stage(&ledger, &step), (Orphaned, false));
 }
