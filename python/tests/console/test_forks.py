@@ -41,6 +41,11 @@ def mirror_cancellation(deployment: Deployment, command_id: str) -> list[object]
         return int(centers and centers[1]["mirror"] and centers[1]["mirror"]["mirrored_size"] or 0)
 
     wait_until(lambda: get_mirrored_size() >= len(leaves))
+    # A gateway can extend the branch for as long as it runs.
+    deployment.kill_nodes("gateway")
+    wait_until(lambda: not deployment.list_process_ids("gateway"))
+    leaves = list_leaves(deployment)
+    wait_until(lambda: get_mirrored_size() >= len(leaves))
     deployment.stop_main_server()
     # `cluster down` sends SIGKILL, and a mirror stores the receipt that proves its copy only every few seconds.
     deployment.kill_nodes("validator-1001", signal.SIGTERM)
