@@ -246,3 +246,15 @@ fn book_no_pass_at_retired_center() {
     cluster.write_file("added.ionrc", format_pass(10_000));
     assert_refusal(cluster.run_client("plan update --add added.ionrc --as planner"), "names node 1003");
 }
+
+#[test]
+fn upload_dictionary_of_two_files_again() {
+    let cluster = TestCluster::start_with_passes(1, ALL_NODES);
+    cluster.write_file("first.xml", include_str!("../../docs/example-dictionary.xml"));
+    cluster.write_file("second.xml", r#"<SpaceSystem name="Second" xmlns="http://www.omg.org/spec/XTCE/20180204"/>"#);
+    assert_refusal(cluster.run_client("command upload first.xml second.xml"), "no dictionary of the registry");
+    get_stdout(cluster.run_client("governance draft dictionary.json set-dictionary first.xml second.xml"));
+    cluster.draft_and_sign("dictionary.json", &[]);
+    get_stdout(cluster.run_client("governance submit dictionary.json --wait"));
+    assert!(get_stdout(cluster.run_client("command upload first.xml second.xml")).starts_with("uploaded dictionary"));
+}

@@ -49,8 +49,9 @@ enum Action {
     Confirm(TrackArguments),
     /// Upload a software load's image, or the fleet's plan or dictionary, after the gateways have lost it.
     Upload {
-        /// The file that was given to `issue --image`, `set-contact-plan` or `set-dictionary`.
-        image: std::path::PathBuf,
+        /// The file that was given to `issue --image` or `set-contact-plan`, or all files of `set-dictionary` at once.
+        #[arg(required = true)]
+        files: Vec<std::path::PathBuf>,
         #[command(flatten)]
         name_options: crate::commands::plan::loader::NameOptions,
     },
@@ -86,7 +87,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         }
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
-        Action::Upload { image, name_options } => upload::upload_file(session, &image, &name_options).await,
+        Action::Upload { files, name_options } => upload::upload_file(session, &files, &name_options).await,
         Action::Clocks => clocks::print_clock_offsets(session).await,
         Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,
         Action::Status(arguments) => report_command(session, arguments).await,
