@@ -18,6 +18,9 @@ does. The gate receives the same bytes from the same socket. So no fix keeps the
 **Fix.** The gate logs a hazardous packet without a signature. Its operator, the order's owner, signs with `approve`, and then an approver does. Satellites of every release enforce this, because the
 first signature does not exist until then.
 
+**Two regressions,** found by an independent tester (a model). Governance did not list an unsigned packet among the commands that it voids. Once its owner had signed and was revoked, the report fell back to
+the unsigned copy. `void_unsigned_packet_with_its_owner` and `name_revoked_owner_who_has_signed_packet_of_mission_gate` cover them.
+
 **Cost.** One more step and entry per hazardous packet, and an upgrade step. A site whose approvers cannot reach the port can keep the old steps with `sign_hazardous_commands = true`. No format changes.
 
 **The flight software's port** has no fix in this project. A datagram goes from its sender through the kernel to another program, and no code of Orbital sees it. Only that program or its host can refuse

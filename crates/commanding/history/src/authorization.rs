@@ -92,7 +92,8 @@ impl FleetKeys<'_> {
         }
         let has_operator =
             |copy: &&LoggedCopy<'_>| copy.command.find_operator(context, &self.select_registry(copy, scope, 0)).is_ok();
-        let copy = copies.iter().find(has_operator).or(copies.first())?;
+        let first_signed = copies.iter().find(|copy| !copy.command.signatures.is_empty());
+        let copy = copies.iter().find(has_operator).or(first_signed).or(copies.first())?;
         Some((*copy, Authorization::new(copy.command, &self.select_registry(copy, scope, 0), false)))
     }
 

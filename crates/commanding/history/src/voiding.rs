@@ -94,8 +94,15 @@ impl StateChange<'_> {
     }
 
     fn find_cause(&self, report: &CommandReport) -> Option<VoidingCause> {
-        let [before, after] = [self.before, self.after]
-            .map(|state| self.authorize_order(&report.command, report.key_history.as_deref(), state));
+        let [before, after] = [self.before, self.after].map(|state| {
+            match self.authorize_order(&report.command, report.key_history.as_deref(), state) {
+                // A packet that its owner can still sign is as open as one that awaits its approver.
+                Err(CommandError::MissingOperator) if report.find_awaited_owner(&state.registry).is_some() => {
+                    Err(CommandError::MissingApprover)
+                }
+                result => result,
+            }
+        });
         let needs_two_signers = |state: &RootState| report.command.order.needs_two_signers(&state.registry);
         match (before, after) {
             (Err(CommandError::MissingApprover), Ok(_)) if !needs_two_signers(self.after) => {
