@@ -17,6 +17,9 @@ Every gateway that the satellite has heard since its start must now exclude it. 
 **A third trigger.** The command still ran if its window opened before the satellite heard a gateway that remembered. Silence proves nothing, so a gateway must now also say that it
 still holds the command. The briefing's `open_commands` carries that. The worry that release 10e8ad4 acts on that field was unfounded: it does not for a recovery command.
 
+**A regression of that fix**, found by an independent tester (a model): a full gateway evicted an accepted recovery command first, which then never started. It now goes last
+(`quotas::keep_accepted_recovery_command_in_a_full_store`).
+
 **Cost.** After an old disk, a stored recovery command needs a pass over a gateway that holds it; an uplink-only one suffices. An orphaned one, which no gateway holds, expires.
 A new one runs as before. A gate keeps up to 5 KiB more per briefing.
 

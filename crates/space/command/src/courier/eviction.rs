@@ -62,7 +62,9 @@ impl Courier {
             !is_pinned || (*command, held.copy_tag) == new_key
         });
         let rank_redundancy = |(command, held): &(CommandId, &HeldBundle)| {
-            (now > held.get_order().get_start_deadline(), self.is_on_board(*command, held))
+            // After an old disk, an accepted recovery command starts only while a gateway holds it.
+            let is_recovery = self.root.registry.is_recovery_order(held.get_order());
+            (now > held.get_order().get_start_deadline(), !is_recovery, self.is_on_board(*command, held))
         };
         let max_redundancy = candidates.iter().map(rank_redundancy).max();
         candidates.retain(|candidate| Some(rank_redundancy(candidate)) == max_redundancy);
@@ -74,10 +76,8 @@ impl Courier {
 
         let mut due_times = BTreeMap::new();
         let ranked = candidates.into_iter().enumerate().map(|(position, (command, held))| {
-            let order = held.get_order();
             let due_time = self.compute_due_time(command, held, &mut due_times);
-            let is_recovery = self.root.registry.is_recovery_order(order);
-            ((!is_recovery, due_time, position), (command, held.copy_tag))
+            ((due_time, position), (command, held.copy_tag))
         });
         ranked.max().map_or(new_key, |(_, key)| key)
     }

@@ -369,6 +369,9 @@ fn exclude_cancellation_of_burn_while_other_operator_floods_commands_and_cancell
     for (index, burn) in burns.iter().enumerate() {
         assert_eq!(briefing.excludes_cancellation(Tag::from_order(burn), &[]), index > 0, "burn {index}");
     }
+    assert!(briefing.open_commands.len() <= 21);
+    let oversized = Briefing { open_commands: vec![(GATEWAY, Tag(0)); 600], ..briefing.clone() };
+    assert_eq!(oversized.limit_size().open_commands.len(), 512);
     assert!(codec::get_encoded_size(&Briefing { open_commands: Vec::new(), ..briefing }) < 4200);
 }
 

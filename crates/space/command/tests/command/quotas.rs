@@ -222,3 +222,22 @@ fn store_command_although_cancelled_ones_of_another_target_fill_the_share() {
     backlog.iter().for_each(|order| insert_order(&order.create_cancellation([0; 16])).unwrap());
     assert_eq!(insert_order(&CommandOrder { satellite: NodeId(2), ..create_order(0) }), Ok(()));
 }
+
+#[test]
+fn keep_accepted_recovery_command_in_a_full_store() {
+    let mut ledger = Ledger::new();
+    let rules = ledger.head.state.registry.hazard_table.routine.clone();
+    ledger.apply_governance(GovernanceAction::SetRecoveryRules { rules });
+    let recovery = ledger.log_order(&create_routine(0), &[OWNER]);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&recovery]);
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&recovery]);
+    let action = CommandAction::Packet { bytes: create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap() };
+    for nonce in 1.. {
+        let order = CommandOrder { action: action.clone(), execute_at: Some(from_hours(20)), ..create_routine(nonce) };
+        if gateway.insert_bundle(MissionTime::ZERO, Source::Local, ledger.log_order(&order, &[OWNER])).is_err() {
+            break;
+        }
+    }
+    let briefing = gateway.create_briefing(MissionTime::ZERO, TARGET, (0, 1));
+    assert_eq!(briefing.open_commands, [(GATEWAY, Tag::from_order(&create_routine(0)))]);
+}
