@@ -16,7 +16,7 @@ const MAX_KEY_COUNT: usize = 8;
 pub struct PrincipalKeyHistory {
     /// That of the newest registry.
     governance_sequence: u64,
-    /// Oldest first. The last is the key in the newest registry.
+    /// Oldest first.
     keys: BTreeMap<PrincipalId, Vec<Ed25519PublicKey>>,
 }
 
@@ -57,6 +57,13 @@ impl PrincipalKeyHistory {
         }
     }
 
+    /// Removes the keys that `genesis_registry` lacks. A node that has skipped a registry may not know them.
+    pub(crate) fn retain_genesis_keys(&mut self, genesis_registry: &Registry) {
+        for (id, keys) in &mut self.keys {
+            keys.retain(|key| genesis_registry.principals.get(id).is_some_and(|principal| principal.key == *key));
+        }
+    }
+
     /// Returns the registry under which to judge the signatures of `signed`. That is `registry`, except that each signer
     /// of a cancellation has the replaced key with which it signed.
     pub fn resolve_registry<'a>(
@@ -71,9 +78,9 @@ impl PrincipalKeyHistory {
         }
         for (id, signature) in signed.signatures.iter().take(MAX_COMMAND_SIGNATURE_COUNT) {
             let Some(principal) = registry.principals.get(id) else { continue };
-            let Some((_, replaced_keys)) = self.keys.get(id).and_then(|keys| keys.split_last()) else { continue };
+            let mut replaced_keys = self.keys.get(id).into_iter().flatten().filter(|key| **key != principal.key);
             let has_signed = |key: &&Ed25519PublicKey| context.verify_ed25519(key, &signed.order, signature);
-            if let Some(&key) = replaced_keys.iter().rfind(has_signed) {
+            if let Some(&key) = replaced_keys.rfind(has_signed) {
                 resolved.to_mut().principals.insert(*id, Principal { key, ..principal.clone() });
             }
         }

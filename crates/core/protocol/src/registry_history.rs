@@ -72,10 +72,12 @@ impl RegistryHistory {
     }
 
     fn from_versions(versions: Vec<RegistryVersion>, is_complete: bool) -> Self {
-        let key_history = PrincipalKeyHistory::from_registries(versions.iter().map(|version| &version.registry));
+        let mut key_history = PrincipalKeyHistory::from_registries(versions.iter().map(|version| &version.registry));
+        key_history.retain_genesis_keys(&versions[0].registry);
         Self { versions, is_complete, key_history: Arc::new(key_history) }
     }
 
+    /// Returns the replaced keys that every node knows.
     pub fn get_key_history(&self) -> &Arc<PrincipalKeyHistory> {
         &self.key_history
     }

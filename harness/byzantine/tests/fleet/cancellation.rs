@@ -116,3 +116,23 @@ fn deliver_cancellation_after_key_rotation_and_restart_of_every_node() {
     // A replaced key has no more authority than its principal.
     assert_eq!(fleet.ground.list_outcomes(TARGET, order.compute_id()), [Accepted, Executed]);
 }
+
+/// See `journal/bug-rotation-voids-cancellation.md`.
+#[test]
+#[should_panic(expected = "the cancelled command has the outcomes [Accepted, Executed]")]
+fn apply_cancellation_whose_key_was_registered_and_replaced_while_its_target_was_off() {
+    let mut fleet = VirtualFleet::start();
+    let execute_at = Some(MissionTime(20 * HOUR_MS));
+    let order = CommandOrder { execute_at, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
+    let command = fleet.submit_order(&order);
+    fleet.wait_for_outcome(TARGET, command, Accepted);
+    fleet.stop_node(TARGET);
+    fleet.apply_governance(vec![create_key_change(&fleet, THIRD_OPERATOR)]);
+    submit_cancellation(&mut fleet, &order, THIRD_OPERATOR);
+    fleet.apply_governance(vec![create_key_change(&fleet, PrincipalId(500))]);
+    fleet.run_for(2 * HOUR_MS);
+    fleet.start_node(TARGET);
+    fleet.run_for(22 * HOUR_MS);
+    let outcomes = fleet.ground.list_outcomes(TARGET, command);
+    assert_eq!(outcomes, [Accepted, Cancelled], "the cancelled command has the outcomes {outcomes:?}");
+}

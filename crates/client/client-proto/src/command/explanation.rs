@@ -131,7 +131,7 @@ impl Explainer<'_> {
                 "Its cancellation is contested or orphaned, and stops it only if a gateway has received that.",
             ),
             StartObstacle::VoidedCancellation => self.await_new_cancellation(
-                "A governance operation has voided its cancellation, which stops it only if it arrived before that.",
+                "A governance operation may have voided its cancellation, unless that arrived first.",
             ),
             StartObstacle::Predecessor(predecessor) => self.explain_predecessor(predecessor),
         }

@@ -200,3 +200,27 @@ fn name_revoked_owner_who_has_signed_packet_of_mission_gate() {
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: OPERATOR });
     assert_eq!(Vec::from_iter(ledger.create_report(&burn).signers.iter().map(|signer| signer.principal)), [OPERATOR]);
 }
+
+#[test]
+fn report_voiding_of_cancellation_whose_key_its_target_may_never_have_seen() {
+    let mut ledger = Ledger::new();
+    let id = PrincipalId(50);
+    let [registration, rotation] = [id, PrincipalId(51)].map(|key_owner| {
+        let key = ledger.fleet.create_signer(KeyOwner::Principal(key_owner)).get_ed25519_key();
+        GovernanceAction::SetPrincipal {
+            id,
+            principal: Principal { name: "new".into(), key, roles: vec![Role::Operator] },
+        }
+    });
+    ledger.apply_governance(registration);
+    let command = ledger.create_order(HOUSEKEEPING_APID);
+    ledger.log_order(HOME, &command, &[OPERATOR]);
+    ledger.log_order(HOME, &command.create_cancellation([0; 16]), &[id]);
+    let report = ledger.create_report(&command);
+    let before = ledger.head.state.clone();
+    ledger.apply_governance(rotation);
+    let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
+    assert!(change.voids_cancellations(&report));
+    let obstacle = ledger.create_report(&command).find_start_obstacle(&ledger.head.state, ledger.now);
+    assert_eq!(obstacle, Some(StartObstacle::VoidedCancellation));
+}
