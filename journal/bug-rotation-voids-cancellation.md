@@ -33,6 +33,9 @@ They also remain for a revocation or a lost role. A node cannot count a key that
 (`apply_cancellation_whose_key_was_registered_and_replaced_while_its_target_was_off`, an expected failure). The fix had also removed the warnings for that case. Reports now rely only on the keys
 of genesis, so they also warn of cancellations that still work. A fix could send the target the operation that registered the key, which the registry's records prove; that was not tried.
 
+The same tester showed that restarted validators stop repeating such a cancellation, so a gateway that was down gets it only from another gateway or a satellite
+(`repeat_cancellation_after_restart_although_its_replaced_key_is_not_in_genesis`, an expected failure). The warnings cover it too. Validators would have to store the keys; that was not tried.
+
 **Tests.** `cancellation::apply_cancellation_that_is_logged_before_key_rotation_of_its_signer_is_final` in `orbital-command`, `deliver_cancellation_after_key_rotation_and_restart_of_every_node`
 in `orbital-byzantine`, `repeat_cancellation_after_key_rotation_but_not_after_revocation` in `orbital-finality`, `keep_cancellation_effective_through_key_rotation` in `orbital-history`,
 `count_replaced_key_only_on_cancellations_of_unrevoked_principal` in `orbital-protocol`, and `cancel_accepted_command_of_satellite_that_is_off_during_key_rotation` on real processes.

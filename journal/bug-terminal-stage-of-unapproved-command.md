@@ -33,3 +33,7 @@ The new test checks both orders.
 **Open.** An *approved* burn that is terminal as `orphaned` can still be cancelled, and then ends as `cancelled`; both say that it did not run
 (`keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned`, an expected failure). Refusing that cancellation too was tried and undone: any operator can log
 the two signatures again, and only a cancellation prevents that run.
+
+A tester (a model) also showed that a hazard table that is logged before the last start time, and takes effect after it, reopens a terminal `window-ended`
+(`keep_terminal_stage_of_unapproved_burn_that_ends_while_a_hazard_table_is_pending`, an expected failure). No entry dates the table's effect, so the later "may have run" is the sound answer.
+The earlier stage should not be terminal, which needs the pending operations in every report; that was not tried.

@@ -368,3 +368,21 @@ fn count_possible_run_of_routine_command_whose_approval_is_orphaned() {
     assert!(ledger.create_report(&step).may_have_run_given(no_uplink, ledger.now));
     assert_eq!(get_stage(&ledger, &step), (Orphaned, false));
 }
+
+/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
+#[test]
+#[should_panic(expected = "the terminal stage window-ended has changed to awaiting-uplink")]
+fn keep_terminal_stage_of_unapproved_burn_that_ends_while_a_hazard_table_is_pending() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    let earlier_head = ledger.head.clone();
+    let table = HazardTable { routine: vec![RoutineRule { apid: BURN_APID, offset: 0, pattern: Vec::new() }] };
+    ledger.apply_governance(GovernanceAction::SetHazardTable { table });
+    let later_head = std::mem::replace(&mut ledger.head, earlier_head);
+    ledger.now = burn.get_start_deadline().add_ms(1);
+    assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
+    ledger.head = later_head;
+    let (stage, _) = get_stage(&ledger, &burn);
+    assert_eq!(stage, WindowEnded, "the terminal stage window-ended has changed to {stage}");
+}

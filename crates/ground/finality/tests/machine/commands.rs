@@ -245,3 +245,31 @@ fn prove_requested_success_that_only_its_target_has_signed() {
     assert_eq!((leaves[0].index, leaves[0].verify_root_final(&fleet.create_verifier(), &record)), (indexes[1], Ok(())));
     assert_eq!(prove_outcome(NodeId(2)), None);
 }
+
+/// See `journal/bug-rotation-voids-cancellation.md`.
+#[test]
+#[should_panic(expected = "the restarted validator does not repeat the cancellation")]
+fn repeat_cancellation_after_restart_although_its_replaced_key_is_not_in_genesis() {
+    let fleet = create_fleet();
+    let id = PrincipalId(500);
+    let mut branch = Branch::new(&fleet, &ALL);
+    let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0).create_cancellation([0; 16]);
+    branch.commit_entry(50, Entry::Command(Box::new(fleet.sign_command(order, &[id]))));
+    let mut snapshot = fleet.genesis.create_snapshot();
+    for (sequence, key_owner) in [(0, id), (1, PrincipalId(501))] {
+        let key = fleet.create_signer(KeyOwner::Principal(key_owner)).get_ed25519_key();
+        let principal = Principal { name: "new".into(), key, roles: vec![Role::Operator] };
+        let actions = vec![GovernanceAction::SetPrincipal { id, principal }];
+        let governance = fleet.sign_queued_governance(sequence, sequence, actions);
+        snapshot =
+            fleet.finalize_block(&snapshot, |state| state.apply_governance(&fleet.context, &governance).unwrap());
+        branch.receive_snapshot(&snapshot);
+    }
+    let repeats_cancellation = |branch: &Branch| {
+        let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+        messages.iter().any(|message| matches!(message, ToGateway::Command(_)))
+    };
+    assert!(repeats_cancellation(&branch));
+    let restarted = restart_validator(&branch, &snapshot);
+    assert!(repeats_cancellation(&restarted), "the restarted validator does not repeat the cancellation");
+}
