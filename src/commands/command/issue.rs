@@ -136,6 +136,8 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
 }
 
 pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
+    // An operator signs the packets of its mission gate.
+    session.require_role(Role::Operator).or_else(|_| session.require_role(Role::Approver))?;
     let report = session.client.get_command_report(session.center, id).await?;
     if !report.command.signatures.is_empty() {
         session.require_role(Role::Approver)?;
