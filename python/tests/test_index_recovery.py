@@ -3,6 +3,7 @@
 import itertools
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from conftest import Deployment, wait_until
@@ -91,10 +92,13 @@ def test_give_no_false_page_while_saved_certificate_stops_center(private_deploym
 
     def check_pages() -> bool:
         """Return whether every page is current."""
-        pages = [http.get(path).json() for path in PATHS]
+        with ThreadPoolExecutor(len(PATHS)) as pool:
+            pages = [response.json() for response in pool.map(http.get, PATHS)]
         for page, match_count in zip(pages, MATCH_COUNTS, strict=True):
+            assert "items" in page or page["code"] in ("retry", "unavailable"), page
             positions = [item["position"] for item in page.get("items", [])]
             assert positions == [position] * match_count or not (positions or page.get("is_current")), page
         return all(page.get("is_current") for page in pages)
 
     wait_until(lambda: check_pages() or "cannot acknowledge" in http.get("/health").text)
+    assert check_pages() or "cannot acknowledge" in http.get("/health").text

@@ -3,6 +3,7 @@
 import json
 import secrets
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
@@ -131,11 +132,12 @@ def test_name_cause_when_epoch_is_closed_during_submissions(two_center_deploymen
         client = deployment.create_client(name, center=1002, timeout_s=5)
         while True:
             was_closed = has_closed.is_set()
+            start_s = time.monotonic()
             try:
                 client.submit_entries([create_operator_action("note")])
             except ApiError as error:
                 # While the epoch is open, the other clients of the key can take every sequence number for timeout_s.
-                if was_closed or error.code != "sequence-conflict":
+                if was_closed or error.code != "sequence-conflict" or time.monotonic() - start_s < 5:
                     return error.code
 
     with ThreadPoolExecutor(8) as pool:

@@ -91,12 +91,15 @@ def add_and_retire_nodes(machine: Machine) -> None:
 
 def apply_retirement(machine: Machine, *actions: list[Argument]) -> None:
     """Drafts the retirement again whenever it is refused because of a concurrent operation."""
+    deadline_s = machine.get_time_s() + machine.options.settle_s
     for number in itertools.count(1):
         try:
             return apply_operation(machine, f"retirement-{number}", *actions)
         except RuntimeError as error:
-            if "into a new file" not in str(error):
+            is_concurrent = "another operation" in str(error) or "pending_operation_count" in str(error)
+            if not is_concurrent or machine.get_time_s() > deadline_s:
                 raise
+            machine.print_progress(f"retirement {number} is refused: {error}")
         machine.sleep_for(2)
 
 
