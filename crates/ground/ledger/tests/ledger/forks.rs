@@ -191,6 +191,8 @@ fn replay_onto_released_entries(
 fn report_divergence_after_released_entries_if_sequence_number_does_not_fit() {
     let result = replay_onto_released_entries(CLIENTS[0], CLIENTS[0], 2, 2);
     assert!(matches!(result, Err(LedgerError::DivergentBlock { height: 3, size: 2 })), "{result:?}");
+    let result = replay_onto_released_entries(CLIENTS[0], CLIENTS[0], 2, 0);
+    assert!(matches!(result, Err(LedgerError::DivergentBlock { height: 2, size: 2 })), "{result:?}");
 }
 
 #[test]
