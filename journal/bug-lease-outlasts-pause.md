@@ -13,7 +13,10 @@ The lease kept only a peer's oldest report that was ahead of the local log. Unde
 
 `is_ready` in a status still follows the clocks, because it has to be answered without a quorum. Clients take no size from a status without a confirmed read before it.
 
-**Cost.** Each such read waits for one or two round trips within the center, and until the validator has the blocks that four peers had. A round has 12 messages.
+**A regression of the fix,** found by an independent tester (a model). A waiting read kept one of its connection's 64 permits. With two validators down and a third delayed by 250 ms,
+500 reads/s took 5 s at the median, and some failed. Such reads now wait outside that limit: `answer_a_request_behind_many_reads_that_wait_for_a_round`.
+
+**Cost.** Each such read waits for one or two round trips to the slowest member of a quorum, and until the validator has the blocks that four peers had. A round has 12 messages.
 A validator that loses its quorum stops answering at once, not 500 ms later.
 
 **Test.** `end_lease_during_pause_that_stops_the_clocks` in the simulator. It replaces a unit test of that name, which required a lease of no length and made no read. Every

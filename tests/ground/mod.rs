@@ -19,6 +19,7 @@ mod mirror_faults;
 mod mirrors;
 mod old_disks;
 mod processes;
+mod read_limits;
 mod recovery;
 mod revocations;
 mod submissions;

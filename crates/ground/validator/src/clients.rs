@@ -16,7 +16,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
 
 /// Leaves room for a submission just above the limit, which gets a refusal that names the limit.
 const MAX_FRAME_BYTES: usize = MAX_SUBMISSION_BYTES + (64 << 10);
@@ -25,6 +25,9 @@ const MAX_REQUEST_COUNT: usize = 64;
 /// The same, for all connections of one key. It bounds that key's share of the threads that read the disk, and the
 /// memory of its unsent responses.
 const MAX_KEY_REQUEST_COUNT: usize = 512;
+/// The reads that wait for a round of heartbeats outside those limits, which would otherwise bound the reads per round.
+/// Further ones wait within them.
+static ROUND_PERMITS: Semaphore = Semaphore::const_new(16_384);
 /// One key gets at most half.
 const MAX_CONNECTION_COUNT: usize = 8192;
 /// A connection is not read while it has this many submissions without a written answer.
@@ -40,7 +43,33 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 enum Answer {
     Submission(SubmissionReply),
     /// To one request.
-    Response(Frame, [OwnedSemaphorePermit; 2]),
+    Response(Frame, RequestPermits),
+}
+
+/// One request's part of the limits of its connection and of its key.
+struct RequestPermits {
+    semaphores: [Arc<Semaphore>; 2],
+    held: Option<[OwnedSemaphorePermit; 2]>,
+    round_permit: Option<SemaphorePermit<'static>>,
+}
+
+impl RequestPermits {
+    async fn acquire_permits(&mut self) {
+        if self.held.is_none() {
+            let [connection, key] = self.semaphores.clone().map(Semaphore::acquire_owned);
+            self.held = Some([connection.await, key.await].map(|permit| permit.expect("no semaphore is closed")));
+            drop(self.round_permit.take());
+        }
+    }
+
+    fn exchange_for_round_permit(&mut self) {
+        if self.held.is_some()
+            && let Ok(permit) = ROUND_PERMITS.try_acquire()
+        {
+            self.round_permit = Some(permit);
+            self.held = None;
+        }
+    }
 }
 
 /// The way from the consensus thread to one connection. The connection's permits bound its queue.
@@ -161,19 +190,23 @@ impl ClientConnection {
             "client {} has sent a read on a connection for receipts",
             self.client
         );
-        let permit = self.request_permits.clone().acquire_owned().await?;
-        let key_permit = self.key_request_permits.clone().acquire_owned().await?;
+        let mut permits = RequestPermits {
+            semaphores: [self.request_permits.clone(), self.key_request_permits.clone()],
+            held: None,
+            round_permit: None,
+        };
+        permits.acquire_permits().await;
         let node = self.node.clone();
         let reply_address = self.reply_address.clone();
         tokio::spawn(async move {
-            let mut result = answer_read(&node, ClientRead::new(mirrored_log, request)).await;
+            let mut result = answer_read(&node, ClientRead::new(mirrored_log, request), &mut permits).await;
             if let Ok(Response::Status(status)) = &mut result {
                 status.scrub_error_count = node.scrub_error_count.load(Ordering::Relaxed);
                 status.available_disk_bytes = node.measure_available_disk_bytes();
                 status.is_ready &= !node.epochs.read().get(&status.log).is_some_and(|epoch| epoch.is_wal_blocked());
             }
             let frame = Frame::encode_message(&ServerMessage::Response { id, result });
-            reply_address.send_answer(Answer::Response(frame, [permit, key_permit]));
+            reply_address.send_answer(Answer::Response(frame, permits));
         });
         Ok(())
     }
@@ -232,12 +265,16 @@ fn is_needed_for_receipt(request: &Request) -> bool {
     matches!(request, Request::GetStatus | Request::GetHead { .. } | Request::GetWitnessedAnchors { .. })
 }
 
-async fn answer_read(node: &Node, mut read: ClientRead) -> Result<Response, Refusal> {
+async fn answer_read(node: &Node, mut read: ClientRead, permits: &mut RequestPermits) -> Result<Response, Refusal> {
     let mut views = node.view.subscribe();
     let mut requested_log = None;
     loop {
         views.mark_unchanged();
         let effects = read.poll_effects(node.read_clocks(), &node.get_view());
+        match effects.lease_request {
+            Some(_) => permits.exchange_for_round_permit(),
+            None => permits.acquire_permits().await,
+        }
         match effects {
             ReadEffects { answer: Some(answer), .. } => return answer,
             ReadEffects { job: Some(job), .. } => read.handle_result(run_blocking(|| job.run_job()).await),
