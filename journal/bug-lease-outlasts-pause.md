@@ -15,6 +15,7 @@ The lease kept only a peer's oldest report that was ahead of the local log. Unde
 
 **A regression of the fix,** found by an independent tester (a model). A waiting read kept one of its connection's 64 permits. With two validators down and a third delayed by 250 ms,
 500 reads/s took 5 s at the median, and some failed. Such reads now wait outside that limit: `answer_a_request_behind_many_reads_that_wait_for_a_round`.
+In one run each of a debug build, the median fell from 4.3 s to 0.28 s, and the failures from 887 of 19,950 to none. With the old lease it was 0.9 ms.
 
 **Cost.** Each such read waits for one or two round trips to the slowest member of a quorum, and until the validator has the blocks that four peers had. A round has 12 messages.
 A validator that loses its quorum stops answering at once, not 500 ms later.
