@@ -20,3 +20,6 @@ The validators of a retired center had the same defect. They ask its first mirro
 **Cost.** A new request, which validators of earlier releases do not answer. A replaced validator that restarts sends its commands up to 10 s later.
 
 **Tests.** `repeat_no_command_from_replaced_validators_that_still_run` and `repeat_no_command_from_validators_of_a_retired_center_that_still_run` in the simulator; `send_commands_from_a_replaced_validator_until_its_successors_answer` on real processes.
+
+**Still open,** by reading. Two other holders of a closed log can lack the outcome, and repeat the command: a new validator that has not fetched the later epoch yet, and, in a fleet of more than
+three centers, a mirror of a retired one.
