@@ -192,6 +192,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A center on old disks kept acknowledging below a known anchor](bug-late-certificate.md)
 - [A validator answered from before a pause that had stopped its clocks](bug-lease-outlasts-pause.md)
 - [`log` printed only the largest contested branch](bug-log-omits-contested-branch.md)
+- [`log` omitted the contested entries of a center that was down](bug-log-omits-contested-entries-of-mirror.md)
 - [A longer second branch hid a fork from its mirror](bug-longer-branch-hides-fork.md)
 - [A lookup could miss a cancellation on a losing branch](bug-lookup-skips-losing-branch.md)
 - [A losing branch lived only on the disks that had been on it](bug-losing-branch-has-no-copy.md)
@@ -247,6 +248,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
 - [A restore without an epoch, and an audit without the mirrors, exited with 0](bug-restore-and-audit-omissions.md)
 - [The first start after a restore took an empty mount point for the archive](bug-restore-marks-mount-point.md)
+- [A losing branch made a restore fail, or was silently left out](bug-restore-of-losing-branches.md)
 - [Lookups left out retired centers, and subscriptions to them failed](bug-retired-center-left-out.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
@@ -276,6 +278,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
 - [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
+- [`governance submit` reported the opposite of what happened](bug-submit-misreports-operation.md)
 - [After a takeover, a pass read `booked` that its station had cancelled](bug-takeover-omits-imminent-passes.md)
 - [A planner instance that took over got a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
 - [A terminal `withdrawn` changed to `cancelled`](bug-terminal-stage-of-unapproved-command.md)
@@ -288,6 +291,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [An upgraded mission gate logged digests twice](bug-upgrade-repeats-submission.md)
 - [An archive outage at the first start after an upgrade stopped anchors and commands](bug-upgrade-without-archive.md)
+- [A lost dictionary of several files could not be uploaded again](bug-upload-takes-one-dictionary-file.md)
 - [Three limits of a validator that needed an operator or let one party take everything](bug-validator-limits.md)
 - [A burn at the end of its window was accepted, and always missed](bug-window-cuts-tolerance.md)
 - [A gateway on an empty disk rejected a pending revocation for good](bug-wiped-gateway-drops-revocation.md)

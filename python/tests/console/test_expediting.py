@@ -1,5 +1,6 @@
 """Expediting a waiting command: its gain in the console, and its execution over the extra passes."""
 
+import functools
 import json
 
 import pytest
@@ -14,6 +15,9 @@ def sparse_deployment(tmp_path):
     for deployment in run_deployment(tmp_path, speed=120):
         (tmp_path / "cluster/actual.ionrc").write_text("\n".join(format_plan().splitlines()[1200:]))
         deployment.run_orbital("plan", "update", "cluster/actual.ionrc", "--from", "now", "--as", "planner")
+        # The pass in progress stays in the plan, and could collect a vote for the burn.
+        get_status = functools.partial(deployment.run_orbital, "plan", "status", check=False)
+        wait_until(lambda get_status=get_status: get_status().stdout.startswith("840 passes remain"))
         yield deployment
 
 
