@@ -242,6 +242,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A repeated edit reverted another planner's concurrent change](bug-repeated-edit-reverts-concurrent-change.md)
 - [Replaced validators that still ran repeated executed commands](bug-replaced-validators-repeat-commands.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
+- [A restarted server dropped a proven culprit](bug-restart-drops-culprit.md)
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
 - [A validator's restart revived a voided plan change](bug-restart-revives-voided-plan-change.md)

@@ -114,7 +114,7 @@ def test_show_losing_branch_below_anchor_and_its_cancellation(two_center_deploym
 
     assert wait_until(read_cancellation).command.status == "orphaned"
 
-    # A new server has only the root's record and the branches.
+    # A restarted server has no evidence once the root has ruled.
     deployment.stop_main_server()
     deployment.run_orbital("cluster", "down")
     deployment.run_orbital("cluster", "up")

@@ -1,10 +1,12 @@
 //! The branches and the culprits of each forked log, for the overview.
 
+use crate::culprit_store::CulpritStore;
 use orbital_client::{CertifiedTrees, Client, ClientError, LogBranch, Refusal};
 use orbital_protocol::*;
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 use tokio::{sync::watch, task::JoinSet};
 
@@ -40,13 +42,21 @@ struct BranchReport {
 }
 
 /// Follows each forked log in a task of its own, because a search for branches can take longer than an overview may.
-#[derive(Default)]
 pub(crate) struct ForkMonitor {
+    culprits: CulpritStore,
     branches: Mutex<BTreeMap<LogId, watch::Receiver<BranchReport>>>,
     tasks: Mutex<JoinSet<()>>,
 }
 
 impl ForkMonitor {
+    pub fn new(directory: &Path) -> Self {
+        Self {
+            culprits: CulpritStore::new(directory.join("culprits")),
+            branches: Mutex::default(),
+            tasks: Mutex::default(),
+        }
+    }
+
     /// Returns `None` unless `log` has forked.
     pub fn describe_fork(&self, client: &Client, log: LogId) -> Option<ForkOverview> {
         let session = client.get_session();
@@ -68,6 +78,7 @@ impl ForkMonitor {
                 }));
             }
         }
+        let culprits = self.culprits.merge_culprits(log, culprits);
         Some(ForkOverview { center: log.center, epoch: log.epoch, is_ruled, culprits, root_final_size, branches })
     }
 

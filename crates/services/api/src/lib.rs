@@ -9,6 +9,7 @@ mod branch_indexer;
 mod command_alerts;
 mod connections;
 mod consensus_monitor;
+mod culprit_store;
 mod error;
 mod forecasts;
 mod forks;

@@ -154,7 +154,7 @@ pub(crate) struct CenterOverview {
 }
 
 pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
-    let fork_monitor = ForkMonitor::default();
+    let fork_monitor = ForkMonitor::new(&state.index_directory);
     loop {
         state.heads.detect_resume_time();
         let start_time = Instant::now();
