@@ -4,8 +4,19 @@
 
 | Symptom | Cause | Fix | Test in `orbital-command` |
 |---|---|---|---|
-| A burn that was due in 2 hours was not sent in 12 passes | Commands went in ledger order, so every pass began with the dropped ones | They go in the order in which a store keeps them. Those that are due within 10 minutes keep the ledger's order | `send_commands_in_the_order_in_which_they_are_needed` |
+| A burn that was due in 2 hours was not sent in 12 passes | Commands went in ledger order, so every pass began with the dropped ones | They go in the order in which a store keeps them. Those that are due within 12 hours keep the ledger's order | `send_commands_in_the_order_in_which_they_are_needed` |
 | Dropped commands read as on time, and were missed | A gateway counted only the commands that the target listed | It also counts an uplink after which the target lacks the command. After two, the command awaits `capacity` | `report_command_that_its_target_lacks_after_two_uplinks` |
+
+**Regressions.** A second tester (a model) found three.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 220 later untimed packets displaced a burn from its last pass | Only commands that were due within 10 minutes kept the ledger's order | 12 hours, twice the longest gap between passes |
+| After a gateway's new disk, a successor followed the whole backlog | Without its predecessor's outcome it was never due | It is sent by its own start time |
+| Recovery commands for a dead satellite kept out a command for another | They were evicted after the commands of all targets | They go last within their target |
+
+**Open.** A backlog that exceeds the share, fills a pass and is due within 12 hours still precedes a later urgent command, as in 59c83e23
+(`send_urgent_burn_before_backlog_that_is_due_within_twelve_hours`). Sorting by deadline alone would reorder untimed commands, which start on arrival.
 
 **Limit.** Commands that exceed the share and are due before the next pass are still missed.
 

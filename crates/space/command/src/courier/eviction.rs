@@ -61,10 +61,10 @@ impl Courier {
                 (has_attachment && Some(held.get_order().satellite) == new_target) || held.get_image().is_some();
             !is_pinned || (*command, held.copy_tag) == new_key
         });
+        let is_recovery = |held: &HeldBundle| self.root.registry.is_recovery_order(held.get_order());
         let rank_redundancy = |(command, held): &(CommandId, &HeldBundle)| {
             // After an old disk, an accepted recovery command starts only while a gateway holds it.
-            let is_recovery = self.root.registry.is_recovery_order(held.get_order());
-            (now > held.get_order().get_start_deadline(), !is_recovery, self.is_on_board(*command, held))
+            (now > held.get_order().get_start_deadline(), !is_recovery(held) && self.is_on_board(*command, held))
         };
         let max_redundancy = candidates.iter().map(rank_redundancy).max();
         candidates.retain(|candidate| Some(rank_redundancy(candidate)) == max_redundancy);
@@ -77,7 +77,7 @@ impl Courier {
         let mut due_times = BTreeMap::new();
         let ranked = candidates.into_iter().enumerate().map(|(position, (command, held))| {
             let due_time = self.compute_due_time(command, held, &mut due_times);
-            ((due_time, position), (command, held.copy_tag))
+            ((!is_recovery(held), due_time, position), (command, held.copy_tag))
         });
         ranked.max().map_or(new_key, |(_, key)| key)
     }

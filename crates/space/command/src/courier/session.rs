@@ -28,8 +28,8 @@ const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
 /// No further message of cancellations precedes the root's head. The peer may need that head to verify them, and an earlier
 /// image drops all data of a peer after 32 failures.
 const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
-/// Commands that are due within this time may start on arrival, so they are sent in ledger order.
-const DUE_LEAD_MS: u64 = 600_000;
+/// Commands that are due within this time may have no later pass, so they are sent in ledger order.
+const DUE_LEAD_MS: u64 = 12 * 3_600_000;
 /// After this many two-way passes with its target, an overdue command without a time no longer exceeds a pass's limit.
 const MAX_URGENT_PASS_COUNT: usize = 2;
 
@@ -384,7 +384,12 @@ impl Courier {
             let order = held.get_order();
             let delay_ms = match order.action.is_control() || self.root.registry.is_recovery_order(order) {
                 true => 0,
-                false => self.compute_due_time(*command, held, &mut due_times).get_ms_since(now.add_ms(DUE_LEAD_MS)),
+                false => {
+                    // The target may hold the outcome of a predecessor that this node lacks.
+                    let due_time = Some(self.compute_due_time(*command, held, &mut due_times));
+                    let due_time = due_time.filter(|time| *time != MissionTime::MAX).unwrap_or(order.get_start_time());
+                    due_time.get_ms_since(now.add_ms(DUE_LEAD_MS))
+                }
             };
             let is_awaited = session.triggers.awaits_cancellation(held.get_order());
             let urgency = (is_awaited, self.is_command_at_peer(peer, session, held), held.is_attached);

@@ -186,13 +186,11 @@ fn store_command_of_third_operator_although_accepted_ones_exceed_the_store() {
 
 #[test]
 fn send_commands_in_the_order_in_which_they_are_needed() {
-    let mut ledger = Ledger::new();
     let later_burn = create_timed_burn(0, from_hours(20), None);
     let successor = CommandOrder { predecessor: Some(later_burn.compute_id()), ..create_burn(1) };
     let orders = [later_burn, successor, create_timed_burn(2, from_hours(2), None), create_burn(3), create_burn(4)];
-    let bundles = orders.map(|order| ledger.finalize_order(&order));
-    let mut gateway = create_filled_courier(&ledger, GATEWAY, &bundles.each_ref());
-    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, MissionTime::ZERO, TARGET)).concat(), [3, 4, 2, 0, 1]);
+    // This may be the last pass before the third burn is due, so no later command may displace it.
+    assert_eq!(list_sent_orders(orders), [2, 3, 4, 0, 1]);
 }
 
 #[test]
@@ -240,4 +238,40 @@ fn keep_accepted_recovery_command_in_a_full_store() {
     }
     let briefing = gateway.create_briefing(MissionTime::ZERO, TARGET, (0, 1));
     assert_eq!(briefing.open_commands, [(GATEWAY, Tag::from_order(&create_routine(0)))]);
+}
+
+fn list_sent_orders<const COUNT: usize>(orders: [CommandOrder; COUNT]) -> Vec<u64> {
+    let mut ledger = Ledger::new();
+    let bundles = orders.map(|order| ledger.finalize_order(&order));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &bundles.each_ref());
+    list_sent_indexes(&run_pass(&mut gateway, MissionTime::ZERO, TARGET)).concat()
+}
+
+#[test]
+fn send_successor_before_distant_commands_without_the_outcome_of_its_predecessor() {
+    let successor = CommandOrder { predecessor: Some(create_burn(2).compute_id()), ..create_burn(1) };
+    assert_eq!(list_sent_orders([create_timed_burn(0, from_hours(20), None), successor]), [1, 0]);
+}
+
+/// See `journal/bug-full-satellite-store.md`.
+#[test]
+#[should_panic(expected = "the urgent burn follows the backlog")]
+fn send_urgent_burn_before_backlog_that_is_due_within_twelve_hours() {
+    let orders = [create_timed_burn(0, from_hours(10), None), create_timed_burn(1, from_hours(2), None)];
+    assert_eq!(list_sent_orders(orders), [1, 0], "the urgent burn follows the backlog");
+}
+
+#[test]
+fn store_command_although_recovery_commands_of_another_target_fill_the_share() {
+    let mut ledger = Ledger::new();
+    let rules = ledger.head.state.registry.hazard_table.routine.clone();
+    ledger.apply_governance(GovernanceAction::SetRecoveryRules { rules });
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+    let action = CommandAction::Packet { bytes: create_telecommand_packet(HOUSEKEEPING_APID, &[0; 4000]).unwrap() };
+    let create_order = |nonce| CommandOrder { action: action.clone(), ..create_routine(nonce) };
+    let mut insert_order =
+        |order| gateway.insert_bundle(MissionTime::ZERO, Source::Local, ledger.log_order(&order, &[OWNER]));
+    assert!((1..).any(|nonce| insert_order(create_order(nonce)).is_err()));
+    let timed = CommandOrder { satellite: NodeId(2), execute_at: Some(from_hours(2)), ..create_order(0) };
+    assert_eq!(insert_order(timed), Ok(()));
 }
