@@ -4,7 +4,15 @@ from .bookings import Booking
 from .client import Client, CommandStatus
 from .durable import DurableEvent, DurableSubmitter, OutboxStatus
 from .entries import Entry, Position, VerifiedEntry, create_command_record, create_operator_action, create_telemetry
-from .errors import ApiError, OrphanedError, OutboxError, OutboxFullError, ProofError, ReplacedKeyError
+from .errors import (
+    ApiError,
+    OrphanedError,
+    OutboxError,
+    OutboxFullError,
+    ProofError,
+    ReplacedKeyError,
+    UnreadableRangeError,
+)
 from .genesis import Genesis
 from .keys import SecretKey
 from .orders import Campaign, OrderReview
@@ -29,6 +37,7 @@ __all__ = [
     "ProofError",
     "ReplacedKeyError",
     "SecretKey",
+    "UnreadableRangeError",
     "VerifiedEntry",
     "Verifier",
     "create_command_record",

@@ -22,6 +22,19 @@ class ApiError(Exception):
         return ": ".join(self.args)
 
 
+class UnreadableRangeError(ApiError):
+    """By the server's account, the entries of a closed epoch from `position` to below `end_index` are lost or withheld.
+
+    To continue without them, subscribe again with `next_cursor`.
+    """
+
+    def __init__(self, message: str, position: Position, end_index: int, next_cursor: str) -> None:
+        super().__init__("unavailable", message)
+        self.position = position
+        self.end_index = end_index
+        self.next_cursor = next_cursor
+
+
 class OrphanedError(Exception):
     """The entries from `position` on may have lost a fork, or a ruling has made earlier ones final.
 

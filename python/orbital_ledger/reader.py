@@ -7,7 +7,7 @@ from typing import NamedTuple
 import httpx
 
 from .entries import Position, VerifiedEntry
-from .errors import ApiError, OrphanedError, require
+from .errors import ApiError, OrphanedError, UnreadableRangeError, require
 from .proof import Verifier
 from .transport import RETRY_DELAY_S, Json, Transport, is_temporary
 
@@ -112,9 +112,7 @@ class LogReader:
             if name == "batch":
                 cursor_suffix = "".join(event_id.partition("~")[1:])
                 for entry in self._verify_batches([data], filters, min_progress):
-                    epoch, index = entry.position
-                    is_next = index == (previous.entry_index + 1 if epoch == previous.epoch else 0)
-                    require(entry.position > previous and (is_filtered or is_next), "entries are not consecutive")
+                    _check_successor(previous, entry.position, is_filtered)
                     previous = entry.position
                     vars(entry)["_cursor_suffix"] = cursor_suffix
                     yield entry
@@ -123,6 +121,10 @@ class LogReader:
                 require(is_filtered and position >= previous, "the cursor skips entries or goes back")
                 previous = position
                 yield event_id
+            elif "unreadable_range" in data:
+                error = _parse_unreadable_range(data)
+                _check_successor(previous, error.position, is_filtered)
+                raise error
             # The next connection has a new token.
             elif data["code"] != "unauthorized":
                 raise ApiError(data["code"], data["message"])
@@ -148,6 +150,19 @@ class LogReader:
         elif entry.head > head:
             self._progress = RootProgress(entry.head, witnessed_sizes)
         return entry
+
+
+def _check_successor(previous: Position, position: Position, is_filtered: bool) -> None:
+    is_next = position.entry_index == (previous.entry_index + 1 if position.epoch == previous.epoch else 0)
+    require(position > previous and (is_filtered or is_next), "entries are not consecutive")
+
+
+def _parse_unreadable_range(error: Json) -> UnreadableRangeError:
+    body = error["unreadable_range"]
+    position = Position.parse_text(body["position"])
+    next_position = Position.parse_text(body["next_cursor"].partition("~")[0])
+    require(next_position == (position.epoch + 1, -1), "next_cursor is not the start of the next epoch")
+    return UnreadableRangeError(error["message"], position, body["end_index"], body["next_cursor"])
 
 
 def _select_filters(parameters: Json) -> Json:

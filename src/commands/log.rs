@@ -69,7 +69,10 @@ async fn follow_log(
                     print_batch(session, batch, remaining_count, Some(subscription.get_cursor())).await?;
             }
             Err(error @ ClientError::SubscriptionRewound(_)) => eprintln!("warning: {error}"),
-            Err(error) if error.is_retryable() || matches!(error, ClientError::Forked(_)) => {
+            Err(ClientError::EntriesUnreadable(range)) => {
+                anyhow::bail!("{range}; to continue after them, pass --follow --cursor {}", range.next_cursor)
+            }
+            Err(error) if error.is_subscription_paused() => {
                 let warning = error.to_string();
                 if last_warning.as_ref() != Some(&warning) {
                     eprintln!("warning: {warning}");

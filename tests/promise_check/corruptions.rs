@@ -189,6 +189,16 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     }),
     (EventStreamMatchesLog, |run| find_event!(run, Event::Streamed(location) => location).index += 1),
     (EventStreamMatchesLog, |run| insert_event(run, Event::StreamRewound(Location { log: LOG, index: 0 }))),
+    (EventStreamMatchesLog, |run| {
+        declare_withheld_logs(run, 0);
+        insert_event(run, Event::StreamUnreadable { start: Location { log: LOG, index: 0 }, end_index: 1 });
+    }),
+    (SubscriptionHasNoGap, |run| {
+        declare_withheld_logs(run, 0);
+        let event = find_event!(run, event @ Event::Batch { .. } => event);
+        let Event::Batch { start, entry_count, .. } = *event else { unreachable!() };
+        *event = Event::Unreadable { start, end_index: start.index + entry_count };
+    }),
     (ForwardedWasSent, |run| *find_event!(run, Event::PacketForwarded(digest) => digest) = WRONG_HASH),
     (ForwardedIsLogged, |run| get_log(run).packet_digests.clear()),
     (ForwardedIsLogged, |run| {

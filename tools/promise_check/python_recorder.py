@@ -19,6 +19,7 @@ from orbital_ledger import (
     OrphanedError,
     Position,
     SecretKey,
+    UnreadableRangeError,
     VerifiedEntry,
     create_telemetry,
 )
@@ -91,6 +92,10 @@ class Recorder:
             except OrphanedError as error:
                 self._write_event({"stream-rewound": self._convert_position(error.position)})
                 cursor = error.cursor
+            except UnreadableRangeError as error:
+                start = self._convert_position(error.position)
+                self._write_event({"stream-unreadable": {"start": start, "end_index": error.end_index}})
+                cursor = error.next_cursor
 
     def record_run(self) -> None:
         arguments = self._arguments

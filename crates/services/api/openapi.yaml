@@ -298,7 +298,8 @@ paths:
         Position, followed by `~` and further text while a ruling can change what precedes it. An `orphaned` event holds
         the Position from which all entries must be discarded, because they may have lost a fork or because a ruling has
         made earlier ones final. The stream continues there.
-        An `error` event holds an Error and ends the stream. `order` and `limit` have no effect.
+        An `error` event holds an Error and ends the stream. At lost or withheld entries, the stream waits until their
+        epoch is closed, and then ends with an Error that has `unreadable_range`. `order` and `limit` have no effect.
       parameters: *search
       responses:
         "200": { description: The stream., content: { text/event-stream: { schema: { type: string } } } }
@@ -517,6 +518,14 @@ components:
                  forked, orphaned, unavailable, too-late, cannot-expedite, cancellation-requested, already-approved, conflicting-heads]
         message: { type: string }
         reason: { $ref: "#/components/schemas/RefusalReason" }
+        unreadable_range:
+          description: The root-final entries at the end of a closed epoch that no center can prove to a subscriber.
+          type: object
+          required: [position, end_index, next_cursor]
+          properties:
+            position: { $ref: "#/components/schemas/Position" }
+            end_index: { type: integer, description: Exclusive. }
+            next_cursor: { type: string, description: Resumes the stream at the start of the next epoch. }
     RefusalReason:
       description: Why the caller may not approve, cancel or confirm.
       enum: [null, missing-role, already-signed, already-approved, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,

@@ -53,6 +53,11 @@ pub enum Event {
     Streamed(Location),
     /// That stream has withdrawn the entries of one log from this location on.
     StreamRewound(Location),
+    /// That stream has reported a range as lost or withheld, and the recorder has resumed after it.
+    StreamUnreadable {
+        start: Location,
+        end_index: u64,
+    },
     /// The digest of a telemetry packet that was sent to the mission gate.
     PacketSent(Hash),
     /// The digest of a datagram that the mission gate passed on.
@@ -81,6 +86,11 @@ pub enum Event {
         root_final_size: u64,
     },
     Rewound(Location),
+    /// The subscription has reported a range as lost or withheld, and the recorder has resumed after it.
+    Unreadable {
+        start: Location,
+        end_index: u64,
+    },
     /// Written after the session has accepted the head.
     Head(Head),
     Reported(Reported),

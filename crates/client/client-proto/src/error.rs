@@ -1,5 +1,6 @@
 //! The client's error type.
 
+use crate::UnreadableRange;
 use orbital_protocol::ledger::{EntryLocation, Refusal};
 use orbital_protocol::{CommandError, CommandId, Ed25519PublicKey, Hash, LogId, NodeId, SubmissionError};
 use std::path::PathBuf;
@@ -42,6 +43,9 @@ pub enum ClientError {
     EntryNotFound(EntryLocation),
     #[error("entries of {log} from index {index} on may have lost a fork; the subscription continues from there", log = .0.log, index = .0.index)]
     SubscriptionRewound(EntryLocation),
+    /// The subscription stays at the start of the range, which a restored backup can still supply.
+    #[error(transparent)]
+    EntriesUnreadable(Box<UnreadableRange>),
     /// Only without `unread_centers` has no center logged the command. Otherwise the error is retryable.
     #[error("{}", describe_missing_command(*center, command, unread_centers))]
     CommandNotFound { center: NodeId, command: CommandId, unread_centers: Vec<NodeId> },
@@ -103,6 +107,11 @@ impl ClientError {
                 | Self::Unreachable { .. }
                 | Self::Connection(_)
         )
+    }
+
+    /// Returns whether a subscription gets past the error by itself, after an outage or once the root closes the epoch.
+    pub fn is_subscription_paused(&self) -> bool {
+        self.is_retryable() || matches!(self, Self::Forked(_) | Self::Refused(Refusal::Unavailable))
     }
 
     /// Returns whether the error is a verified fact about an entry, and not a failure of the validator that answered.

@@ -66,5 +66,5 @@ pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
 pub use session::{MissionTimeSource, Session, SessionOptions, SessionStatistics, Timeouts};
 pub use submit::{Acknowledgement, SubmissionLookup, SubmitLimits, Submitter};
-pub use subscription::{CursorError, Subscription, SubscriptionCursor};
+pub use subscription::{CursorError, Subscription, SubscriptionCursor, UnreadableRange};
 pub use trust::SavedState;

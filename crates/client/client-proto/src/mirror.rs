@@ -135,7 +135,7 @@ impl Client {
 
     /// Validators that are on a losing branch, on old disks or newly installed lack entries that a mirror can prove. Their
     /// refusal stands only if every other center refuses too.
-    async fn confirm_origin_result<T, Attempt>(
+    pub(crate) async fn confirm_origin_result<T, Attempt>(
         &self,
         query: Query,
         log: LogId,

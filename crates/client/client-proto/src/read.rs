@@ -61,7 +61,17 @@ impl Client {
                 result => result.map(Ok),
             }
         };
-        self.query_with_mirrors(query, fetch_entries, || true).await?.swap_remove(0)
+        let result = match self.query_with_mirrors(query, fetch_entries, || true).await {
+            // The mirrors are the only holders of a removed center's log.
+            Err(ClientError::MirrorEnded(log))
+                if query.asks_all && self.get_session().get_slots(log.center).is_err() =>
+            {
+                let refusal = Err(Refusal::Unavailable.into());
+                Box::pin(self.confirm_origin_result(query, log, refusal, fetch_entries, || true)).await
+            }
+            result => result,
+        };
+        result?.swap_remove(0)
     }
 
     /// Reads up to `max_count` entries of a closed epoch that have a receipt and that [`Self::read_entries`] does not

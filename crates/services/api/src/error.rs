@@ -1,5 +1,6 @@
 //! The error body that every endpoint shares.
 
+use crate::position::Position;
 use axum::{
     Json,
     extract::rejection::{BytesRejection, JsonRejection, PathRejection, QueryRejection},
@@ -22,11 +23,20 @@ pub(crate) struct ApiError {
     /// Why the caller may not sign.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unreadable_range: Option<Box<UnreadableRangeBody>>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+struct UnreadableRangeBody {
+    position: Position,
+    end_index: u64,
+    next_cursor: String,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
-        Self { status, code, message: message.to_string(), reason: None }
+        Self { status, code, message: message.to_string(), reason: None, unreadable_range: None }
     }
 
     pub fn get_code(&self) -> &'static str {
@@ -84,6 +94,14 @@ impl From<ClientError> for ApiError {
             }
             ClientError::Refused(Refusal::Forked) | ClientError::Forked(_) => create_conflict("forked"),
             ClientError::Refused(Refusal::Unavailable) => create_conflict("unavailable"),
+            ClientError::EntriesUnreadable(range) => {
+                let body = UnreadableRangeBody {
+                    position: Position::from_location(range.start),
+                    end_index: range.end_index,
+                    next_cursor: range.next_cursor.to_string(),
+                };
+                Self { unreadable_range: Some(Box::new(body)), ..create_conflict("unavailable") }
+            }
             ClientError::CommandRefused(refusal) => refusal.clone().into(),
             ClientError::Orphaned(_) => create_conflict("orphaned"),
             ClientError::ConflictingHeads { .. } => {

@@ -48,6 +48,9 @@ impl Checker<'_> {
                 }
                 Event::HttpWrite { result: WriteResult::Logged(location), .. } => last_acknowledged = Some(*location),
                 Event::Streamed(location) => streamed.push(*location),
+                Event::StreamUnreadable { start, end_index } => {
+                    self.check_unreadable_range(Rule::EventStreamMatchesLog, &record.name, *start, *end_index)
+                }
                 Event::StreamRewound(first) => {
                     streamed.retain(|location| location.log != first.log || location < first)
                 }

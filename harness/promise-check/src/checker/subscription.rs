@@ -21,16 +21,18 @@ impl Checker<'_> {
                     last_acknowledged = last_acknowledged.max(Some(acknowledgement.get_location()));
                 }
                 Event::Batch { start, entry_count, digest, root_final_size } => {
-                    let is_next = position.is_some_and(|position| {
-                        position == start || self.heads.values().any(|head| is_next_epoch(head, position, start))
-                    });
-                    self.require(Rule::SubscriptionHasNoGap, is_next, || {
-                        format!("{name}: {start:?} after {position:?}")
-                    });
+                    self.check_next_location(name, position, start);
                     let end = Location { index: start.index + entry_count, ..start };
                     position = Some(end);
                     root_final_ends.insert(start.log, Location { index: root_final_size.min(end.index), ..start });
                     batches.push((start, end, Some(digest)));
+                }
+                Event::Unreadable { start, end_index } => {
+                    self.check_next_location(name, position, start);
+                    self.check_unreadable_range(Rule::SubscriptionHasNoGap, name, start, end_index);
+                    let end = Location { index: end_index, ..start };
+                    position = Some(end);
+                    batches.push((start, end, None));
                 }
                 Event::Rewound(location) => {
                     let root_final_end = root_final_ends.get(&location.log).copied();
@@ -69,10 +71,30 @@ impl Checker<'_> {
             format!("{name}: the subscription ended at {position:?}, before {last_acknowledged:?}")
         });
     }
+
+    fn check_next_location(&self, name: &str, position: Option<Location>, start: Location) {
+        let is_next = position.is_some_and(|position| {
+            position == start || self.heads.values().any(|head| is_next_epoch(head, position, start))
+        });
+        self.require(Rule::SubscriptionHasNoGap, is_next, || format!("{name}: {start:?} after {position:?}"));
+    }
+
+    /// Only the unprovable end of a closed log that was declared as withheld may be reported as unreadable.
+    pub(super) fn check_unreadable_range(&self, rule: Rule, name: &str, start: Location, end_index: u64) {
+        let is_closed_at_end =
+            self.heads.values().any(|head| is_closed_at(head, Location { index: end_index, ..start }));
+        self.require(rule, is_closed_at_end && self.is_under_withheld_anchor(start), || {
+            format!("{name}: unreadable from {start:?} to index {end_index}")
+        });
+    }
+}
+
+fn is_closed_at(head: &Head, end: Location) -> bool {
+    head.get_anchor(end.log).is_some_and(|(anchor, status)| anchor.size == end.index && !status.is_active())
 }
 
 /// Returns whether `position` is the end of a log that `head` has closed, and `start` is the first entry of the next one.
 fn is_next_epoch(head: &Head, position: Location, start: Location) -> bool {
-    head.get_anchor(position.log).is_some_and(|(anchor, status)| anchor.size == position.index && !status.is_active())
+    is_closed_at(head, position)
         && start == Location { log: LogId { epoch: position.log.epoch + 1, ..position.log }, index: 0 }
 }

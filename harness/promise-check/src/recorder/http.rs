@@ -37,6 +37,18 @@ struct SearchResponse {
 }
 
 #[derive(Deserialize)]
+struct StreamError {
+    unreadable_range: UnreadableRange,
+}
+
+#[derive(Deserialize)]
+struct UnreadableRange {
+    position: String,
+    end_index: u64,
+    next_cursor: String,
+}
+
+#[derive(Deserialize)]
 struct ListedEntry {
     position: String,
 }
@@ -147,6 +159,12 @@ impl HttpReader {
                             self.center,
                             serde_json::from_str(data)?,
                         )?));
+                    }
+                    (Some("error"), Some(data)) => {
+                        let StreamError { unreadable_range: range } = serde_json::from_str(data)?;
+                        let start = parse_position(self.center, &range.position)?;
+                        recorder.write_event(Event::StreamUnreadable { start, end_index: range.end_index });
+                        *last_event_id = Some(range.next_cursor);
                     }
                     _ => {}
                 }

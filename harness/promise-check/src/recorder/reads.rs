@@ -103,6 +103,14 @@ pub(super) async fn follow_log(recorder: Arc<Recorder>, reader: Client) {
                 recorder.write_event(Event::Rewound(convert_location(location)));
                 *recorder.subscription_position.lock() = Some(convert_location(location));
             }
+            Err(ClientError::EntriesUnreadable(range)) => {
+                recorder.write_event(Event::Unreadable {
+                    start: convert_location(range.start),
+                    end_index: range.end_index,
+                });
+                subscription = reader.resume_subscription(range.next_cursor);
+                *recorder.subscription_position.lock() = Some(convert_location(subscription.get_position()));
+            }
             Err(_) => {}
         }
         sleep(POLL_INTERVAL).await;

@@ -47,6 +47,13 @@ impl SubscriptionCursor {
         Self { position: EntryLocation { index: location.index + 1, ..location }, trees }
     }
 
+    /// Returns the cursor at the start of the epoch that follows the closing `anchor` of the current log.
+    pub(super) fn advance_past_anchor(&self, anchor: Checkpoint) -> Self {
+        let mut trees = self.trees.clone();
+        trees.insert(anchor.log, ReturnedTree { checkpoint: anchor, root_final_size: anchor.size });
+        Self { position: EntryLocation { log: LogId { epoch: anchor.log.epoch + 1, ..anchor.log }, index: 0 }, trees }
+    }
+
     fn parse_fields(center: NodeId, text: &str) -> Option<Self> {
         let mut parts = text.split('~');
         let (epoch, last_index) = parts.next()?.split_once(':')?;

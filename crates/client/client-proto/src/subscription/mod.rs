@@ -28,6 +28,18 @@ pub struct Subscription {
     cursor: SubscriptionCursor,
 }
 
+/// The root-final entries at the end of a closed epoch that neither its center nor any other one can prove, because
+/// they are lost or withheld.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("entries {}..{end_index} of {} are root-final, but are lost or can no longer be proven", start.index, start.log)]
+pub struct UnreadableRange {
+    pub start: EntryLocation,
+    /// Exclusive. It is the size of the epoch's last anchor.
+    pub end_index: u64,
+    /// Continues at the start of the next epoch, without these entries.
+    pub next_cursor: SubscriptionCursor,
+}
+
 impl Client {
     pub fn subscribe_entries(&self, start: EntryLocation) -> Subscription {
         self.resume_subscription(SubscriptionCursor::from_location(start))
@@ -55,6 +67,9 @@ impl Subscription {
     /// the winning branch has there, or the next epoch. [`ClientError::Forked`] repeats until the root has closed the
     /// epoch. A tail that the closing leaves undecided is skipped. If some of it becomes root-final later, the
     /// subscription rewinds into that epoch.
+    ///
+    /// No root-final entry is skipped. At one that nobody can prove, [`Refusal::Unavailable`] repeats until the root has
+    /// closed the epoch, and then [`ClientError::EntriesUnreadable`], whose cursor resumes after the range.
     pub async fn receive_batch(&mut self) -> Result<VerifiedBatch, ClientError> {
         loop {
             let ruling = self.get_ruling();
@@ -79,6 +94,9 @@ impl Subscription {
                     self.client.refresh_head_from(self.cursor.position.log.center).await?;
                     self.client.sleep_for(self.client.get_timeouts().failover).await;
                     continue;
+                }
+                Err(ClientError::Refused(Refusal::Unavailable)) if let Some((anchor, false)) = ruling => {
+                    return Err(self.report_unreadable_range(anchor));
                 }
                 Err(error) => return Err(error),
             };
@@ -183,9 +201,19 @@ impl Subscription {
         if index < anchor.size {
             return Ok(());
         }
-        self.cursor.trees.insert(log, ReturnedTree { checkpoint: anchor, root_final_size: anchor.size });
-        self.enter_next_epoch();
+        self.cursor = self.cursor.advance_past_anchor(anchor);
         self.leave_closed_epoch()
+    }
+
+    /// Rewinds first unless every returned entry is known to be root-final: the others cannot be compared with `anchor`.
+    fn report_unreadable_range(&mut self, anchor: Checkpoint) -> ClientError {
+        let start = self.cursor.position;
+        if self.get_current_tree().is_some_and(|tree| [tree.root_final_size, tree.checkpoint.size] != [start.index; 2])
+        {
+            return self.rewind_log(start);
+        }
+        let next_cursor = self.cursor.advance_past_anchor(anchor);
+        ClientError::EntriesUnreadable(Box::new(UnreadableRange { start, end_index: anchor.size, next_cursor }))
     }
 
     /// Rewinds into the first earlier log that has ended at another tree than the returned one, as when a ruling makes

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// For tests in which a center never answers.
-fn create_client_with_short_timeout(fleet: &MockFleet) -> Client {
+pub fn create_client_with_short_timeout(fleet: &MockFleet) -> Client {
     fleet.create_client_with(OPERATOR, Timeouts { request: Duration::from_secs(4), ..MockFleet::get_timeouts() })
 }
 
-fn stop_center(fleet: &MockFleet, center: NodeId) {
+pub fn stop_center(fleet: &MockFleet, center: NodeId) {
     let behavior = change_results(|result| *result = Err(Refusal::NotReady));
     fleet.update_validators(center, 1..=7, |validator| validator.behavior = Some(behavior.clone()));
 }

@@ -11,4 +11,5 @@ mod plan_changes;
 mod reads;
 mod relog;
 mod submissions;
+mod unreadable_ranges;
 mod witnessed;

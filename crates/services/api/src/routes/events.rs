@@ -109,7 +109,7 @@ impl EventSource {
                 let event = create_event("orphaned", Position::from_location(first));
                 Ok(vec![event.id(self.subscription.get_cursor().to_string())])
             }
-            Err(error) if error.is_retryable() || matches!(error, ClientError::Forked(_)) => {
+            Err(error) if error.is_subscription_paused() => {
                 sleep(RETRY_DELAY).await;
                 verify_token(&self.state, &self.token)?;
                 Ok(Vec::new())
