@@ -84,6 +84,11 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     }),
     (AuditAgrees, |run| run.audits[0].1.is_intact = false),
     (AuditAgrees, |run| run.audits.iter_mut().for_each(|(_, audit)| audit.logs[0].root = WRONG_HASH)),
+    (AuditAgrees, |run| run.audits[0].1.omissions.push("epoch-0".into())),
+    (AuditAgrees, |run| {
+        declare_withheld_logs(run, 0);
+        get_final_head(run).anchors[0].0.size += 1 << 40;
+    }),
     (BackupIsComplete, |run| {
         for (_, audit) in &mut run.audits {
             audit.complete_until_ms = Some(u64::MAX);

@@ -155,7 +155,8 @@ class Machine:
         with self._lock, self.create_output_path(directory_name, f"{self.options.host}.jsonl").open("a") as file:
             file.write(line + "\n")
 
-    def run_orbital(self, *arguments: Argument, binary: Path | None = None) -> str:
+    def run_orbital(self, *arguments: Argument, binary: Path | None = None, has_verdict: bool = False) -> str:
+        """With `has_verdict`, exit status 1 is not an error if there is output, which the checker then judges."""
         command = [str(argument) for argument in [binary or self.options.orbital, *arguments]]
         with self._lock:
             if self._is_closed:
@@ -165,7 +166,7 @@ class Machine:
             )
             self._subcommands.append(process)
         output, error_output = process.communicate()
-        if process.returncode != 0:
+        if process.returncode != 0 and not (has_verdict and process.returncode == 1 and output):
             text = output[-1000:] + error_output[-1000:]
             raise RuntimeError(f"`{' '.join(command[1:])}` has exit status {process.returncode}: {text}")
         for line in error_output.splitlines():

@@ -55,6 +55,7 @@ pub struct Audit {
     pub is_intact: bool,
     pub logs: Vec<AuditedLog>,
     pub mirrored_logs: Vec<AuditedLog>,
+    pub omissions: Vec<String>,
     /// Added for a backup or archive: it must hold every entry that was acknowledged before this Unix time.
     pub complete_until_ms: Option<u64>,
 }
@@ -66,6 +67,13 @@ pub struct AuditedLog {
     pub root: Hash,
     pub root_final_count: u64,
     pub finding: Option<serde_json::Value>,
+}
+
+impl AuditedLog {
+    /// Returns whether the finding is that the copy ends before an anchor.
+    pub fn ends_before_anchor(&self) -> bool {
+        self.finding.as_ref().is_some_and(|finding| finding["cause"]["kind"] == "missing")
+    }
 }
 
 /// Hashes the validator's own logs and its full mirrors. Released segments are read from `archive_location`.

@@ -2,7 +2,7 @@
 
 use super::{Checker, Rule};
 use crate::record::Event;
-use crate::store::Audit;
+use crate::store::{Audit, AuditedLog};
 use orbital_protocol::{Checkpoint, Entry, LogId, MissionTime, NodeId, ValidatorId};
 use std::collections::{HashMap, HashSet};
 
@@ -99,11 +99,28 @@ impl Checker<'_> {
                     self.run.faults.has_forked(audited.log) && audited.entry_count > audited.root_final_count;
                 may_differ || expected_root.is_none_or(|root| root == audited.root)
             });
-            self.require(Rule::AuditAgrees, audit.is_intact && is_equal, || format!("{name}: {audit:?}"));
+            self.require(Rule::AuditAgrees, self.has_expected_verdict(audit) && is_equal, || {
+                format!("{name}: {audit:?}")
+            });
             if let Some(complete_until_ms) = audit.complete_until_ms {
                 self.check_backup(name, audit, complete_until_ms);
             }
         }
+    }
+
+    /// An audit must pass, unless its center has anchored entries that nobody holds. It must then fail for that alone.
+    fn has_expected_verdict(&self, audit: &Audit) -> bool {
+        let (withheld_logs, other_logs): (Vec<&AuditedLog>, Vec<_>) = audit.logs.iter().partition(|audited| {
+            let anchor_size = self.final_head.get_anchor_size(audited.log);
+            self.run.faults.is_withheld(audited.log) && self.compute_root(audited.log, anchor_size).is_none()
+        });
+        audit.is_intact == withheld_logs.is_empty()
+            && audit.omissions.is_empty()
+            && withheld_logs.iter().all(|audited| {
+                audited.ends_before_anchor() && audited.entry_count >= self.get_anchored_size(audited.log)
+            })
+            && other_logs.iter().all(|audited| audited.finding.is_none())
+            && audit.mirrored_logs.iter().all(|audited| audited.finding.is_none() || audited.ends_before_anchor())
     }
 
     fn check_backup(&self, name: &str, audit: &Audit, complete_until_ms: u64) {
