@@ -22,7 +22,7 @@ between the read and the clock for each cancelled command.
 
 | Change | Cause | Fix | Test |
 |---|---|---|---|
-| `orphaned` to `cancelled` | The target answered a cancellation | `orphaned` is not terminal while an answer can come. A cancellation is refused once an unapproved command is terminal as `orphaned` | `keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered`, `refuse_cancellation_of_orphaned_unapproved_burn_unless_another_center_is_unread` |
+| `orphaned` to `cancelled` | The target answered a cancellation | `orphaned` is not terminal while an answer can come | `keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answered` |
 | `withdrawn` to `window-ended` | The newest registry judged the cancellation, even after the window | After the last start time, a voided cancellation counts | `keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller`, `keep_terminal_stage_of_unapproved_burn_after_revocation_or_new_hazard_table` |
 | `window-ended` to `outcome-unknown` or `expired` | A later hazard table made the command routine | A table that was logged after the last start time does not judge it | The last one, and `keep_terminal_stage_of_unapproved_burn_that_a_later_hazard_table_releases` |
 | A half-signed request's `window-ended` to `withdrawn` | Its command's outcome arrived after the window | An outcome that is logged after the window sets no stage | `keep_terminal_stage_of_unapproved_request_whose_command_ends_later` |
@@ -30,10 +30,4 @@ between the read and the clock for each cancelled command.
 The first test was replaced. It demanded that `orphaned` stays. But a ruling before the answer and one after it leave the same entries, so `cancelled` would then have changed to `orphaned`.
 The new test checks both orders.
 
-**Open.** An *approved* burn that is terminal as `orphaned` can still be cancelled, and then ends as `cancelled`; both say that it did not run
-(`keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned`, an expected failure). Refusing that cancellation too was tried and undone: any operator can log
-the two signatures again, and only a cancellation prevents that run.
-
-A tester (a model) also showed that a hazard table that is logged before the last start time, and takes effect after it, reopens a terminal `window-ended`
-(`keep_terminal_stage_of_unapproved_burn_that_ends_while_a_hazard_table_is_pending`, an expected failure). No entry dates the table's effect, so the later "may have run" is the sound answer.
-The earlier stage should not be terminal, which needs the pending operations in every report; that was not tried.
+Two further changes have their own entries: [an orphaned burn](bug-terminal-stage-of-orphaned-command.md), and [a pending hazard table](bug-terminal-stage-under-pending-hazard-table.md).

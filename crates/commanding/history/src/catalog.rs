@@ -16,6 +16,8 @@ pub struct CommandCatalog {
     requests_by_target: HashMap<CommandId, BTreeSet<CommandId>>,
     targets_by_request: HashMap<CommandId, CommandId>,
     operations: BTreeMap<EntryLocation, LoggedOperation>,
+    /// Whether `operations` differ from those under which `reports` were derived.
+    have_operations_changed: bool,
     reports: HashMap<CommandId, CommandReport>,
     stale_commands: BTreeSet<CommandId>,
     /// The history under which `reports` were derived.
@@ -51,7 +53,10 @@ impl CommandCatalog {
     pub fn add_entry(&mut self, entry: LoggedEntry) {
         self.remove_entry(entry.location);
         self.versions.add_leaf(&entry.leaf);
-        self.operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|operation| (entry.location, operation)));
+        if let Some(operation) = LoggedOperation::from_leaf(&entry.leaf) {
+            self.operations.insert(entry.location, operation);
+            self.have_operations_changed = true;
+        }
         let id = Self::get_command_id(&entry.leaf.entry);
         if !self.unproven_commands.is_empty()
             && let Some((satellite, _)) = ChainPoint::from_leaf(&entry.leaf)
@@ -171,7 +176,11 @@ impl CommandCatalog {
     pub fn create_report(&self, keys: FleetKeys<'_>, command: CommandId) -> Option<CommandReport> {
         let is_chained = |link: &ChainLink| self.links.is_chained(keys, &self.entries, &self.versions, link);
         let find_software_version = |satellite| Some(self.versions.find_version(keys.verifier, satellite)?.version);
-        let chains = ChainQueries { is_chained: &is_chained, find_software_version: &find_software_version };
+        let chains = ChainQueries {
+            is_chained: &is_chained,
+            find_software_version: &find_software_version,
+            operations: &self.operations,
+        };
         let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect(), chains);
         let mut report = derive_report(command)?;
         if !report.was_approved
@@ -204,6 +213,10 @@ impl CommandCatalog {
         if self.registries.as_ref() != Some(keys.registries) {
             self.registries = Some(keys.registries.clone());
             self.stale_commands.extend(self.locations_by_command.keys().chain(self.branch_orders.keys()));
+        }
+        if std::mem::take(&mut self.have_operations_changed) {
+            let dependent = self.reports.values().filter(|report| report.needs_pending_operations);
+            self.stale_commands.extend(dependent.map(|report| report.id));
         }
         for id in std::mem::take(&mut self.stale_commands) {
             let Some(report) = self.create_report(keys, id) else {
@@ -271,7 +284,7 @@ impl CommandCatalog {
     }
 
     fn remove_entry(&mut self, location: EntryLocation) {
-        self.operations.remove(&location);
+        self.have_operations_changed |= self.operations.remove(&location).is_some();
         let Some(entry) = self.entries.remove(&location) else { return };
         self.shares.remove_entry(&entry);
         self.links.remove_entry(&entry);

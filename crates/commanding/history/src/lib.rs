@@ -9,6 +9,7 @@ mod campaigns;
 mod catalog;
 mod links;
 mod outcomes;
+mod pending_tables;
 mod proof;
 mod prospect;
 mod report;

@@ -159,7 +159,7 @@ impl CommandReport {
             None => match self.find_start_obstacle_given(evidence, state, now)? {
                 StartObstacle::Predecessor(earlier) => return Some(earlier),
                 StartObstacle::Cancelled => true,
-                StartObstacle::Ended => self.unread_centers.is_empty(),
+                StartObstacle::Ended => self.unread_centers.is_empty() && !self.has_pending_release,
                 _ => false,
             },
         };

@@ -5,7 +5,7 @@ use crate::outcomes::{OutcomeSequence, SatelliteStatements};
 use crate::{CommandRefusal, CommandSigner, CommandStage, FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// How long after the window a terminal outcome is overdue. Delivery to the target ends at the same time.
@@ -13,12 +13,13 @@ const OUTCOME_TIMEOUT_MS: u64 = 2 * 86_400_000;
 /// The first satellite software that judges a cancellation against every authorized copy of its command.
 pub(crate) const ANY_COPY_SOFTWARE_VERSION: u8 = 4;
 
-/// What a report needs of the satellites' statements that do not name its command.
+/// What a report needs of the entries that do not name its command.
 #[derive(Clone, Copy)]
 pub(crate) struct ChainQueries<'a> {
     /// Returns whether the hash chain connects a link to a statement under a valid key.
     pub is_chained: &'a dyn Fn(&ChainLink) -> bool,
     pub find_software_version: &'a dyn Fn(NodeId) -> Option<u8>,
+    pub operations: &'a BTreeMap<EntryLocation, LoggedOperation>,
 }
 
 /// Everything that the centers have logged about a command.
@@ -95,7 +96,7 @@ pub struct CommandReport {
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     #[serde(skip)]
     former_authorization: Option<Authorization>,
-    /// Set if no copy is authorized, and its target has only signed that it did not run: when that was first logged.
+    /// Set if its approval is absent or orphaned, and its target has only signed that it did not run: when that was first logged.
     #[serde(skip)]
     unapproved_outcome_time: Option<MissionTime>,
     #[serde(skip)]
@@ -109,6 +110,12 @@ pub struct CommandReport {
     /// Whether its entry was orphaned before it could be sent.
     #[serde(skip)]
     pub(crate) is_abandoned: bool,
+    /// Whether only its class keeps it from being sent, so that its report depends on the pending governance operations.
+    #[serde(skip)]
+    pub needs_pending_operations: bool,
+    /// Whether one of those was logged by its last start time, and makes it routine.
+    #[serde(skip)]
+    pub has_pending_release: bool,
 }
 
 /// A logged order that cancels or confirms another.
@@ -166,24 +173,38 @@ impl CommandReport {
 
     /// Does what [`Self::get_stage_at`] does for a report of a catalog, which names no `unread_centers` itself.
     pub fn get_stage_given(&self, unread_centers: &[NodeId], now: MissionTime) -> (CommandStage, bool) {
-        let order = &self.command.order;
-        if self.is_abandoned && self.has_other_center(unread_centers) {
-            return (self.stage, now > self.get_outcome_deadline());
+        if self.is_abandoned {
+            let has_unread_center = self.has_other_center(unread_centers);
+            let end_time = if has_unread_center { self.get_outcome_deadline() } else { self.get_orphaned_end_time() };
+            let is_terminal = (self.is_terminal && !has_unread_center) || (now > end_time && !self.has_pending_release);
+            return (self.stage, is_terminal);
         }
+        let order = &self.command.order;
         let last_time = if self.was_approved { order.not_after } else { order.get_start_deadline() };
         if now <= last_time || self.is_terminal {
             return (self.stage, self.is_terminal);
         }
         // A target answers the cancellation of a command that it never had, and an unread center may have an approval.
         let is_withdrawn = !self.was_approved && self.was_withdrawn();
-        let may_get_outcome = self.was_approved || self.is_abandoned || is_withdrawn || !unread_centers.is_empty();
-        let is_terminal = !may_get_outcome || now > self.get_outcome_deadline();
+        let may_get_outcome = self.was_approved || is_withdrawn || !unread_centers.is_empty();
+        let is_terminal = (!may_get_outcome || now > self.get_outcome_deadline()) && !self.has_pending_release;
         match self.stage {
-            _ if self.was_approved && !self.is_abandoned && is_terminal => (CommandStage::OutcomeUnknown, true),
+            _ if self.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
             CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => (self.stage, is_terminal),
             _ if is_withdrawn => (CommandStage::Withdrawn, is_terminal),
             _ => (CommandStage::WindowEnded, is_terminal),
         }
+    }
+
+    /// An orphaned command that was never sent stays open until its last start time, since it can be logged again or
+    /// cancelled. The target answers even a cancellation without authority, when that expires.
+    fn get_orphaned_end_time(&self) -> MissionTime {
+        let start_deadline = self.command.order.get_start_deadline();
+        let may_get_outcome = match self.cancellations.first() {
+            Some(earliest) => earliest.issued_at <= start_deadline,
+            None => !self.outcomes.is_empty(),
+        };
+        if may_get_outcome { self.get_outcome_deadline() } else { start_deadline }
     }
 
     fn get_outcome_deadline(&self) -> MissionTime {
@@ -296,21 +317,28 @@ impl CommandReport {
             && (chains.find_software_version)(order.satellite)
                 .is_none_or(|version| version >= LASTING_CANCELLATION_SOFTWARE_VERSION);
         let head_scope = if accepts_replaced_keys { RegistryScope::HeadWithReplacedKeys } else { RegistryScope::Head };
-        let (copy, mut authorization, former_authorization) = match outcomes.last() {
-            Some(outcome) => {
-                let (copy, authorization) =
-                    keys.select_admitted_copy(&copies, sequence.find_admitted_copy(), outcome.time)?;
-                (copy, authorization, None)
-            }
-            None => judge_copies(keys, copies.clone(), head_scope, has_uplink)?,
-        };
         let has_only_refusals = outcomes
             .iter()
             .all(|outcome| matches!(outcome.kind, OutcomeKind::Cancelled | OutcomeKind::Expired | OutcomeKind::Missed));
+        // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
+        let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
+        let mut candidates = copies.clone();
+        if has_only_refusals && sequence.find_admitted_copy().is_none() {
+            remove_unsent_orphans(keys, &mut candidates, former_scope);
+        }
+        let (copy, mut authorization, former_authorization) = match outcomes.last() {
+            Some(outcome) => {
+                let (copy, authorization) =
+                    keys.select_admitted_copy(&candidates, sequence.find_admitted_copy(), outcome.time)?;
+                (copy, authorization, None)
+            }
+            None => judge_copies(keys, &candidates, head_scope, former_scope)?,
+        };
+        let end_time = order.get_start_deadline().max(issued_at);
         if authorization.class == CommandClass::Routine
             && has_only_refusals
             && deliveries.iter().all(|delivery| delivery.time > order.get_start_deadline())
-            && has_ended_unapproved(keys, &copies, order.get_start_deadline().max(issued_at))
+            && has_ended_unapproved(keys, &copies, end_time)
         {
             authorization = keys.select_copy(&[copy], RegistryScope::Logging)?.1;
         }
@@ -338,8 +366,12 @@ impl CommandReport {
         let was_released = release.is_authorized && has_finality(release.class);
         // A command on board outlives its entry, and the entry of its uplink can be late, or lost with the same center.
         let is_abandoned = stage == CommandStage::Orphaned && !was_released;
-        // A gateway can hold a root proof that this reader's head lacks.
-        let was_uplinked = release.is_authorized && has_uplink;
+        let is_unreleased = !release.is_authorized || (status == EntryStatus::Orphaned && !was_released);
+        let needs_pending_operations = is_unreleased && has_only_refusals && class == CommandClass::Hazardous;
+        let has_pending_release =
+            needs_pending_operations && keys.has_pending_release(chains.operations.values(), &copies, end_time);
+        // A gateway can hold a root proof or a hazard table that this reader's head lacks.
+        let was_uplinked = (release.is_authorized || has_pending_release) && has_uplink;
         let mut other_copies = Vec::<(SignedCommand, _)>::new();
         if outcomes.is_empty() || sequence.find_software_version() >= Some(ANY_COPY_SOFTWARE_VERSION) {
             for other in copies.iter().filter(|other| !is_orphaned(other) && other.command != copy.command) {
@@ -352,7 +384,7 @@ impl CommandReport {
             }
         }
         let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
-        let unapproved_outcome_time = match !is_authorized && has_only_refusals {
+        let unapproved_outcome_time = match is_unreleased && has_only_refusals {
             true => statements.authentic.first().map(|entry| entry.leaf.time),
             false => None,
         };
@@ -361,7 +393,7 @@ impl CommandReport {
         Some(Self {
             id,
             stage,
-            is_terminal: is_abandoned || has_ended,
+            is_terminal: has_ended || (is_abandoned && order.action.is_control()),
             class,
             is_authorized,
             registry_sequence,
@@ -399,6 +431,8 @@ impl CommandReport {
             may_have_unseen_approval,
             is_unseen_approval_unlikely: !has_uplink && keys.registries.get_head_registry().parameters.has_wan,
             is_abandoned,
+            needs_pending_operations,
+            has_pending_release,
         })
     }
 
@@ -486,8 +520,6 @@ impl CommandReport {
         if self.stage == CommandStage::AwaitingApproval && request.is_authorized && self.is_withdrawn_by(&request) {
             self.stage = CommandStage::Withdrawn;
         }
-        // Its target answers even a cancellation without authority, when that expires.
-        self.is_terminal &= !self.is_abandoned;
         self.cancellations.push(request);
     }
 
@@ -507,11 +539,11 @@ impl CommandReport {
     /// Call it after the last [`Self::add_request`].
     pub(crate) fn restore_unapproved_end(&mut self) {
         let (stage, end_time) = match self.was_withdrawn() {
-            _ if self.status == EntryStatus::Orphaned => (CommandStage::Orphaned, self.get_outcome_deadline()),
+            _ if self.status == EntryStatus::Orphaned => (CommandStage::Orphaned, self.get_orphaned_end_time()),
             true => (CommandStage::Withdrawn, self.get_outcome_deadline()),
             false => (CommandStage::WindowEnded, self.command.order.get_start_deadline()),
         };
-        if self.unapproved_outcome_time.is_some_and(|time| time > end_time) {
+        if self.unapproved_outcome_time.is_some_and(|time| time > end_time) && !self.has_pending_release {
             self.stage = stage;
             self.was_approved = false;
             self.was_deliverable = false;
@@ -547,27 +579,19 @@ fn sort_copies(copies: &mut [LoggedCopy<'_>]) {
     });
 }
 
-/// Returns whether each of `copies` was hazardous and unapproved under every registry up to `end_time`. A later hazard table
-/// has no bearing on such a command.
+/// Returns whether each of `copies` was hazardous, and unapproved or orphaned, under every registry up to `end_time`. A
+/// later hazard table has no bearing on such a command.
 fn has_ended_unapproved(keys: FleetKeys<'_>, copies: &[LoggedCopy<'_>], end_time: MissionTime) -> bool {
     keys.registries.list_registries_until(end_time).all(|registry| {
-        copies.iter().all(|LoggedCopy { command, .. }| {
+        copies.iter().all(|copy @ LoggedCopy { command, .. }| {
             registry.hazard_table.classify_action(&command.order.action) == CommandClass::Hazardous
-                && command.authorize(keys.verifier.get_context(), registry).is_err()
+                && (is_orphaned(copy) || command.authorize(keys.verifier.get_context(), registry).is_err())
         })
     })
 }
 
-/// Selects among the sorted `copies` of a command without an outcome. Returns the copy, its authorization, and the
-/// authorization that it has lost.
-fn judge_copies<'a>(
-    keys: FleetKeys<'_>,
-    mut copies: Vec<LoggedCopy<'a>>,
-    head_scope: RegistryScope,
-    has_uplink: bool,
-) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
-    // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
-    let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
+/// Unless all `copies` are orphaned, removes the orphaned ones that no gateway can have sent.
+fn remove_unsent_orphans(keys: FleetKeys<'_>, copies: &mut Vec<LoggedCopy<'_>>, former_scope: RegistryScope) {
     if !copies.iter().all(is_orphaned) {
         // A routine copy is sent on its receipt, and runs even if it is orphaned afterwards.
         let was_released = |copy: &LoggedCopy<'_>| {
@@ -576,9 +600,19 @@ fn judge_copies<'a>(
         };
         copies.retain(|copy| !is_orphaned(copy) || was_released(copy));
     }
-    let (copy, authorization) = keys.select_copy(&copies, head_scope)?;
+}
+
+/// Selects among the sorted `copies` of a command without an outcome. Returns the copy, its authorization, and the
+/// authorization that it has lost.
+fn judge_copies<'a>(
+    keys: FleetKeys<'_>,
+    copies: &[LoggedCopy<'a>],
+    head_scope: RegistryScope,
+    former_scope: RegistryScope,
+) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
+    let (copy, authorization) = keys.select_copy(copies, head_scope)?;
     if !authorization.is_authorized
-        && let Some((former_copy, former)) = keys.select_copy(&copies, former_scope)
+        && let Some((former_copy, former)) = keys.select_copy(copies, former_scope)
         && former.is_authorized
     {
         return Some((former_copy, authorization, Some(former)));

@@ -205,9 +205,10 @@ impl Operator {
                     Some(kind) => kind.is_success() || kind.is_effect_unknown(),
                     None => report.may_have_run(self.recorder.clock.get_time()),
                 };
-                write_report(Some(report.stage), report.is_terminal && !may_have_run);
+                let has_ended = report.is_terminal || (report.stage == CommandStage::Orphaned && report.is_settled());
+                write_report(Some(report.stage), has_ended && !may_have_run);
                 let is_retired = head.state.registry.committee.get_index(report.command.order.satellite).is_none();
-                if is_retired && report.is_terminal {
+                if is_retired && has_ended {
                     self.recorder.write_event(Event::EndedByRetirement(command));
                 }
                 is_retired || outcome.is_some() || report.stage == CommandStage::Orphaned

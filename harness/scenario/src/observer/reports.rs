@@ -148,7 +148,8 @@ impl Observer {
 fn denies_execution(report: &CommandReport) -> bool {
     match report.stage {
         CommandStage::Reported(kind) => kind.is_terminal() && !kind.is_success() && !kind.is_effect_unknown(),
-        CommandStage::Orphaned | CommandStage::WindowEnded | CommandStage::Withdrawn => report.is_terminal,
+        CommandStage::Orphaned => report.is_settled(),
+        CommandStage::WindowEnded | CommandStage::Withdrawn => report.is_terminal,
         _ => false,
     }
 }

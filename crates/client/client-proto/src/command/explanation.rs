@@ -69,6 +69,10 @@ impl Client {
             explanation.text +=
                 " It may have run if it was approved at a center that did not answer, so do not issue it again.";
         }
+        if report.has_pending_release && report.get_terminal_outcome().is_none() {
+            explanation.text += " WARNING: a pending hazard table makes it routine. A gateway that has that table sends it \
+                                 without an approval until its last start time.";
+        }
         if progress.is_voiding_pending {
             explanation.text +=
                 " WARNING: a pending governance operation voids it, unless it runs before that takes effect.";

@@ -118,9 +118,7 @@ impl Client {
         let mut skip_count = 0;
         while !logs.is_empty() && !is_complete(&entries) {
             let fetch_page = |log: LogId| async move {
-                let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
-                let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
-                (log, self.limit_optional_read(log.center, page).await.map_or(Vec::new(), |listing| listing.entries))
+                (log, self.fetch_governance_page(log, skip_count).await.map_or(Vec::new(), |listing| listing.entries))
             };
             for (log, page) in join_all(std::mem::take(&mut logs).into_iter().map(fetch_page)).await {
                 logs.extend((page.len() >= MAX_LOCATION_COUNT as usize).then_some(log));
@@ -129,6 +127,26 @@ impl Client {
             skip_count = skip_count.saturating_add(MAX_LOCATION_COUNT);
         }
         entries
+    }
+
+    async fn fetch_governance_page(&self, log: LogId, skip_count: u32) -> Result<Listing, ClientError> {
+        let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
+        let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
+        self.limit_optional_read(log.center, page).await
+    }
+
+    /// Reads every governance entry of `log`.
+    async fn fetch_governance_entries(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
+        let mut entries = Vec::new();
+        for skip_count in (0..).step_by(MAX_LOCATION_COUNT as usize) {
+            let page = self.fetch_governance_page(log, skip_count).await?.entries;
+            let is_last_page = page.len() < MAX_LOCATION_COUNT as usize;
+            entries.extend(page.into_iter().map(|(_, proven)| LoggedEntry::from(proven.entry)));
+            if is_last_page {
+                break;
+            }
+        }
+        Ok(entries)
     }
 
     /// Limits a read without which the caller can continue, so that one dead center does not slow down every lookup.
@@ -227,6 +245,9 @@ impl<'a> Lookup<'a> {
         let mut related_ids = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
         related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
         self.add_commands(&related_ids).await?;
+        if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(|report| report.needs_pending_operations) {
+            self.add_operations().await;
+        }
         self.catalog.update_reports(keys);
         for id in ids.iter().chain(&related_ids) {
             self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
@@ -278,6 +299,22 @@ impl<'a> Lookup<'a> {
             self.add_branch_orders(Duration::MAX).await;
         }
         Ok(())
+    }
+
+    /// Adds the governance entries of the centers that have answered, since the head does not show the pending ones.
+    async fn add_operations(&mut self) {
+        let client = self.client;
+        let mut logs = Vec::from_iter(client.get_session().get_head().state.chain.logs.keys().copied());
+        logs.retain(|log| self.centers.contains(&log.center));
+        let results = join_all(logs.iter().map(|log| Box::pin(client.fetch_governance_entries(*log)))).await;
+        for (log, result) in logs.into_iter().zip(results) {
+            match result {
+                Ok(entries) => entries.into_iter().for_each(|entry| self.catalog.add_entry(entry)),
+                Err(_) if client.get_session().is_log_open(log) => self.partial_centers.push(log.center),
+                // A closed log can be lost for good.
+                Err(error) => tracing::debug!(%log, %error, "cannot read the governance entries"),
+            }
+        }
     }
 
     /// Lists the forked logs that no earlier call has listed. Until the root has ruled, only their validators may know of

@@ -56,6 +56,19 @@ async fn find_outcome_and_former_approver_at_another_center() {
 }
 
 #[tokio::test]
+async fn keep_unapproved_burn_open_while_hazard_table_is_pending_at_another_center() {
+    let fleet = MockFleet::start_fleet();
+    let burn = log_burn(&fleet, LOG, 0, &[OPERATOR]);
+    let table = HazardTable { routine: vec![RoutineRule { apid: BURN_APID, offset: 0, pattern: Vec::new() }] };
+    let governance = FLEET.sign_governance(0, vec![GovernanceAction::SetHazardTable { table }]);
+    fleet.append_entries(OTHER_LOG, 0, vec![Entry::Governance(Box::new(governance))]);
+    let (mut reports, _) = fleet.create_client(OPERATOR).list_command_reports(CENTER).await.unwrap();
+    reports.push(fleet.create_client(OPERATOR).get_command_report(CENTER, burn).await.unwrap());
+    let stages = Vec::from_iter(reports.iter().map(|report| report.get_stage_at(MissionTime::MAX)));
+    assert_eq!(stages, [(CommandStage::WindowEnded, false); 2]);
+}
+
+#[tokio::test]
 async fn read_chain_that_confirms_outcome_under_replaced_key() {
     let fleet = MockFleet::start_fleet();
     let satellite = NodeId(3);

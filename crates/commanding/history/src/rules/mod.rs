@@ -166,14 +166,6 @@ impl SignerContext {
         if self.now > report.command.order.not_after {
             return Err(CommandRefusal::Expired(report.id));
         }
-        // The target's answer would replace the terminal stage of a command that nobody can approve any more.
-        if report.is_abandoned
-            && report.is_terminal
-            && !report.was_approved
-            && !report.has_other_center(&report.unread_centers)
-        {
-            return Err(CommandRefusal::Orphaned { command: report.id, stage: report.stage });
-        }
         Ok(())
     }
 

@@ -264,17 +264,19 @@ fn keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answere
 }
 
 #[test]
-fn refuse_cancellation_of_orphaned_unapproved_burn_unless_another_center_is_unread() {
+fn count_possible_run_of_orphaned_unapproved_burn_only_if_another_center_is_unread() {
     let mut ledger = Ledger::new();
     let burn = create_timed_burn(&ledger);
     ledger.log_order(HOME, &burn, &[OPERATOR]);
     ledger.entries[0].status = EntryStatus::Orphaned;
-    assert_eq!(get_stage(&ledger, &burn), (Orphaned, true));
     let signer = SignerContext { principal: OPERATOR, state: ledger.head.state.clone(), now: ledger.now };
     let mut report = ledger.create_report(&burn);
-    assert_eq!(signer.check_cancellation(&report).unwrap_err().get_reason(), "orphaned");
-    report.unread_centers = vec![OTHER.center];
-    assert!(signer.check_cancellation(&report).is_ok() && report.may_have_run(burn.get_start_time()));
+    let now = burn.get_start_deadline().add_ms(1);
+    for (center, expected) in [(HOME.center, false), (OTHER.center, true)] {
+        report.unread_centers = vec![center];
+        assert!(signer.check_cancellation(&report).is_ok());
+        assert_eq!((report.may_have_run(now), report.get_stage_at(now)), (expected, (Orphaned, !expected)));
+    }
 }
 
 #[test]
@@ -312,19 +314,77 @@ fn keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller() {
     assert_eq!(stage, Withdrawn, "the terminal stage withdrawn has changed to {stage}");
 }
 
-/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
+/// Checks that no element of `stages` differs from an earlier terminal one, and that the last is the terminal `expected`.
+#[track_caller]
+fn check_stages(stages: &[(CommandStage, bool)], expected: CommandStage) {
+    let first_index = stages.iter().position(|(_, is_terminal)| *is_terminal).expect("no stage is terminal");
+    let is_stable = stages[first_index..].iter().all(|stage| *stage == (expected, true));
+    assert!(is_stable, "a terminal stage has changed or is not {expected}: {stages:?}");
+}
+
+fn create_routine_table() -> GovernanceAction {
+    let table = HazardTable { routine: vec![RoutineRule { apid: BURN_APID, offset: 0, pattern: Vec::new() }] };
+    GovernanceAction::SetHazardTable { table }
+}
+
 #[test]
-#[should_panic(expected = "the terminal stage orphaned has changed to cancelled")]
 fn keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned() {
+    for signers in [&[OPERATOR, APPROVER][..], &[OPERATOR]] {
+        for (is_after_window, answer_delay_ms, expected) in
+            [(false, 0, Reported(Cancelled)), (false, 2 * OUTCOME_TIMEOUT_MS, Orphaned), (true, 0, Orphaned)]
+        {
+            let mut ledger = Ledger::new();
+            let burn = create_timed_burn(&ledger);
+            ledger.log_order(HOME, &burn, signers);
+            ledger.entries[0].status = EntryStatus::Orphaned;
+            assert!(ledger.create_report(&burn).is_settled());
+            if is_after_window {
+                ledger.now = burn.not_after.add_ms(1);
+            }
+            let mut stages = vec![get_stage(&ledger, &burn)];
+            ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+            ledger.now = ledger.now.add_ms(answer_delay_ms);
+            stages.push(get_stage(&ledger, &burn));
+            ledger.log_outcome(&burn, Cancelled);
+            stages.push(get_stage(&ledger, &burn));
+            check_stages(&stages, expected);
+            assert_eq!(stages[0], (Orphaned, is_after_window));
+            assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+        }
+    }
+}
+
+#[test]
+fn keep_terminal_stage_of_burn_with_orphaned_approval_that_is_cancelled_afterwards() {
     let mut ledger = Ledger::new();
     let burn = create_timed_burn(&ledger);
-    ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
-    ledger.entries[0].status = EntryStatus::Orphaned;
-    assert_eq!(get_stage(&ledger, &burn), (Orphaned, true));
-    ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.log_order(OTHER, &burn, &[OPERATOR, APPROVER]);
+    ledger.entries[1].status = EntryStatus::Orphaned;
+    ledger.now = burn.get_start_deadline().add_ms(1);
+    let first = get_stage(&ledger, &burn);
+    ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[OPERATOR]);
     ledger.log_outcome(&burn, Cancelled);
-    let (stage, _) = get_stage(&ledger, &burn);
-    assert_eq!(stage, Orphaned, "the terminal stage orphaned has changed to {stage}");
+    check_stages(&[first, get_stage(&ledger, &burn)], WindowEnded);
+}
+
+#[test]
+fn keep_terminal_stage_of_orphaned_burn_that_a_hazard_table_makes_routine() {
+    for signers in [&[OPERATOR][..], &[OPERATOR, APPROVER]] {
+        for (is_after_window, expected) in [(false, OutcomeUnknown), (true, Orphaned)] {
+            let mut ledger = Ledger::new();
+            let burn = create_timed_burn(&ledger);
+            ledger.log_order(HOME, &burn, signers);
+            ledger.entries[0].status = EntryStatus::Orphaned;
+            if is_after_window {
+                ledger.now = burn.not_after.add_ms(1);
+            }
+            let first = get_stage(&ledger, &burn);
+            ledger.apply_governance(create_routine_table());
+            ledger.now = burn.not_after.add_ms(OUTCOME_TIMEOUT_MS + 1);
+            check_stages(&[first, get_stage(&ledger, &burn)], expected);
+        }
+    }
 }
 
 #[test]
@@ -369,20 +429,47 @@ fn count_possible_run_of_routine_command_whose_approval_is_orphaned() {
     assert_eq!(get_stage(&ledger, &step), (Orphaned, false));
 }
 
-/// See `journal/bug-terminal-stage-of-unapproved-command.md`.
+/// No entry dates the table's effect, so a gateway with a newer head than the reader's may have sent the burn.
 #[test]
-#[should_panic(expected = "the terminal stage window-ended has changed to awaiting-uplink")]
 fn keep_terminal_stage_of_unapproved_burn_that_ends_while_a_hazard_table_is_pending() {
+    let unrelated = GovernanceAction::SetHazardTable { table: HazardTable { routine: Vec::new() } };
+    for (action, is_after_deadline, expected) in [
+        (create_routine_table(), false, OutcomeUnknown),
+        (create_routine_table(), true, WindowEnded),
+        (unrelated, false, WindowEnded),
+    ] {
+        let mut ledger = Ledger::new();
+        let burn = create_timed_burn(&ledger);
+        ledger.log_order(HOME, &burn, &[OPERATOR]);
+        if is_after_deadline {
+            ledger.now = burn.get_start_deadline();
+        }
+        let earlier_head = ledger.head.clone();
+        ledger.apply_governance(action);
+        let later_head = std::mem::replace(&mut ledger.head, earlier_head);
+        ledger.now = burn.get_start_deadline().add_ms(1_000);
+        let mut stages = vec![get_stage(&ledger, &burn)];
+        ledger.head = later_head;
+        stages.push(get_stage(&ledger, &burn));
+        ledger.now = burn.not_after.add_ms(OUTCOME_TIMEOUT_MS + 1);
+        stages.push(get_stage(&ledger, &burn));
+        check_stages(&stages, expected);
+        assert_eq!(stages[0], (WindowEnded, expected == WindowEnded));
+    }
+}
+
+#[test]
+fn count_uplink_under_pending_hazard_table_only_if_governance_has_signed_it() {
     let mut ledger = Ledger::new();
     let burn = create_timed_burn(&ledger);
     ledger.log_order(HOME, &burn, &[OPERATOR]);
-    let earlier_head = ledger.head.clone();
-    let table = HazardTable { routine: vec![RoutineRule { apid: BURN_APID, offset: 0, pattern: Vec::new() }] };
-    ledger.apply_governance(GovernanceAction::SetHazardTable { table });
-    let later_head = std::mem::replace(&mut ledger.head, earlier_head);
-    ledger.now = burn.get_start_deadline().add_ms(1);
-    assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
-    ledger.head = later_head;
-    let (stage, _) = get_stage(&ledger, &burn);
-    assert_eq!(stage, WindowEnded, "the terminal stage window-ended has changed to {stage}");
+    log_uplink(&mut ledger, &burn);
+    let signed = ledger.fleet.sign_governance(0, vec![create_routine_table()]);
+    let now = burn.not_after.add_ms(1);
+    for (governance, expected) in [(SignedGovernance::create_unsigned(signed.operation.clone()), false), (signed, true)]
+    {
+        ledger.log_entry(OTHER, Entry::Governance(Box::new(governance)));
+        let report = ledger.create_report(&burn);
+        assert_eq!((report.may_have_run(now), report.get_stage_at(now)), (expected, (WindowEnded, !expected)));
+    }
 }
