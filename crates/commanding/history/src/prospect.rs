@@ -69,7 +69,7 @@ impl CommandReport {
                 || evidence.may_lack_uplink_entry
                 // The entry of its uplink may be on the same branch.
                 || matches!(self.status, EntryStatus::Contested | EntryStatus::Orphaned);
-        (self.was_deliverable() || self.may_have_unread_approval())
+        (self.was_deliverable() || self.may_have_unread_approval() || self.may_have_unread_root_proof())
             && may_be_on_board
             && now >= self.earliest_run_time
             && !evidence.lacks_prerequisite
@@ -79,7 +79,11 @@ impl CommandReport {
     /// Returns whether a possible run replaces its forecast and the event that it awaits. An unlikely one does
     /// not, since approvers need both throughout an outage.
     pub fn is_run_plausible(&self, evidence: RunEvidence, now: MissionTime) -> bool {
-        self.may_have_run_given(evidence, now) && !(self.may_have_unseen_approval && self.is_unseen_approval_unlikely)
+        let is_center_isolated =
+            self.unread_centers.contains(&self.location.log.center) && evidence.may_lack_uplink_entry;
+        let is_unlikely = (self.may_have_unseen_approval && self.is_unseen_approval_unlikely)
+            || (self.may_have_unread_root_proof() && !is_center_isolated);
+        self.may_have_run_given(evidence, now) && !is_unlikely
     }
 
     /// Returns whether only the gateways can exclude that the command has run, since no entry shows an uplink.
@@ -186,6 +190,11 @@ impl CommandReport {
             !self.unread_centers.is_empty()
         };
         self.may_have_unseen_approval && has_unread_log
+    }
+
+    /// A center that is cut off from the reader still collects votes at its station, and can have a newer head.
+    fn may_have_unread_root_proof(&self) -> bool {
+        self.was_approved && !self.was_deliverable() && !self.is_abandoned && !self.unread_centers.is_empty()
     }
 
     /// Returns whether `centers` has any but that of `location`.

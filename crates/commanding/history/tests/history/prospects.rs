@@ -473,3 +473,19 @@ fn count_uplink_under_pending_hazard_table_only_if_governance_has_signed_it() {
         assert_eq!((report.may_have_run(now), report.get_stage_at(now)), (expected, (WindowEnded, !expected)));
     }
 }
+
+#[test]
+fn count_possible_run_of_burn_whose_root_proof_may_be_at_unread_center() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    let mut report = ledger.create_report(&burn);
+    assert_eq!(report.stage, AwaitingRoot);
+    let evidence = RunEvidence::default();
+    assert!(!report.is_run_unknown(evidence, ledger.now));
+    for (center, is_plausible) in [(HOME.center, true), (OTHER.center, false)] {
+        report.unread_centers = vec![center];
+        assert!(report.is_run_unknown(evidence, ledger.now), "center {center}");
+        assert_eq!(report.is_run_plausible(evidence, ledger.now), is_plausible);
+        assert!(!report.is_run_plausible(RunEvidence { may_lack_uplink_entry: false, ..evidence }, ledger.now));
+    }
+}
