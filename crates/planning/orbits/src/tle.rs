@@ -11,6 +11,9 @@ use std::ops::Range;
 const LINE_LENGTH: usize = 69;
 /// A longer line that starts like an element line is one, and no name.
 const MAX_NAME_LENGTH: usize = 24;
+/// A line with this many digits is an element line, however damaged, and no text of a bulletin.
+const MIN_ELEMENT_DIGIT_COUNT: usize = 30;
+const END_MARKERS: [&str; 2] = ["NNNN", "END"];
 const CATALOG_NUMBER: Range<usize> = 2..7;
 /// The indexes of the spaces between the fields of each line.
 const SEPARATOR_INDEXES: [&[usize]; 2] = [&[1, 8, 17, 32, 43, 52, 61, 63], &[1, 7, 16, 25, 33, 42, 51]];
@@ -46,11 +49,37 @@ pub(crate) fn parse_lines(text: &str) -> Result<Vec<ParsedElementSet>, String> {
 
 /// Removes a bulletin's header and trailer. A last line that can be a name stays, since it shows a truncated file.
 fn remove_bulletin_text<'a, 'b>(lines: &'a [Line<'b>]) -> &'a [Line<'b>] {
-    let Some(first_index) = lines.iter().position(|(line, _)| is_element_line(line)) else { return lines };
+    let Some(first_index) = lines.iter().position(|(line, _)| has_element_data(line)) else { return lines };
     let is_trailer = |(line, _): &&Line<'_>| {
-        line.starts_with('/') || line.len() > MAX_NAME_LENGTH && !is_element_line(line) && !line.starts_with("0 ")
+        let is_end_marker = line.starts_with('/')
+            || !line.contains(char::is_alphanumeric)
+            || END_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(line));
+        !has_element_data(line) && (is_end_marker || line.len() > MAX_NAME_LENGTH && !line.starts_with("0 "))
     };
-    &lines[first_index.saturating_sub(1)..lines.len() - lines.iter().rev().take_while(is_trailer).count()]
+    let start_index = first_index - usize::from(has_first_name(lines, first_index));
+    &lines[start_index..lines.len() - lines.iter().rev().take_while(is_trailer).count()]
+}
+
+/// Also true for a damaged element line, whose omission would renumber the satellites. False for a bulletin's legend.
+fn has_element_data(line: &str) -> bool {
+    let has_line_number = line.starts_with("1 ") || line.starts_with("2 ");
+    (has_line_number && parse_catalog_number(line).is_some())
+        || line.bytes().filter(u8::is_ascii_digit).count() >= MIN_ELEMENT_DIGIT_COUNT
+}
+
+/// Returns whether the line before the element line at `first_index` is a name, and not the end of a header.
+fn has_first_name(lines: &[Line<'_>], first_index: usize) -> bool {
+    let Some(&(text, line_number)) = lines[..first_index].last().filter(|(text, _)| !is_element_line(text)) else {
+        return false;
+    };
+    let last_index = lines.iter().rposition(|(line, _)| has_element_data(line)).unwrap_or(first_index);
+    if text.starts_with("0 ") || !lines[first_index..last_index].iter().all(|(line, _)| is_element_line(line)) {
+        return true;
+    }
+    let has_name_format = text.chars().count() <= MAX_NAME_LENGTH && line_number + 1 == lines[first_index].1;
+    let is_only_line = first_index == 1;
+    let has_unnamed_sets = last_index > first_index + 1;
+    if has_unnamed_sets { is_only_line && has_name_format } else { is_only_line || has_name_format }
 }
 
 /// Returns the five characters with which a TLE prints `number`, if it can.

@@ -285,6 +285,50 @@ fn read_elements_between_header_and_trailer_of_bulletin() {
 }
 
 #[test]
+fn take_no_name_from_header_of_bulletin_without_name_lines() {
+    let elements = format!("{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
+    let [first, second] = LINES.map(|line| append_checksum(&format!("{}99999{}", &line[..2], &line[7..])));
+    for (header, expected) in [
+        ("Weekly elements\nFrom flight dynamics\n", None),
+        ("Weekly elements\n\n", None),
+        ("Weekly elements of the whole fleet\n", None),
+        ("Weekly elements\n0 SAT\n", Some("SAT")),
+        ("SAT\n", Some("SAT")),
+    ] {
+        let element_sets = parse_elements(&format!("{header}{elements}{first}\n{second}\n")).unwrap();
+        assert_eq!(element_sets[0].name.as_deref(), expected, "{header:?}");
+    }
+    assert_eq!(parse_elements(&format!("Weekly elements\nIssue 12\n\n{elements}")).unwrap()[0].name, None);
+}
+
+#[test]
+fn take_no_damaged_element_set_for_header_or_trailer() {
+    let [first, second] = LINES.map(append_checksum);
+    for name in ["", "SAT\n"] {
+        let valid = format!("{name}{first}\n{second}\n");
+        let quoted = format!("{name}> {first}\n> {second}\n");
+        let with_tabs = format!("{name}1\t{}\n2\t{}\n", &first[2..], &second[2..]);
+        let truncated = format!("{name}{}\n{}\n", &first[..20], &second[..20]);
+        for damaged in [quoted, with_tabs, truncated] {
+            for text in [format!("{damaged}{valid}"), format!("{valid}{damaged}")] {
+                assert!(parse_elements(&text).is_err_and(|error| error.contains("line")), "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn read_bulletin_with_legend_or_short_trailer() {
+    let elements = format!("SAT\n{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
+    let legend = "1 AAAAAU 00  0  0 BBBBB.BBBBBBBB  .CCCCCCCC  00000-0  00000-0 0  DDDZ\n\
+                  2 AAAAA EEE.EEEE FFF.FFFF GGGGGGG HHH.HHHH III.IIII JJ.JJJJJJJJKKKKKZ\n";
+    for (header, trailer) in [(legend, "/EX"), ("1 January 2030, weekly orbital elements\n", "NNNN"), ("", "----\nEnd")]
+    {
+        assert_eq!(parse_elements(&format!("{header}{elements}{trailer}")), parse_elements(&elements));
+    }
+}
+
+#[test]
 fn read_station_headers_with_units_and_hemispheres() {
     let parse_table =
         |header: &str| parse_stations(&format!("{header}\nSvalbard,78.2,15.4,450,5\n"), &NodeNames::default());
