@@ -69,13 +69,13 @@ impl ProcessWriter<'_> {
                 GatewayConfig { version, center, listen, plan, dictionary, node, radio, validators, gateways }
                     .write_file(&path)?;
             }
+            // Without its data it must start as after a lost disk. Once provisioned, it would vote and run commands again.
+            ProcessId::Satellite(_) if was_removed => {
+                SatelliteConfig::update_file(&path, |config| config.radio = radio)?
+            }
             ProcessId::Satellite(satellite) => {
-                if was_removed {
-                    SatelliteConfig::update_file(&path, |config| config.radio = radio)?;
-                } else {
-                    SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
-                        .write_file(&path)?;
-                }
+                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
+                    .write_file(&path)?;
                 let config = SatelliteConfig::read_file(&path)?;
                 let data_directory = &config.node.data_directory;
                 if orbital_satellite::is_provisioned(data_directory)

@@ -136,6 +136,21 @@ fn keep_counter_of_satellite_that_is_added_again() {
 }
 
 #[test]
+fn provision_no_satellite_that_is_added_again_without_its_data() {
+    let (directory, mut cluster) = create_temporary_cluster(&create_options(true));
+    let read_counter = || std::fs::read(directory.get_path().join("counters/satellite-4")).unwrap();
+    let expected = read_counter();
+    let id = ProcessId::Satellite(NodeId(4));
+    cluster.wipe_data(id).unwrap();
+    cluster.remove_node(NodeId(4)).unwrap();
+    let placement =
+        orbital_cluster::Placement { hosts: vec![[127, 0, 0, 1].into()], placements: Vec::new(), first_port: None };
+    cluster.add_node(NodeId(4), &[id], &placement, true).unwrap();
+    assert!(!orbital_satellite::is_provisioned(&cluster.get_data_directory(id)).unwrap());
+    assert_eq!(read_counter(), expected);
+}
+
+#[test]
 fn keep_settings_of_nodes_that_are_added_again() {
     let (_directory, mut cluster) = create_temporary_cluster(&create_options(true));
     let placement =
