@@ -1,7 +1,7 @@
 //! `orbital planner`: the planner service.
 
 use super::serve::wait_for_new_addresses;
-use orbital_config::{ClientProfile, ConfigWatcher, PlannerConfig};
+use orbital_config::{CONFIG_POLL_INTERVAL, ClientProfile, ConfigWatcher, PlannerConfig};
 use std::path::PathBuf;
 
 /// Run the planner service, which renews the contact plan, replaces lost passes and books with the stations.
@@ -16,15 +16,25 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
     let mut configs = ConfigWatcher::<PlannerConfig>::open(&arguments.config)?;
     let mut profiles = ConfigWatcher::<ClientProfile>::open(&configs.get_config().profile)?;
-    // A session's addresses are fixed, so an added center needs a new service, which also takes that center's endpoint.
+    // A service's addresses and endpoints are fixed, so an added center needs a new one. Either file can change first.
     loop {
         let profile = profiles.get_config().clone();
+        let config = configs.get_config().clone();
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
             tokio::select! {
-                Err(error) = orbital_planner_service::run_service(configs.get_config(), &profile) => Err(error),
+                Err(error) = orbital_planner_service::run_service(&config, &profile) => Err(error),
                 () = wait_for_new_addresses(&mut profiles) => Ok(()),
+                () = wait_for_new_endpoints(&mut configs) => Ok(()),
             }
         })?;
         configs.poll_change();
+        profiles.poll_change();
+    }
+}
+
+async fn wait_for_new_endpoints(watcher: &mut ConfigWatcher<PlannerConfig>) {
+    let endpoints = watcher.get_config().endpoints.clone();
+    while watcher.poll_change().is_none_or(|config| config.endpoints == endpoints) {
+        tokio::time::sleep(CONFIG_POLL_INTERVAL).await;
     }
 }

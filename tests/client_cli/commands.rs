@@ -1,6 +1,9 @@
 //! `orbital command`.
 
 use super::{ALL_NODES, TestCluster, get_error, get_stdout};
+use orbital_protocol::{BURN_APID, Entry, MissionTime, NodeId, SignedCommand};
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 #[test]
@@ -99,6 +102,47 @@ fn confirm_held_commands_with_signers_of_their_class() {
         offsets.as_array().unwrap().iter().any(|row| row["satellite"] == 3 && row["offset_ms"].is_i64()),
         "{offsets}"
     );
+}
+
+#[test]
+fn report_execution_to_operator_who_awaits_a_redundant_confirmation() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01");
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital("satellite --config cluster/satellite-3/node.toml --initialize-counter"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    cluster.wait_for_status(&burn, |status| status["stage"] == "held");
+    let center = NodeId::FIRST_CENTER;
+    let report =
+        cluster.run_operator(async |client| client.get_command_report(center, burn.parse().unwrap()).await.unwrap());
+
+    let mut command =
+        super::create_command(cluster.directory.path(), &format!("command confirm {burn} --wait --timeout 120s"));
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.starts_with("waiting:"));
+    let confirmation = cluster.run_operator(async |client| {
+        let submitter = client.open_submitter(center);
+        submitter.confirm_command(&report, report.outcomes[0].time).await.unwrap().0
+    });
+    cluster.run_json(&format!("command approve {confirmation} --as operator-2"));
+    let errors = Vec::from_iter(lines);
+    assert!(child.wait().unwrap().success(), "{errors:?}");
+}
+
+#[test]
+fn instruct_owner_to_approve_unsigned_packet_first() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let id = cluster.run_operator(async |client| {
+        let mut order = orbital_fixtures::TestFleet::create_order(NodeId(3), BURN_APID, 0);
+        order.not_after = MissionTime::from_seconds(86_400);
+        order.extensions.owner = client.get_principal().ok();
+        let entry = Entry::Command(Box::new(SignedCommand::create_unsigned(order.clone())));
+        client.open_submitter(NodeId::FIRST_CENTER).submit_entries(vec![entry]).await.unwrap();
+        order.compute_id()
+    });
+    let text = get_stdout(cluster.run_client(&format!("command status {id}")));
+    assert!(text.contains("Its owner must run") && !text.contains("second operator must"), "{text}");
 }
 
 #[test]

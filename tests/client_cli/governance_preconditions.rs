@@ -226,6 +226,49 @@ fn refuse_operation_that_revives_voided_plan_change() {
 }
 
 #[test]
+fn refuse_rotation_of_planner_key_that_ends_the_plan() {
+    let cluster = TestCluster { directory: tempfile::tempdir().unwrap() };
+    for (name, slots) in [("plan.ionrc", 0..144), ("added.ionrc", 144..720)] {
+        let format_pass = |slot: u32| {
+            let period = format!("+{} +{}", 600 * slot, 600 * slot + 480);
+            format!("a contact {period} 1001 {0} 2000\na contact {period} {0} 1001 2000\n", 1 + slot % 4)
+        };
+        cluster.write_file(name, slots.map(format_pass).collect::<String>());
+    }
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 1 --plan plan.ionrc --speed 1"));
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    cluster.run_json("plan update --add added.ionrc --as planner");
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    let rotation = "set-principal 6 new.key.pub --name planner --roles planner";
+    cluster.draft_and_sign("rotation.json", &[rotation]);
+    assert_refusal(cluster.run_client("governance submit rotation.json"), "without which the plan ends");
+
+    cluster.run_json("plan status --output current.ionrc");
+    get_stdout(cluster.run_client("governance draft both.json set-contact-plan current.ionrc"));
+    cluster.draft_and_sign("both.json", &[rotation]);
+    get_stdout(cluster.run_client("governance submit both.json"));
+}
+
+#[test]
+fn refuse_more_planners_than_the_planner_service_supports() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let add_planner = |id| {
+        get_stdout(cluster.run_orbital(&format!("key generate {id}.key")));
+        format!("set-principal {id} {id}.key.pub --name planner-{id} --roles planner")
+    };
+    let actions = Vec::from_iter((100..120).map(add_planner));
+    cluster.draft_and_sign("planners.json", &Vec::from_iter(actions.iter().map(String::as_str)));
+    let config =
+        "version = 1\ninstance = 'only'\nprofile = 'cluster/clients/planner/profile.toml'\nopportunities = 'absent'\n";
+    cluster.write_file("planner.toml", config);
+    let command = super::create_command(cluster.directory.path(), "planner --config planner.toml");
+    let _planner = orbital_cluster::ChildProcess::spawn_command(command).unwrap();
+    let has_heartbeat = || cluster.run_json("plan status")["planner"]["state"] != "unused";
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), has_heartbeat));
+    assert_refusal(cluster.run_client("governance submit planners.json"), "supports at most 20");
+}
+
+#[test]
 fn book_no_pass_at_retired_center() {
     let cluster = TestCluster::start_with_passes(3, ALL_NODES);
     cluster.draft_and_sign("retirement.json", &["retire-center 1003"]);

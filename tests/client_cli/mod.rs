@@ -11,6 +11,7 @@ mod governance_preconditions;
 mod history;
 mod history_timing;
 mod mission_gate;
+mod plan_updates;
 mod planner_service;
 mod workloads;
 
@@ -95,6 +96,14 @@ impl TestCluster {
 
     fn run_json(&self, arguments: &str) -> Value {
         serde_json::from_str(&get_stdout(self.run_client(&format!("{arguments} --json")))).unwrap()
+    }
+
+    /// Runs `task` with a Rust client of the first operator.
+    fn run_operator<T>(&self, task: impl AsyncFnOnce(&orbital_client::Client) -> T) -> T {
+        let path = self.directory.path().join("cluster/clients/operator-1/profile.toml");
+        let profile = orbital_config::ConfigFile::read_file(&path).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { task(&orbital_client::Client::from_profile(&profile).unwrap()).await })
     }
 
     /// Issues a command with `options`, approves it, and returns its identifier.

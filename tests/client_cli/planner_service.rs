@@ -2,7 +2,7 @@
 
 use super::{TestCluster, create_command, get_error, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
-use orbital_config::{PlannerConfig, read_contact_plan, read_genesis, read_toml};
+use orbital_config::{ConfigFile, PlannerConfig, read_contact_plan, read_genesis, read_toml};
 use orbital_contact_plan::{ContactPlan, Pass, PassBooking, ScheduleId, ScheduleRequest, StationPass, UtcScale};
 use orbital_planner::check_added_passes;
 use orbital_protocol::{MissionTime, NodeId};
@@ -381,6 +381,23 @@ fn keep_pass_that_was_added_while_no_heartbeat_was_in_force() {
     let _planner = ChildProcess::spawn_command(command).unwrap();
     cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 81..88));
     assert!(has_pass(&cluster.read_current_plan().list_passes(), 1001, 80..81));
+}
+
+#[test]
+fn send_schedule_to_endpoint_that_is_added_while_the_service_runs() {
+    let cluster = TestCluster::create_with_planners();
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway,emulator"));
+    let path = cluster.directory.path().join("cluster/planner-1/node.toml");
+    let complete: PlannerConfig = read_toml(&path).unwrap();
+    let mut partial = complete.clone();
+    partial.endpoints.remove(&ScheduleId::Station(NodeId(1001)));
+    partial.write_file(&path).unwrap();
+    let command = create_command(cluster.directory.path(), "planner --config cluster/planner-1/node.toml");
+    let _planner = ChildProcess::spawn_command(command).unwrap();
+    cluster.wait_for_plan_status(|status| has_instances(status, 1));
+    complete.write_file(&path).unwrap();
+    cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
+    cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 80..88));
 }
 
 #[test]

@@ -193,6 +193,9 @@ fn write_instructions(text: &mut String, report: &CommandReport, awaited: Option
             text,
             "\nA second operator must approve its campaign; `orbital campaign list` shows the identifier."
         )?,
+        Some(AwaitedEvent::Approval) if report.command.signatures.is_empty() => {
+            write!(text, "\nIts owner must run: orbital command approve {id}")?
+        }
         Some(AwaitedEvent::Approval) => write!(text, "\nA second operator must run: orbital command approve {id}")?,
         Some(AwaitedEvent::Confirmation) => write!(
             text,

@@ -64,7 +64,12 @@ pub async fn confirm_command(
     let instruction = format!("a second person must also run `orbital command confirm {id}`");
     let stage = follow_request(session, confirmation, wait, &instruction).await?;
     if wait {
-        ensure!(stage == CommandStage::Reported(OutcomeKind::Executed), "confirmation {confirmation} ended as {stage}");
+        // The command can end without this confirmation, for example after another one.
+        ensure!(
+            stage == CommandStage::Reported(OutcomeKind::Executed)
+                || session.client.get_command_report(session.center, id).await?.get_terminal_outcome().is_some(),
+            "confirmation {confirmation} ended as {stage}"
+        );
         return report_command(session, TrackArguments { id, wait }).await;
     }
     let (result, explanation) = match stage {

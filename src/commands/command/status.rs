@@ -53,7 +53,8 @@ pub async fn report_command(
     if wait {
         report.apply_time(session.get_time()?);
         if report.stage == CommandStage::AwaitingApproval {
-            eprintln!("waiting for a second operator to run `orbital command approve {id}`");
+            let signer = if report.command.signatures.is_empty() { "its owner" } else { "a second operator" };
+            eprintln!("waiting for {signer} to run `orbital command approve {id}`");
         }
         let progress = CommandView::from_reports(session, std::slice::from_ref(&report)).await?[0].progress;
         if let Some(text) = OrderFormat::new(session)?.format_forecast(progress, report.class, report.stage) {

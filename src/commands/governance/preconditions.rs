@@ -5,12 +5,15 @@
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
+use orbital_contact_plan::{NoticeSummary, ServiceState, ServiceStatus};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A dead center delays an operation that changes the planners or the base plan by this long.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Silent gateways delay the revocation of a planner by this long.
+const URGENT_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Checks the `sequence` of an operation that is not queued, and so applies only to the registry from which it was drafted.
 pub fn check_exclusive_sequence(sequence: u64, head: &Registry, pending: &Registry) -> anyhow::Result<()> {
@@ -122,6 +125,9 @@ pub async fn check_planner_shares(session: &ClientSession, before: &Registry, af
         return Ok(());
     }
     let plan = session.client.get_fleet_plan().await.context("cannot check what a new planner does to the plan")?;
+    if NoticeSummary::from_changes(&plan.changes, session.get_time()?).service.state != ServiceState::Unused {
+        ServiceStatus::check_planner_count(after)?;
+    }
     let notice_count = plan.count_evicted_notices(after, session.get_time()?);
     ensure!(
         notice_count == 0,
@@ -138,13 +144,52 @@ pub async fn check_planner_shares(session: &ClientSession, before: &Registry, af
     Ok(())
 }
 
+/// Checks that the plan does not depend on the changes that a new key or a lost role voids. A revocation must not wait, so
+/// it gets only a warning.
+pub async fn check_remaining_plan(
+    session: &ClientSession,
+    operation: &GovernanceOperation,
+    before: &Registry,
+    after: &Registry,
+) -> anyhow::Result<()> {
+    if after.contact_plan != session.client.get_session().get_head().state.registry.contact_plan
+        || list_planners(before).is_subset(&list_planners(after))
+    {
+        return Ok(());
+    }
+    let check = check_plan_end(session, before, after);
+    if !operation.is_urgent() {
+        return check.await;
+    }
+    if let Ok(Err(error)) = tokio::time::timeout(URGENT_CHECK_TIMEOUT, check).await {
+        eprintln!("warning: {error:#}");
+    }
+    Ok(())
+}
+
+async fn check_plan_end(session: &ClientSession, before: &Registry, after: &Registry) -> anyhow::Result<()> {
+    let plan = session.client.get_fleet_plan().await.context("cannot check which plan changes the operation voids")?;
+    let now = session.get_time()?;
+    let [previous_end, end] = [before, after]
+        .map(|registry| plan.apply_registry(registry).compute_coverage_end(&before.committee, now).max(now));
+    ensure!(
+        end >= previous_end.min(now.add_ms(PLAN_END_WARNING_MS)),
+        "the operation voids a planner's changes, without which the plan ends at {}; add `set-contact-plan` with the file \
+         of `orbital plan status --output`, after which outages and booking requests must be logged again",
+        session.utc.format_time(end)
+    );
+    Ok(())
+}
+
+/// Lists for each planner the values that the validity of its changes depends on.
+fn list_planners(registry: &Registry) -> BTreeSet<(PrincipalId, Ed25519PublicKey, Hash)> {
+    let planners = registry.principals.iter().filter(|(_, principal)| principal.roles.contains(&Role::Planner));
+    planners.map(|(id, principal)| (*id, principal.key, registry.contact_plan.digest)).collect()
+}
+
 /// Checks that no voided plan change becomes valid again. A node knows only the newest registry, so it would take such a
 /// change from a log, or from a peer that has missed the voiding.
 pub async fn check_voided_changes(session: &ClientSession, before: &Registry, after: &Registry) -> anyhow::Result<()> {
-    let list_planners = |registry: &Registry| {
-        let planners = registry.principals.iter().filter(|(_, principal)| principal.roles.contains(&Role::Planner));
-        BTreeSet::from_iter(planners.map(|(id, principal)| (*id, principal.key, registry.contact_plan.digest)))
-    };
     if list_planners(after).is_subset(&list_planners(before)) {
         return Ok(());
     }

@@ -109,6 +109,7 @@ async fn check_operation(
     preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
     preconditions::check_open_epochs(&before, &after)?;
     preconditions::check_planner_shares(session, &before.registry, &after.registry).await?;
+    preconditions::check_remaining_plan(session, operation, &before.registry, &after.registry).await?;
     preconditions::check_voided_changes(session, &before.registry, &after.registry).await?;
     preconditions::check_remaining_principals(operation, &head.state.registry, &pending_state.registry)?;
     Ok(Prediction { pending_state, expected_state, before, after })

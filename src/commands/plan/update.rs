@@ -84,22 +84,20 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
         bail!("{overlap}; cancel one of them, or pass --allow-overlaps if the node has several radios");
     }
 
-    let changes = plan.draft_changes(&target, client.get_principal()?, now)?;
+    let summary = NoticeSummary::from_changes(&plan.changes, now);
+    let kept = added.merge_plan(&listed.subtract_plan(&listed.subtract_plan(&target)));
+    let (marked_passes, notices) = draft_requests(&summary, &listed, &kept, &removed);
+    let mut changes = plan.draft_marked_changes(&target, &marked_passes, client.get_principal()?, now)?;
     if !arguments.dry_run {
         session.require_role(Role::Planner)?;
-        let summary = NoticeSummary::from_changes(&plan.changes, now);
-        let kept = added.merge_plan(&listed.subtract_plan(&listed.subtract_plan(&target)));
-        let mut notices = create_notices(&summary, &listed, &kept, &removed);
-        // A service whose heartbeats were voided looks unused. A fleet that has none must keep its limit for outages.
-        if summary.service.state == ServiceState::Unused
-            && !plan.has_spare_notices(client.get_principal()?, notices.len())
-        {
-            notices = create_notices(&summary, &ContactPlan::default(), &added, &removed);
-        }
         if !notices.is_empty() {
             log_notices(session, &plan, &notices).await?;
         }
         client.log_plan_changes(session.center, &changes).await?;
+    }
+    // A request for a pass that the plan has is no change of the plan.
+    if target == previous {
+        changes.clear();
     }
     let [added_count, removed_count] = [added, removed].map(|plan| plan.list_contact_pairs().count());
     let byte_count: usize = changes.iter().map(|change| change.difference.len()).sum();
@@ -119,16 +117,28 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
 
 /// Returns the requests that keep the planner service from reverting the changes to `listed` passes, and that replace
 /// earlier requests for any changed pass. `added` includes the listed passes that the plan already has.
-fn create_notices(
+///
+/// Notices have a limit. A fleet without heartbeats may have no service, so its requests are passes whose edits are marked,
+/// and it gets notices only where they must replace others.
+fn draft_requests(
     summary: &NoticeSummary,
     listed: &ContactPlan,
     added: &ContactPlan,
     removed: &ContactPlan,
-) -> Vec<Notice> {
+) -> (ContactPlan, Vec<Notice>) {
     let requested =
         listed.merge_plan(&ContactPlan::from_bookings(summary.list_requests().map(|request| request.booking)));
+    if summary.service.state != ServiceState::Unused {
+        return (ContactPlan::default(), create_notices(&requested, added, removed));
+    }
+    let with_notices = summary.list_requests().filter(|request| request.has_notice).map(|request| request.booking);
+    let notices = create_notices(&ContactPlan::from_bookings(with_notices), added, removed);
+    (added.merge_plan(removed).select_overlapping(&requested), notices)
+}
+
+fn create_notices(requested: &ContactPlan, added: &ContactPlan, removed: &ContactPlan) -> Vec<Notice> {
     let split_passes = |changed: &ContactPlan| {
-        let passes = changed.select_overlapping(&requested).list_bookings();
+        let passes = changed.select_overlapping(requested).list_bookings();
         Vec::from_iter(passes.chunks(MAX_NOTICE_PASS_COUNT).map(<[_]>::to_vec)).into_iter()
     };
     let cancellations = split_passes(&removed.subtract_overlapping(added)).map(Notice::Cancel);

@@ -62,6 +62,7 @@ pub use orbital_history::{
     CampaignRefusals, CommandRefusal, Permission, RunEvidence, SignatureEffect, SignerContext, StartObstacle,
 };
 pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
+pub use plan::LoggedPlanChanges;
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
 pub use session::{MissionTimeSource, Session, SessionOptions, SessionStatistics, Timeouts};

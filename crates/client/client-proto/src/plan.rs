@@ -14,6 +14,32 @@ use std::time::Duration;
 const ANSWER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Plan changes from the logs. Their planners' signatures are not verified.
+pub struct LoggedPlanChanges {
+    pub registries: Arc<RegistryHistory>,
+    /// Each with the time of its entry.
+    pub changes: Vec<(MissionTime, Arc<SignedPlanChange>)>,
+}
+
+impl LoggedPlanChanges {
+    /// Omits the changes that any registry since their entry has voided.
+    pub fn list_unvoided_changes(&self) -> Vec<Arc<SignedPlanChange>> {
+        let is_in_force = |time: MissionTime, change: &PlanChange| {
+            let get_authority = |registry: &Registry| {
+                let planner = registry.principals.get(&change.planner);
+                let key = planner.filter(|planner| planner.roles.contains(&Role::Planner)).map(|planner| planner.key);
+                (key, registry.contact_plan.digest)
+            };
+            let expected = get_authority(self.registries.get_registry_at(time));
+            let mut later_versions =
+                self.registries.get_versions().iter().filter(|version| version.earliest_time > time);
+            later_versions.all(|version| get_authority(&version.registry) == expected)
+        };
+        let unvoided = self.changes.iter().filter(|(time, signed)| is_in_force(*time, &signed.change));
+        unvoided.map(|(_, signed)| signed.clone()).collect()
+    }
+}
+
 impl Client {
     /// Returns [`FleetPlan::current`] of [`Self::get_fleet_plan`].
     pub async fn get_contact_plan(&self) -> Result<ContactPlan, ClientError> {

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Range;
 
 const FORMAT_VERSION: u8 = 1;
+/// An empty range of cleared starts, which marks the edits as an operator's requests. Nodes of every release ignore it.
+pub(crate) const REQUEST_MARKER: Range<MissionTime> = MissionTime(1)..MissionTime(1);
 const HOUR_MS: u64 = 3_600_000;
 /// One difference removes and adds at most this many contacts, which bounds a node's memory.
 pub const MAX_DIFFERENCE_CONTACT_COUNT: usize = 2048;
@@ -24,7 +26,7 @@ type EncodedDifference = (u8, u64, u64, Vec<EncodedPass>, Vec<EncodedPass>);
 /// The three steps apply in the order of the fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PlanDifference {
-    /// Every contact that starts in this range is removed. Only releases up to 59c83e23 draft such a range.
+    /// Every contact that starts in this range is removed. Only releases up to 59c83e23 draft one that is not empty.
     pub cleared_starts: Range<MissionTime>,
     pub removed: ContactPlan,
     pub added: ContactPlan,
@@ -50,6 +52,11 @@ impl PlanDifference {
                 difference.count_contacts() <= MAX_DIFFERENCE_CONTACT_COUNT && difference.encode() == bytes
             })
             .ok_or(PlanError::NotCanonical)
+    }
+
+    /// Reads only the header of the encoding in `bytes`.
+    pub(crate) fn has_request_marker(bytes: &[u8]) -> bool {
+        postcard::from_bytes(bytes) == Ok((FORMAT_VERSION, REQUEST_MARKER.start.0, REQUEST_MARKER.end.0))
     }
 
     pub fn count_contacts(&self) -> usize {

@@ -1,6 +1,7 @@
 //! Computes the changes that turn the fleet's plan into another.
 
 use crate::edits::{Edits, SplitEdits, split_edits};
+use crate::marked_edits::list_marked_requests;
 use crate::notice::is_notice;
 use crate::{
     Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, NoticeSummary,
@@ -92,11 +93,6 @@ impl FleetPlan {
         }
     }
 
-    /// Returns whether `added_count` more notices leave `planner` half of the eighth of its share that notices always have.
-    pub fn has_spare_notices(&self, planner: PrincipalId, added_count: usize) -> bool {
-        self.count_notices(planner) + added_count <= self.changes.get_share() / 16
-    }
-
     /// Counts the notices other than heartbeats, also those that a later one has withdrawn or replaced.
     fn count_notices(&self, planner: PrincipalId) -> usize {
         self.list_notices(planner).filter(|notice| !matches!(notice, Notice::Heartbeat(_))).count()
@@ -137,6 +133,13 @@ impl FleetPlan {
             .sum()
     }
 
+    /// Returns the plan without the changes that `registry` voids, if it names the same base plan.
+    pub fn apply_registry(&self, registry: &Registry) -> ContactPlan {
+        let mut changes = self.changes.clone();
+        changes.set_registry(registry);
+        self.base.0.apply_changes(&changes)
+    }
+
     /// Counts the unfinished passes that would change under `registry` only because it gives each planner a smaller share,
     /// at once or when notices take their part of it.
     pub fn count_evicted_passes(&self, registry: &Registry, now: MissionTime) -> usize {
@@ -167,6 +170,18 @@ impl FleetPlan {
         planner: PrincipalId,
         now: MissionTime,
     ) -> Result<Vec<PlanChange>, DraftError> {
+        self.draft_marked_changes(target, &ContactPlan::default(), planner, now)
+    }
+
+    /// Does what [`Self::draft_changes`] does, and makes the edits that overlap `marked_passes` requests, which the planner
+    /// service never reverts. That includes those of `marked_passes` that are in both plans.
+    pub fn draft_marked_changes(
+        &self,
+        target: &ContactPlan,
+        marked_passes: &ContactPlan,
+        planner: PrincipalId,
+        now: MissionTime,
+    ) -> Result<Vec<PlanChange>, DraftError> {
         let future = target.select_unfinished_contacts(now);
         let past = self.current.subtract_plan(&self.current.select_unfinished_contacts(now));
         let target = past.merge_plan(&future);
@@ -175,15 +190,28 @@ impl FleetPlan {
         {
             return Err(DraftError::TooDense { sender, start });
         }
-        let mut requested =
-            Edits { removed: self.current.subtract_plan(&target), added: target.subtract_plan(&self.current) };
+        let mut requested = Edits {
+            removed: self.current.subtract_plan(&target),
+            added: target.subtract_plan(&self.current),
+            is_marked: false,
+        };
         // Contacts that nodes ignore as too dense must not take the place of removed ones, or displace added ones.
         let unlimited = self.base.0.apply_differences(&self.changes);
         let edited = unlimited.subtract_plan(&requested.removed).merge_plan(&requested.added);
         if edited.remove_excess_contacts(&self.base.0) != target {
             requested.removed = unlimited.subtract_plan(&target);
         }
-        if requested.removed.get_contacts().is_empty() && requested.added.get_contacts().is_empty() {
+        let mut marked = requested.extract_marked(marked_passes);
+        let own_requests =
+            list_marked_requests(&self.changes, now).into_iter().filter(|request| request.principal == planner);
+        let kept = marked_passes.subtract_plan(&marked_passes.subtract_plan(&future));
+        let unmarked = kept.subtract_plan(&ContactPlan::from_bookings(own_requests.map(|request| request.booking)));
+        marked.added = marked.added.merge_plan(&unmarked);
+        let requested = [requested, marked];
+        if requested
+            .iter()
+            .all(|edits| edits.removed.get_contacts().is_empty() && edits.added.get_contacts().is_empty())
+        {
             return Ok(Vec::new());
         }
         self.draft_edits(&requested, &target, planner, now)
@@ -191,12 +219,12 @@ impl FleetPlan {
 
     /// Returns the changes that `planner` must log before a heartbeat, which would otherwise evict a needed difference.
     pub fn draft_repetitions(&self, planner: PrincipalId, now: MissionTime) -> Result<Vec<PlanChange>, DraftError> {
-        self.draft_edits(&Edits::default(), &self.current, planner, now)
+        self.draft_edits(&[], &self.current, planner, now)
     }
 
     fn draft_edits(
         &self,
-        requested: &Edits,
+        requested: &[Edits],
         target: &ContactPlan,
         planner: PrincipalId,
         now: MissionTime,
@@ -219,11 +247,16 @@ impl FleetPlan {
             let difference = PlanDifference::decode(&change.difference).unwrap_or_default();
             let cleared = select_starts(&known, &difference.cleared_starts);
             let removed = ContactPlan::new([cleared, difference.removed.get_contacts()].concat());
-            own_edits.push(Edits { removed: removed.subtract_plan(&difference.added), added: difference.added });
+            let is_marked = PlanDifference::has_request_marker(&change.difference);
+            own_edits.push(Edits {
+                removed: removed.subtract_plan(&difference.added),
+                added: difference.added,
+                is_marked,
+            });
         }
         let is_in_plan = |plan: &ContactPlan, contact: &Contact| plan.get_contacts().binary_search(contact).is_ok();
         let mut later_contacts = BTreeSet::new();
-        for Edits { removed, added } in own_edits.iter_mut().rev() {
+        for Edits { removed, added, .. } in own_edits.iter_mut().rev() {
             for (contacts, is_addition) in [(removed, false), (added, true)] {
                 *contacts = ContactPlan::new(contacts.get_contacts().iter().copied().filter(|contact| {
                     contact.end > min_end

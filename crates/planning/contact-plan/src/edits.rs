@@ -4,6 +4,7 @@
 //! Separate ones first repeat what still matters of the differences that leave the planner's share. The plan
 //! therefore keeps every contact that was not removed, however many of the differences are logged.
 
+use crate::difference::REQUEST_MARKER;
 use crate::{Contact, ContactPlan, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
 use orbital_protocol::MAX_PLAN_DIFFERENCE_BYTES;
 use std::cmp::Reverse;
@@ -13,6 +14,8 @@ use std::collections::VecDeque;
 pub(crate) struct Edits {
     pub removed: ContactPlan,
     pub added: ContactPlan,
+    /// Whether their differences have the [`REQUEST_MARKER`].
+    pub is_marked: bool,
 }
 
 /// An edit of one contact, or of both directions of a pass.
@@ -21,15 +24,31 @@ struct PassEdit {
     contact: Contact,
     is_two_way: bool,
     is_addition: bool,
+    is_marked: bool,
 }
 
 impl Edits {
+    /// Removes the edits of contacts that overlap `passes`, and returns them as marked ones.
+    pub fn extract_marked(&mut self, passes: &ContactPlan) -> Self {
+        let [removed, added] = [&mut self.removed, &mut self.added].map(|contacts| {
+            let marked = contacts.select_overlapping(passes);
+            *contacts = contacts.subtract_plan(&marked);
+            marked
+        });
+        Self { removed, added, is_marked: true }
+    }
+
     /// Lists the edits, latest start first.
     fn list_pass_edits(&self) -> Vec<PassEdit> {
         let mut edits = Vec::new();
         for (plan, is_addition) in [(&self.removed, false), (&self.added, true)] {
             let pairs = plan.list_contact_pairs();
-            edits.extend(pairs.map(|(contact, is_two_way)| PassEdit { contact, is_two_way, is_addition }));
+            edits.extend(pairs.map(|(contact, is_two_way)| PassEdit {
+                contact,
+                is_two_way,
+                is_addition,
+                is_marked: self.is_marked,
+            }));
         }
         edits.sort_by_key(|edit| Reverse(edit.contact.start));
         edits
@@ -52,9 +71,9 @@ pub(crate) struct SplitEdits {
 ///
 /// Repetitions are the planner's oldest needed differences. They therefore replace half of `capacity` at once, so that the
 /// following updates do not have to repeat them.
-pub(crate) fn split_edits(requested: &Edits, held: Vec<Edits>, capacity: usize) -> Option<SplitEdits> {
+pub(crate) fn split_edits(requested: &[Edits], held: Vec<Edits>, capacity: usize) -> Option<SplitEdits> {
     let mut split = SplitEdits::default();
-    let mut edits = VecDeque::from(requested.list_pass_edits());
+    let mut edits = VecDeque::from_iter(requested.iter().flat_map(Edits::list_pass_edits));
     while !edits.is_empty() && split.requested.len() <= capacity {
         split.requested.push(take_difference(&mut edits));
     }
@@ -73,9 +92,11 @@ pub(crate) fn split_edits(requested: &Edits, held: Vec<Edits>, capacity: usize) 
     }
 }
 
-/// Removes as many of the first `edits` as fit in one difference.
+/// Removes as many of the first `edits` as fit in one difference. Marked edits come last, in differences of their own.
 fn take_difference(edits: &mut VecDeque<PassEdit>) -> PlanDifference {
-    let candidates = Vec::from_iter(edits.iter().copied().take(MAX_DIFFERENCE_CONTACT_COUNT));
+    edits.make_contiguous().sort_by_key(|edit| edit.is_marked);
+    let same_kind = edits.iter().copied().take_while(|edit| edit.is_marked == edits[0].is_marked);
+    let candidates = Vec::from_iter(same_kind.take(MAX_DIFFERENCE_CONTACT_COUNT));
     let edit_count = count_fitting_edits(&candidates);
     edits.drain(..edit_count);
     create_difference(&candidates[..edit_count])
@@ -95,5 +116,6 @@ fn create_difference(edits: &[PassEdit]) -> PlanDifference {
             [edit.contact].into_iter().chain(edit.is_two_way.then(|| edit.contact.reverse_direction()))
         }))
     });
-    PlanDifference { removed, added, ..PlanDifference::default() }
+    let is_marked = edits.first().is_some_and(|edit| edit.is_marked);
+    PlanDifference { cleared_starts: if is_marked { REQUEST_MARKER } else { Default::default() }, removed, added }
 }

@@ -16,6 +16,7 @@ mod file;
 mod ground_passes;
 mod hdtn;
 mod ionrc;
+mod marked_edits;
 mod names;
 mod notice;
 mod notice_summary;
@@ -40,7 +41,9 @@ pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
 pub use ground_passes::GroundPass;
 pub use names::NodeNames;
 pub use notice::{Heartbeat, InstanceReport, MAX_NOTICE_PASS_COUNT, NodePeriod, Notice, NoticeError, RequestRefusal};
-pub use notice_summary::{BookingRequest, BookingState, BookingStatus, NoticeSummary, ServiceState, ServiceStatus};
+pub use notice_summary::{
+    BookingRequest, BookingState, BookingStatus, NoticeSummary, PlannerCountError, ServiceState, ServiceStatus,
+};
 pub use orbital_protocol::{MissionTime, NodeId};
 pub use pass::{Pass, Radio, list_two_way_passes};
 pub use pass_list::DEFAULT_BYTES_PER_S;

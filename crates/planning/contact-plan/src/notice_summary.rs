@@ -1,9 +1,20 @@
 //! What the notices in force amount to: outages, operators' requests and the state of the planner service.
 
+use crate::marked_edits::list_marked_requests;
 use crate::{ContactPlan, Heartbeat, MissionTime, NodeId, NodePeriod, Notice, Pass, PassBooking};
-use orbital_protocol::{PlanChangeSet, PrincipalId};
+use orbital_protocol::{PlanChangeSet, PrincipalId, Registry, Role};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// With more planners, a share has no room for the heartbeats of two instances beside their differences.
+const MAX_SERVICE_PLANNER_COUNT: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the planner service supports at most {MAX_SERVICE_PLANNER_COUNT} principals with the planner role, and planner_count \
+     is {0}; its heartbeats and changes do not fit in a smaller share"
+)]
+pub struct PlannerCountError(usize);
 
 #[derive(Clone, Debug, Default)]
 pub struct NoticeSummary {
@@ -22,6 +33,8 @@ pub struct BookingRequest {
     pub is_cancellation: bool,
     /// Set for a cancellation that names exactly the pass of an earlier request to book.
     pub is_withdrawal: bool,
+    /// False for a marked difference. Its `issued_at` is 0, so every notice replaces it.
+    pub has_notice: bool,
     pub principal: PrincipalId,
     pub issued_at: MissionTime,
 }
@@ -85,6 +98,7 @@ impl BookingRequest {
 impl NoticeSummary {
     pub fn from_changes(changes: &PlanChangeSet, now: MissionTime) -> Self {
         let mut summary = Self::default();
+        list_marked_requests(changes, now).into_iter().for_each(|request| summary.add_request(request));
         let mut heartbeats = Vec::new();
         let mut requested_passes = BTreeSet::new();
         for change in changes.list_changes().map(|(_, signed)| &signed.change).filter(|change| now < change.expires_at)
@@ -106,6 +120,7 @@ impl NoticeSummary {
                             booking,
                             is_cancellation,
                             is_withdrawal,
+                            has_notice: true,
                             principal,
                             issued_at,
                         });
@@ -219,6 +234,12 @@ impl NoticeSummary {
 }
 
 impl ServiceStatus {
+    /// Checks that the service can work under `registry`.
+    pub fn check_planner_count(registry: &Registry) -> Result<(), PlannerCountError> {
+        let count = registry.principals.values().filter(|principal| principal.roles.contains(&Role::Planner)).count();
+        if count <= MAX_SERVICE_PLANNER_COUNT { Ok(()) } else { Err(PlannerCountError(count)) }
+    }
+
     pub fn get_active_instance(&self) -> Option<&Heartbeat> {
         if self.state == ServiceState::Active { self.instances.first() } else { None }
     }

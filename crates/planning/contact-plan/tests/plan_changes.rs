@@ -643,3 +643,39 @@ fn repeat_differences_before_heartbeats_evict_them() {
     }
     assert_eq!(heartbeat_count, 24);
 }
+
+fn list_requests(fixture: &Fixture, is_cancellation: bool) -> ContactPlan {
+    let summary = NoticeSummary::from_changes(&fixture.changes, MissionTime::ZERO);
+    let requests = summary.list_requests().filter(|request| request.is_cancellation == is_cancellation);
+    ContactPlan::from_bookings(requests.map(|request| request.booking))
+}
+
+fn log_marked_changes(fixture: &mut Fixture, target: &ContactPlan, passes: &ContactPlan) {
+    for change in fixture.get_plan().draft_marked_changes(target, passes, PLANNERS[0], MissionTime::ZERO).unwrap() {
+        assert_eq!(fixture.insert_signed_change(change, PLANNERS[0]), Ok(true));
+    }
+    assert_eq!(fixture.get_plan().current, *target);
+    assert_eq!(fixture.get_plan().draft_marked_changes(target, passes, PLANNERS[0], MissionTime::ZERO), Ok(vec![]));
+}
+
+#[test]
+fn keep_marked_edits_apart_from_others_through_repetitions() {
+    let mut fixture = Fixture::new(create_plan(40, 1800, 0), 32);
+    for count in 1..=40 {
+        let [cancelled, booked, unmarked] = [0, 600, 1200].map(|start_s| create_plan(count, 1800, start_s));
+        let target = fixture.base.subtract_plan(&cancelled).merge_plan(&booked).merge_plan(&unmarked);
+        log_marked_changes(&mut fixture, &target, &cancelled.merge_plan(&booked));
+        assert_eq!([list_requests(&fixture, true), list_requests(&fixture, false)], [cancelled, booked]);
+    }
+}
+
+#[test]
+fn end_marked_request_with_the_edit_that_reverts_it() {
+    let mut fixture = Fixture::new(create_plan(2, 600, 0), 2);
+    let kept = create_plan(1, 600, 0);
+    let base = fixture.base.clone();
+    log_marked_changes(&mut fixture, &kept, &base);
+    assert_eq!([list_requests(&fixture, true), list_requests(&fixture, false)], [base.subtract_plan(&kept), kept]);
+    fixture.update_plan(&ContactPlan::new(create_pass(601, 2)), PLANNERS[1], MissionTime::ZERO).unwrap();
+    assert_eq!(NoticeSummary::from_changes(&fixture.changes, MissionTime::ZERO).list_requests().count(), 0);
+}

@@ -1,11 +1,12 @@
 //! The hazardous commands and cancellations that still need passes.
 
 use futures::future::join_all;
-use orbital_client::{Client, CommandFollower, CommandReport, CommandStage, EntryLocation, LinkReports};
+use orbital_client::{
+    Client, CommandFollower, CommandReport, CommandStage, EntryLocation, LinkReports, LoggedPlanChanges,
+};
 use orbital_planner::OpenCommand;
-use orbital_protocol::{CommandClass, MissionTime, SignedPlanChange, VoteProgress};
+use orbital_protocol::{CommandClass, MissionTime, VoteProgress};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// A dead center or gateway delays a cycle by this much. A longer read of a log continues in the background.
@@ -32,7 +33,7 @@ impl CommandWatcher {
     }
 
     /// Returns the plan changes that were read since the last call.
-    pub async fn read_logs(&self) -> Vec<Arc<SignedPlanChange>> {
+    pub async fn read_logs(&self) -> LoggedPlanChanges {
         for unread in self.follower.read_logs(READ_TIMEOUT).await {
             tracing::debug!(log = %unread.log, reason = unread.reason, "commands of this log may be missing");
         }

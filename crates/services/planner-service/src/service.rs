@@ -11,16 +11,16 @@ use crate::unlisted_changes::UnlistedChanges;
 use crate::urgent_bookings::UrgentBookings;
 use crate::{MAX_REPORT_TEXT_BYTES, truncate_text};
 use anyhow::ensure;
-use orbital_client::{Client, LinkReports};
+use orbital_client::{Client, LinkReports, LoggedPlanChanges};
 use orbital_config::{ClientProfile, PlannerConfig};
 use orbital_contact_plan::{
-    ContactPlan, FleetPlan, InstanceReport, MAX_NOTICE_PASS_COUNT, Notice, NoticeSummary, Pass, UtcScale,
+    ContactPlan, FleetPlan, InstanceReport, MAX_NOTICE_PASS_COUNT, Notice, NoticeSummary, Pass, ServiceStatus, UtcScale,
 };
 use orbital_planner::{
     BookingAction, BookingChange, BookingReason, BookingRules, Decision, OpenCommand, Planner, PlannerInput,
     PlannerOptions,
 };
-use orbital_protocol::{Hash, PlanChange, PrincipalId, SignedPlanChange};
+use orbital_protocol::{Hash, PlanChange, PrincipalId};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -81,6 +81,7 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
     };
     tracing::info!(instance = config.instance, "started as a standby");
     service.run_cycle().await;
+    ServiceStatus::check_planner_count(&ledger.client.get_session().get_head().state.registry)?;
     let instance = config.instance.clone();
     tokio::spawn(
         HeartbeatTask { ledger: ledger.clone(), instance, state: service.state.clone(), claimed_term: None }
@@ -193,16 +194,10 @@ impl Service {
         Ok(())
     }
 
-    fn add_logged_changes(&mut self, changes: Vec<Arc<SignedPlanChange>>) {
-        let session = self.ledger.client.get_session();
-        let registry = &session.get_head().state.registry;
-        self.urgent_bookings.add_logged_changes(
-            session.get_context(),
-            registry,
-            self.ledger.clock.get_time(),
-            &changes,
-        );
-        self.ledger.add_logged_changes(changes);
+    fn add_logged_changes(&mut self, logged: LoggedPlanChanges) {
+        let context = self.ledger.client.get_session().get_context();
+        self.urgent_bookings.add_logged_changes(context, self.ledger.clock.get_time(), &logged);
+        self.ledger.add_logged_changes(logged.list_unvoided_changes());
     }
 
     fn draft_urgent_notices(

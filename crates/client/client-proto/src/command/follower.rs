@@ -1,6 +1,6 @@
 //! Reads the commands of all centers, and afterwards only what has changed.
 
-use crate::{Client, ClientError, CommandReport, Job};
+use crate::{Client, ClientError, CommandReport, Job, LoggedPlanChanges};
 use futures::channel::oneshot;
 use futures::future::join_all;
 use orbital_history::{CommandCatalog, FleetKeys, SatelliteVersion};
@@ -89,31 +89,20 @@ impl CommandFollower {
         Self { plan_changes: Some(Arc::default()), ..self }
     }
 
-    /// Omits the changes that any registry since their entry has voided, so it returns none until every operation up to the
-    /// head is known. Their planners' signatures are not verified.
-    pub async fn take_plan_changes(&self) -> Vec<Arc<SignedPlanChange>> {
-        let Some(changes) = &self.plan_changes else { return Vec::new() };
+    /// Returns no change until every operation up to the head is known, since any of them may have voided it.
+    pub async fn take_plan_changes(&self) -> LoggedPlanChanges {
         let client = self.client.clone();
         let catalog = self.catalog.clone().lock_owned().await;
         let update_history = move || client.update_registry_history(catalog.list_operations().cloned());
-        let history = self.client.run_computation(update_history).await;
+        let registries = self.client.run_computation(update_history).await;
+        let Some(changes) = &self.plan_changes else { return LoggedPlanChanges { registries, changes: Vec::new() } };
         let mut changes = changes.lock();
-        if !history.is_complete() {
+        if !registries.is_complete() {
             let excess_count = changes.len().saturating_sub(MAX_WAITING_CHANGE_COUNT);
             changes.drain(..excess_count);
-            return Vec::new();
+            return LoggedPlanChanges { registries, changes: Vec::new() };
         }
-        let is_in_force = |(time, signed): &LoggedPlanChange| {
-            let get_authority = |registry: &Registry| {
-                let planner = registry.principals.get(&signed.change.planner);
-                let key = planner.filter(|planner| planner.roles.contains(&Role::Planner)).map(|planner| planner.key);
-                (key, registry.contact_plan.digest)
-            };
-            let expected = get_authority(history.get_registry_at(*time));
-            let mut later_versions = history.get_versions().iter().filter(|version| version.earliest_time > *time);
-            later_versions.all(|version| get_authority(&version.registry) == expected)
-        };
-        changes.drain(..).filter(is_in_force).map(|(_, signed)| signed).collect()
+        LoggedPlanChanges { registries, changes: std::mem::take(&mut *changes) }
     }
 
     /// Reads every log of the session's head to its end, and returns those for which that failed or took longer than

@@ -40,6 +40,6 @@ async fn revive_no_plan_change_whose_planner_has_lost_and_regained_its_role() {
     client.refresh_head(CENTER).await.unwrap();
     let follower = client.follow_commands().keep_plan_changes();
     assert!(follower.read_logs(MockFleet::get_timeouts().request).await.is_empty());
-    let changes = follower.take_plan_changes().await;
+    let changes = follower.take_plan_changes().await.list_unvoided_changes();
     assert_eq!(Vec::from_iter(changes.iter().map(|signed| signed.change.sequence)), [2]);
 }
