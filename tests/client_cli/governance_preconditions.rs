@@ -170,6 +170,9 @@ fn retire_center_without_wan_and_rotate_key_afterwards() {
     cluster.draft_and_sign("second.json", &[]);
     get_stdout(cluster.run_client("governance submit second.json --wait"));
     get_stdout(cluster.run_orbital("cluster remove 1003"));
+    let burn = cluster.run_json("command issue --satellite 1 --apid 0x100 --data 01");
+    assert_eq!(burn["explanation"]["is_run_unknown"], false, "{burn:#}");
+    assert_eq!(burn["unread_centers"], serde_json::json!([]));
 
     get_stdout(cluster.run_orbital("key generate new.key"));
     cluster.draft_and_sign("rotation.json", &["set-principal 2 new.key.pub --name operator-2 --roles operator"]);

@@ -100,10 +100,7 @@ impl<'a> CommandScanner<'a> {
     pub async fn wait_for_commands(&self) -> anyhow::Result<()> {
         let spinner = start_spinner("waiting for the open commands to end".into());
         loop {
-            // Without a WAN a retired center has no mirror, so nobody may ever serve its log again.
-            let registry = &self.change.before.registry;
-            let is_awaited =
-                |unread: &UnreadLog| registry.parameters.has_wan || !registry.is_center_retired(unread.log.center);
+            let is_awaited = |unread: &UnreadLog| unread.has_active_holder(&self.change.before.registry);
             let unread_log_count = self.read_logs().await.into_iter().filter(is_awaited).count();
             let command_count = self.list_voided_commands().await?.len();
             if unread_log_count == 0 && command_count == 0 {

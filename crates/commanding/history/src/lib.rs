@@ -17,6 +17,7 @@ mod rules;
 mod shares;
 mod stage;
 mod statement;
+mod unread_centers;
 mod versions;
 mod voiding;
 

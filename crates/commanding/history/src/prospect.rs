@@ -104,7 +104,7 @@ impl CommandReport {
             return self.is_run_unknown(evidence, now);
         }
         let mut report = self.clone();
-        report.unread_centers = unread_centers.to_vec();
+        report.set_unread_centers(unread_centers);
         report.is_run_unknown(evidence, now)
     }
 

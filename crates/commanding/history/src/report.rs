@@ -2,6 +2,7 @@
 
 use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
 use crate::outcomes::{OutcomeSequence, SatelliteStatements};
+use crate::unread_centers::list_closed_centers;
 use crate::{CommandRefusal, CommandSigner, CommandStage, FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use serde::Serialize;
@@ -62,6 +63,9 @@ pub struct CommandReport {
     pub held_boot: Option<BootId>,
     /// The centers that were not read to the end. They may have logged more about the command.
     pub unread_centers: Vec<NodeId>,
+    /// The centers whose logs were closed before its order was created.
+    #[serde(skip)]
+    pub(crate) closed_centers: Vec<NodeId>,
     /// Whether a gate may have admitted it.
     #[serde(skip)]
     was_deliverable: bool,
@@ -173,6 +177,7 @@ impl CommandReport {
 
     /// Does what [`Self::get_stage_at`] does for a report of a catalog, which names no `unread_centers` itself.
     pub fn get_stage_given(&self, unread_centers: &[NodeId], now: MissionTime) -> (CommandStage, bool) {
+        let unread_centers = &self.select_unread_centers(unread_centers);
         if self.is_abandoned {
             let has_unread_center = self.has_other_center(unread_centers);
             let end_time = if has_unread_center { self.get_outcome_deadline() } else { self.get_orphaned_end_time() };
@@ -412,6 +417,10 @@ impl CommandReport {
             replaced_key_outcomes,
             held_boot: holding_boots.last().copied(),
             unread_centers: Vec::new(),
+            closed_centers: list_closed_centers(
+                keys.registries,
+                order.extensions.issued_at.unwrap_or_default().min(issued_at),
+            ),
             was_deliverable: !is_abandoned && (was_released || was_uplinked || last_kind.is_some()),
             was_approved: release.is_authorized || last_kind.is_some(),
             has_valid_copy,

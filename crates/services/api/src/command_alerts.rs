@@ -75,13 +75,15 @@ async fn collect_alerts(state: &ServerState) -> CommandAlerts {
     apply_campaign_refusals(state, &catalog, &mut reports, now);
     drop(catalog);
     let unread_centers = UnreadLog::list_centers(&unread_logs);
-    reports.iter_mut().for_each(|report| report.unread_centers.clone_from(&unread_centers));
+    reports.iter_mut().for_each(|report| report.set_unread_centers(&unread_centers));
     reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));
     let due_count = reports.partition_point(|report| report.command.order.get_start_deadline() < now);
     let get_author = |report: &CommandReport| report.signers.first().map(|signer| signer.principal);
     let results =
         forecast_reports(state, &select_round_robin(&reports[due_count..], get_author, MAX_FORECAST_COUNT)).await;
     let head = state.client.get_session().get_head();
+    unread_logs.retain(|unread| unread.has_active_holder(&head.state.registry));
+    let unread_centers = UnreadLog::list_centers(&unread_logs);
     let mut alerts = CommandAlerts { items: Vec::new(), unread_centers, probabilities: Vec::new() };
     for report in &reports {
         let progress = results.get(&report.id).copied().unwrap_or_default();

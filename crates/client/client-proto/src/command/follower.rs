@@ -175,7 +175,7 @@ impl CommandFollower {
         let is_selected = |report: &&CommandReport| catalog.find_first_location(report, center).is_some();
         let mut reports: Vec<_> = catalog.list_reports().filter(is_selected).cloned().collect();
         for report in &mut reports {
-            report.unread_centers = UnreadLog::list_centers(unread_logs);
+            report.set_unread_centers(&UnreadLog::list_centers(unread_logs));
         }
         reports.sort_by_key(|report| (report.issued_at, report.location));
         reports
@@ -248,6 +248,11 @@ impl CommandFollower {
 impl UnreadLog {
     pub fn new(log: LogId, reason: impl ToString) -> Self {
         Self { log, reason: reason.to_string(), is_remainder_read: false, lacks_only_tail: false }
+    }
+
+    /// Without a WAN a retired center has no mirror, so nobody may ever serve its log again.
+    pub fn has_active_holder(&self, registry: &Registry) -> bool {
+        registry.parameters.has_wan || !registry.is_center_retired(self.log.center)
     }
 
     /// Lists the distinct centers that may have logged more about a known command. `unread_logs` are in order of log.

@@ -258,7 +258,7 @@ impl<'a> Lookup<'a> {
 
     fn get_report(&self, id: CommandId) -> Result<CommandReport, ClientError> {
         let mut report = self.catalog.get_report(id).ok_or_else(|| self.explain_absence(id))?.clone();
-        report.unread_centers = self.list_unread_centers();
+        report.set_unread_centers(&self.list_unread_centers());
         Ok(report)
     }
 

@@ -95,7 +95,7 @@ async fn find_report(
     };
     let Some(center) = read_center else {
         let Some(mut report) = catalog.get_report(id).cloned() else { return Ok(None) };
-        report.unread_centers = unread_centers.to_vec();
+        report.set_unread_centers(unread_centers);
         return Ok(Some(report));
     };
     drop(catalog);

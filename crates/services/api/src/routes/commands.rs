@@ -48,7 +48,7 @@ pub(crate) fn complete_reports(
 ) {
     apply_campaign_refusals(state, catalog, reports, now);
     for report in reports {
-        report.unread_centers = unread_centers.to_vec();
+        report.set_unread_centers(unread_centers);
         report.apply_time(now);
     }
 }
