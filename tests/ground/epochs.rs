@@ -343,8 +343,8 @@ async fn vote_on_an_empty_disk_only_with_the_closed_epoch_or_without_a_quorum() 
     center.connect_client(FleetSpec::AUDITOR, 7).await.send_request(request).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
+/// Also returns the next log, whose validators have other keys and do not run.
+async fn start_center_with_closed_epoch() -> (TestCenter, TestGateway, LogId) {
     let mut center = TestCenter::start_processes().await;
     let mut gateway = TestGateway::start(&center);
     commit_records(&center, 3, 100).await;
@@ -353,6 +353,12 @@ async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
     gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
     gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
     gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    (center, gateway, next_log)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
+    let (center, gateway, next_log) = start_center_with_closed_epoch().await;
 
     let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
     let log_path = orbital_validator::get_log_directory(&moved.config.node.data_directory, LOG);
@@ -366,14 +372,7 @@ async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn list_no_branches_of_a_closed_epoch_before_it_is_fetched() {
-    let mut center = TestCenter::start_processes().await;
-    let mut gateway = TestGateway::start(&center);
-    commit_records(&center, 3, 100).await;
-    let next_log = LogId { epoch: 1, ..LOG };
-    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
-    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
-    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
-    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    let (center, gateway, next_log) = start_center_with_closed_epoch().await;
 
     NUMBERS.for_each(|number| center.supervisor.pause_process(get_process_id(number)).unwrap());
     let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);

@@ -80,18 +80,24 @@ async fn anchor_only_mirrored_entries_until_the_mirror_is_dead() {
     assert!(read_anchor_status(&center).await.0 > 10_000);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn send_evidence_after_a_mirror_has_left_a_shorter_branch() {
+/// Stops the center, and leaves a longer branch without a receipt on validator 1. Returns the records of the mirror's
+/// branch and of that one, and the reader of the latter.
+async fn start_mirror_on_losing_branch() -> (TestCenter, [Vec<LogRecord>; 2], LogReader) {
     let mut center = TestCenter::start_with_mirror_center().await;
     start_mirror(&mut center, |_| {});
     let loser = commit_records(&center, 3, 100).await;
     wait_for_mirrored_receipt(&center, 300).await;
 
-    // The winner is longer, and its only holder has no receipt and does not ask the mirror.
     NUMBERS.for_each(|number| center.kill_process(number));
     let mut winner = loser.clone();
     winner[2].signed = center.sign_submission(LOG, CLIENTS[0], 2, 200, 1);
     let winning_log = replace_log(&mut center, 1, &winner);
+    (center, [loser, winner], winning_log)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn send_evidence_after_a_mirror_has_left_a_shorter_branch() {
+    let (mut center, _, winning_log) = start_mirror_on_losing_branch().await;
     center.head = center.fleet.finalize_log(&center.head, &winning_log, LOG);
     let mut gateway = TestGateway::start(&center);
     gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
@@ -101,6 +107,7 @@ async fn send_evidence_after_a_mirror_has_left_a_shorter_branch() {
         center.head.clone(),
     )
     .unwrap();
+    // The only holder of the winner does not ask the mirror.
     let path = center.cluster.get_config_path(get_process_id(1));
     ValidatorConfig::update_file(&path, |config| config.mirror.validators.clear()).unwrap();
     center.start_process(1);
@@ -124,15 +131,7 @@ async fn read_mirrored_status(center: &TestCenter, record: &LogRecord) -> Option
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn prove_losing_entry_at_a_mirror_while_the_winner_is_only_witnessed() {
-    let mut center = TestCenter::start_with_mirror_center().await;
-    start_mirror(&mut center, |_| {});
-    let loser = commit_records(&center, 3, 100).await;
-    wait_for_mirrored_receipt(&center, 300).await;
-
-    NUMBERS.for_each(|number| center.kill_process(number));
-    let mut winner = loser.clone();
-    winner[2].signed = center.sign_submission(LOG, CLIENTS[0], 2, 200, 1);
-    let winning_log = replace_log(&mut center, 1, &winner);
+    let (mut center, [loser, winner], winning_log) = start_mirror_on_losing_branch().await;
     let gateway = TestGateway::start(&center);
     let block = center.fleet.witness_log(&center.head, &winning_log, LOG);
     gateway.witnessed_anchors.send_replace(Vec::from_iter(block.get_anchor(LOG)));
