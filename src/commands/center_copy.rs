@@ -266,12 +266,17 @@ impl CenterCopy {
             }
             _ => LogInspection::default(),
         };
+        // An intact store can have this finding for good, so it must hide no other.
+        let mut signature_finding = None;
         for branch in &inspection.orphaned_branches {
-            if let Some(mut finding) = auditor.audit_orphaned_branch(branch.clone())?.finding {
-                if let Cause::Signature { client, sequence } = finding.cause {
-                    finding.cause = Cause::BranchSignature { client, sequence };
+            match auditor.audit_orphaned_branch(branch.clone())?.finding {
+                finding @ (None
+                | Some(Finding {
+                    cause: Cause::BranchSignature { .. } | Cause::UnknownKey { .. }, ..
+                })) => {
+                    signature_finding = signature_finding.or(finding);
                 }
-                return Ok(Some(finding));
+                finding => return Ok(finding),
             }
         }
         if let Some(indexes) = inspection.corrupt_indexes {
@@ -286,7 +291,7 @@ impl CenterCopy {
                 return Ok(Some(Finding { indexes, cause: Cause::Receipt { size: checkpoint.size } }));
             }
         }
-        Ok(None)
+        Ok(if checks_receipts { signature_finding } else { None })
     }
 
     fn open_store(&mut self, data_directory: &Path, archive_location: Option<&Path>) -> anyhow::Result<()> {
@@ -350,7 +355,7 @@ impl CenterCopy {
         let witnessed_anchor = archive.read_witnessed_anchor()?;
         let tail = archive.read_tail()?;
         let Some(head) = archive.read_head()? else {
-            if tail.is_some() || archive.has_record_byte(0)? {
+            if archive.has_tail_object()? || archive.has_record_byte(0)? {
                 self.omissions
                     .push(format!("epoch-{epoch} has records and no head, which was deleted or is not uploaded yet"));
             }

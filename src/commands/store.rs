@@ -8,7 +8,7 @@ use orbital_protocol::{Genesis, LogId, NodeId, Receipt, RootSnapshot, RootVerifi
 use orbital_storage::archive::LogArchive;
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
-use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogRecord, StorageError};
+use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
     write_witnessed_anchor,
@@ -164,38 +164,54 @@ fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: 
     for &log in heads[0].state.chain.logs.keys().filter(|log| log.center == copy.center) {
         LogArchive::new(objects.clone(), log.epoch).claim_epoch(log, &verifier)?;
     }
+    let mut result = Ok(());
     for log_copy in copy.logs.values() {
         let LogCopy::Store(reader) = log_copy else { bail!("data_directory is an archive, not a validator's data") };
-        let log = reader.get_log_id();
-        let _spinner = super::progress::start_spinner(format!("copying {log}"));
-        let archive = LogArchive::new(objects.clone(), log.epoch);
-        let mut archiver = Archiver::open(reader.clone(), archive.clone(), &verifier)?;
-        archive.add_operations(&copy.operations)?;
-        if is_repair {
-            archiver.restart_upload();
+        let archive = LogArchive::new(objects.clone(), reader.get_log_id().epoch);
+        // The failure of one epoch must not keep the later ones out of the backup.
+        let log_result = upload_log(copy, reader, archive, &heads, &verifier, is_repair);
+        result = result.and(log_result);
+    }
+    result
+}
+
+/// `heads` are verified, and the newest is first.
+fn upload_log(
+    copy: &CenterCopy,
+    reader: &LogReader,
+    archive: LogArchive,
+    heads: &[RootSnapshot],
+    verifier: &RootVerifier,
+    is_repair: bool,
+) -> anyhow::Result<()> {
+    let log = reader.get_log_id();
+    let _spinner = super::progress::start_spinner(format!("copying {log}"));
+    let mut archiver = Archiver::open(reader.clone(), archive.clone(), verifier)?;
+    archive.add_operations(&copy.operations)?;
+    if is_repair {
+        archiver.restart_upload();
+    }
+    // A log whose end is lost holds only the anchor of an older head.
+    for head in heads {
+        if run_steps(|| archiver.upload_records(head))? == ArchiveProgress::Finished {
+            break;
         }
-        // A log whose end is lost holds only the anchor of an older head.
-        for head in &heads {
-            if run_steps(|| archiver.upload_records(head))? == ArchiveProgress::Finished {
-                break;
-            }
-        }
-        if let Some(receipt) = copy.receipts.get(&log) {
-            run_steps(|| archiver.upload_tail(receipt))?;
-        }
-        if let Some(anchor) = copy.find_witnessed_anchor(log) {
-            anchor.verify(&verifier, &heads[0].state.registry)?;
-            archiver.upload_witnessed_anchor(anchor)?;
-        }
-        for (branch, receipt) in copy.open_orphaned_branches(reader)? {
-            let anchored_size = archive.read_head()?.and_then(|head| head.get_anchor()).map_or(0, |anchor| anchor.size);
-            let mut upload = BranchUpload::start_upload(archive.clone(), reader, anchored_size, branch, receipt)?;
-            run_steps(|| upload.upload_chunk())?;
-        }
-        let branch_count = archive.read_branches().map_or(0, |branches| branches.len());
-        if branch_count > 0 {
-            eprintln!("note: {log} has forked; losing branches in {location}: {branch_count}");
-        }
+    }
+    if let Some(receipt) = copy.receipts.get(&log) {
+        run_steps(|| archiver.upload_tail(receipt))?;
+    }
+    if let Some(anchor) = copy.find_witnessed_anchor(log) {
+        anchor.verify(verifier, &heads[0].state.registry)?;
+        archiver.upload_witnessed_anchor(anchor)?;
+    }
+    for (branch, receipt) in copy.open_orphaned_branches(reader)? {
+        let anchored_size = archive.read_head()?.and_then(|head| head.get_anchor()).map_or(0, |anchor| anchor.size);
+        let mut upload = BranchUpload::start_upload(archive.clone(), reader, anchored_size, branch, receipt)?;
+        run_steps(|| upload.upload_chunk())?;
+    }
+    let branch_count = archive.read_branches().map_or(0, |branches| branches.len());
+    if branch_count > 0 {
+        eprintln!("note: {log} has forked; losing branches in the backup: {branch_count}");
     }
     Ok(())
 }
@@ -335,7 +351,7 @@ fn restore_logs(
     for entry in fs::read_dir(data_directory)? {
         let name = entry?.file_name();
         ensure!(
-            name == "lock" || name == STAGING_NAME,
+            name == "lock" || name == "lost+found" || name == STAGING_NAME,
             "{} is not empty; move its content away first",
             data_directory.display()
         );

@@ -301,12 +301,131 @@ async fn repair_and_restore_a_backup_whose_losing_branch_lacks_a_signature() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restore_a_losing_branch_after_the_loss_of_either_list() {
+async fn restore_a_losing_branch_after_the_loss_of_any_list() {
     let mut center = TestCenter::create();
     let backup = back_up_losing_branch(&mut center, true);
-    for (number, name) in [(2, "branches"), (3, "branches-copy")] {
-        fs::remove_file(format!("{backup}/epoch-0/{name}")).unwrap();
-        assert_branch_is_restored(&center, number, &backup);
+    remove_objects(&backup, "branches");
+    assert_branch_is_restored(&center, 2, &backup);
+    fs::write(format!("{backup}/epoch-0/branches"), "damage").unwrap();
+    assert_branch_is_restored(&center, 3, &backup);
+
+    // A validator without the branch's receipt repairs each list from the other.
+    write_stored_state(&get_data_path(&center, 1), LOG, center.head.clone(), None).unwrap();
+    for prefix in ["branches", "head", "branches"] {
+        remove_objects(&backup, prefix);
         run_store(&center, 1, "backup", &backup).unwrap();
     }
+    assert_branch_is_restored(&center, 4, &backup);
+
+    remove_objects(&backup, "branches");
+    remove_objects(&backup, "head");
+    let error = run_store(&center, 5, "restore", &backup).unwrap_err();
+    assert!(error.contains("has records and no head"), "{error}");
+}
+
+fn remove_objects(backup: &str, name_prefix: &str) {
+    for entry in fs::read_dir(format!("{backup}/epoch-0")).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_str().unwrap().starts_with(name_prefix) {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_damage_beside_a_losing_branch_that_lacks_a_signature() {
+    let mut center = TestCenter::create();
+    back_up_losing_branch(&mut center, false);
+    let data_path = get_data_path(&center, 1);
+    // No stored branch has the certified entry.
+    let receipt = center.fleet.sign_receipt(Checkpoint { log: LOG, size: 1, root: Hash::default() }, 1..=5);
+    write_stored_state(&data_path, LOG, center.head.clone(), Some(&receipt)).unwrap();
+    assert_eq!(audit_source(&center, &[&data_path]).unwrap()["finding"]["cause"]["kind"], "receipt");
+}
+
+/// A known bug: this store has the same bytes as one in which an insider has destroyed a valid signature.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the audit fails at an honest validator")]
+async fn pass_the_audit_of_a_losing_branch_with_an_invented_entry() {
+    let mut center = TestCenter::create();
+    back_up_losing_branch(&mut center, false);
+    let report = run_audit(&center, &[&get_data_path(&center, 1)]).unwrap();
+    assert_eq!(report["is_intact"], true, "the audit fails at an honest validator");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_into_the_root_of_a_new_file_system() {
+    let stored = StoredCenter::create(2);
+    stored.run_store(1, "backup").unwrap();
+    let data_path = get_data_path(&stored.center, 2);
+    fs::create_dir_all(data_path.join("lost+found")).unwrap();
+    stored.run_store(2, "restore").unwrap();
+    assert_eq!(stored.audit_epochs(&data_path), json!([true, [2, 2, 3]]));
+}
+
+impl StoredCenter {
+    /// Copies the logs of validator 1 up to `epoch` to validator `number`.
+    fn copy_epochs(&self, number: u8, epoch: u32) {
+        let data_path = get_data_path(&self.center, number);
+        fs::create_dir_all(&data_path).unwrap();
+        let sources = (0..=epoch).map(|epoch| self.data_path.join(format!("epoch-{epoch}")));
+        assert!(std::process::Command::new("cp").arg("-R").args(sources).arg(data_path).status().unwrap().success());
+    }
+
+    /// Appends `entry_count` ground-final entries, which differ with `number`. Returns their tree.
+    fn append_tail(&self, number: u8, epoch: u32, entry_count: u32) -> Checkpoint {
+        let log = LogId { epoch, ..LOG };
+        let data_path = get_data_path(&self.center, number);
+        let directory = Directory::open(get_log_directory(&data_path, log)).unwrap();
+        let mut writer = EntryLog::open(&directory, log, LogOptions::default()).unwrap();
+        let signed = self.center.sign_submission(log, CLIENTS[1], 0, entry_count, number);
+        let checkpoint = writer.append_batch(MissionTime::ZERO, &[signed], &[]).unwrap().checkpoint;
+        writer.get_syncer().sync_log().unwrap();
+        let receipt = self.center.fleet.sign_receipt(checkpoint, 1..=5);
+        write_stored_state(&data_path, log, self.center.head.clone(), Some(&receipt)).unwrap();
+        checkpoint
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_both_tails_of_a_closed_epoch_and_the_later_epochs() {
+    for entry_count in [1, 2, 3] {
+        let stored = StoredCenter::create(2);
+        stored.copy_epochs(2, 0);
+        let tails = [stored.append_tail(2, 0, 2), stored.append_tail(1, 0, entry_count)];
+        stored.run_store(2, "backup").unwrap_err();
+        (0..2).for_each(|_| stored.run_store(1, "backup").unwrap());
+        stored.run_store(3, "restore").unwrap();
+        let data_path = get_data_path(&stored.center, 3);
+        assert_eq!(stored.audit_epochs(&data_path), json!([true, [4, 2, 3]]));
+        let directory = Directory::open(get_log_directory(&data_path, LOG)).unwrap();
+        let log = EntryLog::open(&directory, LOG, LogOptions::default()).unwrap();
+        let mut trees = vec![log.get_reader().compute_checkpoint()];
+        trees.extend(log.get_orphaned_branches().iter().map(|branch| branch.reader.compute_checkpoint()));
+        assert_eq!(trees, tails, "entry_count {entry_count}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_a_backup_whose_location_has_another_tail_of_an_active_epoch() {
+    for entry_count in [1, 2, 3] {
+        let stored = StoredCenter::create(2);
+        stored.copy_epochs(2, 2);
+        stored.copy_epochs(3, 2);
+        stored.append_tail(2, 2, 2);
+        stored.append_tail(1, 2, entry_count);
+        stored.run_store(2, "backup").unwrap();
+        // Validator 3 only lags.
+        stored.run_store(3, "backup").unwrap();
+        let error = stored.run_store(1, "backup").unwrap_err();
+        assert!(error.contains("branch"), "{error}");
+        assert_eq!(stored.audit_epochs(&stored.backup), json!([true, [2, 2, 5]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_the_epochs_after_a_damaged_one() {
+    let stored = StoredCenter::create(2);
+    fs::write(stored.data_path.join("epoch-0/log/records-0-000000"), "edit").unwrap();
+    stored.run_store(1, "backup").unwrap_err();
+    assert_eq!(stored.audit_epochs(&stored.backup), json!([false, [0, 2, 3]]));
 }

@@ -106,14 +106,10 @@ impl Auditor {
         self.audit_branch(scan, copy, receipt, visit_records)
     }
 
-    /// Audits a branch that lost a fork, which no anchor covers.
+    /// Audits a branch that lost a fork, which no anchor covers. A missing signature is its finding only if it has no other.
     pub fn audit_orphaned_branch(&self, reader: LogReader) -> Result<LogReport, AuditError> {
-        self.audit_branch(
-            Scan::new(reader.get_log_id(), Vec::new()),
-            Some(&LogCopy::Store(reader)),
-            None,
-            |_, _| Ok(()),
-        )
+        let scan = Scan { is_orphaned: true, ..Scan::new(reader.get_log_id(), Vec::new()) };
+        self.audit_branch(scan, Some(&LogCopy::Store(reader)), None, |_, _| Ok(()))
     }
 
     fn audit_branch(
@@ -178,6 +174,10 @@ struct Scan {
     unverified_signature_count: u64,
     /// The first of those signatures.
     unknown_key: Option<Finding>,
+    /// Whether the branch has lost a fork, whose culprits can have certified entries without a signature.
+    is_orphaned: bool,
+    /// The first such entry.
+    branch_signature: Option<Finding>,
     /// The checkpoint of the stored receipt, until the scan has matched it.
     unmatched_receipt: Option<Checkpoint>,
 }
@@ -196,6 +196,8 @@ impl Scan {
             next_sequences,
             unverified_signature_count: 0,
             unknown_key: None,
+            is_orphaned: false,
+            branch_signature: None,
             unmatched_receipt: None,
         }
     }
@@ -222,11 +224,14 @@ impl Scan {
         *next_sequence = sequence + 1;
         self.last_time = record.time;
         if !is_signed {
-            if are_keys_complete {
+            if !are_keys_complete {
+                self.unverified_signature_count += 1;
+                self.unknown_key.get_or_insert(create_finding(Cause::UnknownKey { client, sequence }));
+            } else if self.is_orphaned {
+                self.branch_signature.get_or_insert(create_finding(Cause::BranchSignature { client, sequence }));
+            } else {
                 return Err(create_finding(Cause::Signature { client, sequence }));
             }
-            self.unverified_signature_count += 1;
-            self.unknown_key.get_or_insert(create_finding(Cause::UnknownKey { client, sequence }));
         }
 
         let leaf_hashes: Vec<Hash> = submission.hash_leaves(record.time).collect();
@@ -290,7 +295,7 @@ impl Scan {
         let missing = self.anchors.first().map(|anchor| anchor.get_end());
         let missing =
             missing.map(|anchor_size| Finding { indexes: size..size + 1, cause: Cause::Missing { anchor_size } });
-        let finding = finding.or(missing).or(self.unknown_key);
+        let finding = finding.or(missing).or(self.unknown_key).or(self.branch_signature);
         LogReport {
             log: self.log,
             entry_count: size,

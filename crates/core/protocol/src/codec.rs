@@ -39,12 +39,12 @@ pub fn decode_versioned<T: BorshDeserialize>(expected_version: u8, bytes: &[u8])
 }
 
 /// Encodes a list that was appended to a message. An empty one takes no bytes, so earlier releases decode the message.
-pub(crate) fn serialize_suffix<T: BorshSerialize>(items: &[T], writer: &mut impl io::Write) -> io::Result<()> {
+pub fn serialize_suffix<T: BorshSerialize>(items: &[T], writer: &mut impl io::Write) -> io::Result<()> {
     if items.is_empty() { Ok(()) } else { BorshSerialize::serialize(items, writer) }
 }
 
 /// Decodes the rest of a message as written by [`serialize_suffix`].
-pub(crate) fn deserialize_suffix<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+pub fn deserialize_suffix<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
     let mut bytes = Vec::new();
     reader.read_to_end(&mut bytes)?;
     if bytes.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(&bytes) }

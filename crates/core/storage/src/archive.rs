@@ -5,7 +5,8 @@
 //! later, ground-final records and their receipt. `epoch-E/owner` is written first, and names the genesis and the log.
 //! `epoch-E/witnessed` is written after the tail, and holds an anchor within it that witness votes have made root-final.
 //! `epoch-E/governance` holds operations that other centers logged, which name the keys of this log's authors.
-//! `epoch-E/branches` and `epoch-E/branches-copy` each list the losing branches, whose records are in `epoch-E/branch-ROOT-N`.
+//! `epoch-E/branches` lists the losing branches, whose records are in `epoch-E/branch-ROOT-N`. An absent list would read as
+//! an archive without a fork, so the head, whose absence is noticed, repeats it.
 
 use crate::checksum::{append_checksum, strip_checksum};
 use crate::{FORMAT_VERSION, LogRecord, StorageError};
@@ -63,6 +64,14 @@ pub struct ArchivedBranch {
     pub chunk_count: u32,
 }
 
+/// The `head` object. An empty list takes no bytes, as in the releases that archived no branch.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct HeadObject {
+    head: ArchiveHead,
+    #[borsh(serialize_with = "codec::serialize_suffix", deserialize_with = "codec::deserialize_suffix")]
+    branches: Vec<ArchivedBranch>,
+}
+
 /// The objects of one epoch.
 #[derive(Clone)]
 pub struct LogArchive {
@@ -83,7 +92,7 @@ impl LogArchive {
     }
 
     pub fn read_head(&self) -> Result<Option<ArchiveHead>, StorageError> {
-        match self.read_value::<ArchiveHead>("head")? {
+        match self.read_value::<HeadObject>("head")?.map(|object| object.head) {
             Some(head) if head.log.epoch != self.epoch => {
                 Err(StorageError::Corrupt { path: self.get_path("head"), offset: 0 })
             }
@@ -125,25 +134,45 @@ impl LogArchive {
     }
 
     pub fn read_branches(&self) -> Result<Vec<ArchivedBranch>, StorageError> {
-        // Without the copy, a lost list would read as an archive that has no branch.
-        match self.read_value("branches")? {
-            Some(branches) => Ok(branches),
-            None => Ok(self.read_value("branches-copy")?.unwrap_or_default()),
+        match self.read_value("branches") {
+            result @ (Ok(None) | Err(StorageError::Corrupt { .. })) => match self.read_head_object()? {
+                Some(HeadObject { branches, .. }) if !branches.is_empty() => Ok(branches),
+                _ => result.map(Option::unwrap_or_default),
+            },
+            result => result.map(Option::unwrap_or_default),
         }
     }
 
-    /// Writes a lost or damaged list of the branches again from the other one.
+    /// Writes a lost, damaged or outdated list of the branches again from the other one.
     pub(crate) fn repair_branch_lists(&self) -> Result<(), StorageError> {
-        let read_list = |name| discard_corrupt(self.read_value::<Vec<ArchivedBranch>>(name));
-        match (read_list("branches")?, read_list("branches-copy")?) {
-            (Some(branches), None) | (None, Some(branches)) => self.write_branches(&branches),
+        let branches = self.read_surviving_branches()?;
+        if branches.is_empty() { Ok(()) } else { self.write_branches(&branches) }
+    }
+
+    /// Like [`Self::read_branches`], but treats a damaged list as absent.
+    pub(crate) fn read_surviving_branches(&self) -> Result<Vec<ArchivedBranch>, StorageError> {
+        Ok(discard_corrupt(self.read_branches().map(Some))?.unwrap_or_default())
+    }
+
+    /// Writes only the objects that differ.
+    pub(crate) fn write_branches(&self, branches: &[ArchivedBranch]) -> Result<(), StorageError> {
+        // It shows the loss of the head of an epoch whose only records are those of losing branches.
+        if !self.has_tail_object()? && !self.has_record_byte(0)? {
+            self.write_tail(None)?;
+        }
+        if discard_corrupt(self.read_value::<Vec<ArchivedBranch>>("branches"))?.as_deref() != Some(branches) {
+            self.write_value("branches", &branches)?;
+        }
+        match self.read_head_object()? {
+            Some(object) if object.branches != branches => {
+                self.write_value("head", &HeadObject { branches: branches.to_vec(), ..object })
+            }
             _ => Ok(()),
         }
     }
 
-    pub(crate) fn write_branches(&self, branches: &[ArchivedBranch]) -> Result<(), StorageError> {
-        self.write_value("branches-copy", &branches)?;
-        self.write_value("branches", &branches)
+    fn read_head_object(&self) -> Result<Option<HeadObject>, StorageError> {
+        discard_corrupt(self.read_value("head"))
     }
 
     /// Returns unverified records. An absent object counts as corrupt.
@@ -236,7 +265,7 @@ impl LogArchive {
     }
 
     pub(crate) fn write_head(&self, head: &ArchiveHead) -> Result<(), StorageError> {
-        self.write_value("head", head)
+        self.write_value("head", &HeadObject { head: head.clone(), branches: self.read_surviving_branches()? })
     }
 
     pub(crate) fn write_tail(&self, tail: Option<&ArchiveTail>) -> Result<(), StorageError> {

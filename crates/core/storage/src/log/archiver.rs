@@ -5,7 +5,7 @@
 use super::format::{StreamKind, decode_records, get_record_bytes};
 use super::span::Span;
 use super::syncer::DurableLog;
-use super::{LogReader, LogSyncer};
+use super::{BranchUpload, LogReader, LogSyncer};
 use crate::StorageError;
 use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name};
 use orbital_protocol::{
@@ -40,6 +40,8 @@ pub struct Archiver {
     archive: LogArchive,
     head: Option<ArchiveHead>,
     tail: Option<ArchiveTail>,
+    /// The log's own tail, if `tail` is of another branch.
+    tail_upload: Option<BranchUpload>,
     /// What [`Self::upload_prefix`] has uploaded.
     prefix: Option<FinalPrefix>,
     /// The archive holds this branch's record bytes below this offset.
@@ -84,6 +86,7 @@ impl Archiver {
             archive,
             head,
             tail,
+            tail_upload: None,
             prefix: None,
             uploaded_offset,
             verified_offset,
@@ -187,11 +190,14 @@ impl Archiver {
         };
         let archived = self.tail.as_ref().map(|tail| tail.receipt.checkpoint).filter(|tail| tail.size > anchor.size);
         let archived = archived.unwrap_or(anchor);
-        if receipt.checkpoint.size < archived.size {
+        if receipt.checkpoint.size < archived.size && !self.contradicts_longer_tail(&receipt.checkpoint, &anchor)? {
             return Ok(ArchiveProgress::Finished);
         }
-        if !self.reader.holds_checkpoint(&archived)? || !self.reader.holds_checkpoint(&receipt.checkpoint)? {
-            return Err(StorageError::WrongBranch { path: self.archive.get_path("") });
+        if !self.reader.holds_checkpoint(&receipt.checkpoint)? {
+            return Err(self.describe_wrong_branch());
+        }
+        if !self.reader.holds_checkpoint(&archived)? {
+            return self.upload_tail_as_branch(receipt, &anchor);
         }
         let (_, end_offset) = self.locate_last_record(&receipt.checkpoint)?;
         if self.uploaded_offset < end_offset {
@@ -207,10 +213,53 @@ impl Archiver {
         Ok(ArchiveProgress::Finished)
     }
 
+    /// Tells a `tree` of another branch from one that merely lags behind the archive's tail.
+    fn contradicts_longer_tail(&self, tree: &Checkpoint, anchor: &Checkpoint) -> Result<bool, StorageError> {
+        let (Some(head), Some(tail)) = (&self.head, &self.tail) else { return Ok(false) };
+        if tree.size <= anchor.size || self.reader.holds_checkpoint(&tail.receipt.checkpoint)? {
+            return Ok(false);
+        }
+        let mut range = head.last_record_offset..self.locate_last_record(tree)?.1;
+        while !range.is_empty() {
+            if self.has_other_bytes(range.clone())? {
+                return self.archive.is_tail_intact(head.last_record_offset, tail);
+            }
+            range.start = limit_to_first_part(range.clone()).end;
+        }
+        Ok(false)
+    }
+
+    /// Stores the tail of a closed epoch beside the archive's. While the epoch is active, either can still be anchored.
+    fn upload_tail_as_branch(
+        &mut self,
+        receipt: &Receipt,
+        anchor: &Checkpoint,
+    ) -> Result<ArchiveProgress, StorageError> {
+        let is_active = |head: &ArchiveHead| head.snapshot.state.get_active_validators(head.log).is_some();
+        if self.head.as_ref().is_none_or(is_active) || !self.reader.holds_checkpoint(anchor)? {
+            return Err(self.describe_wrong_branch());
+        }
+        let upload = match self.tail_upload.take() {
+            Some(upload) if upload.get_receipt() == receipt => upload,
+            _ => {
+                let reader = &self.reader;
+                BranchUpload::start_upload(self.archive.clone(), reader, anchor.size, reader.clone(), receipt.clone())?
+            }
+        };
+        self.tail_upload.insert(upload).upload_chunk()
+    }
+
+    fn describe_wrong_branch(&self) -> StorageError {
+        StorageError::WrongBranch { path: self.archive.get_path("") }
+    }
+
     /// Stores a verified witnessed anchor, if the tail holds it and the archive has no larger one. Once later entries are lost,
     /// nothing else proves its entries.
     pub fn upload_witnessed_anchor(&self, anchor: &RootAnchor) -> Result<(), StorageError> {
         let Some(tail) = self.tail.as_ref().map(|tail| &tail.receipt.checkpoint) else { return Ok(()) };
+        if self.tail_upload.is_some() && self.find_final_prefix().is_none_or(|prefix| prefix.size < anchor.get_size()) {
+            return Err(self.describe_wrong_branch());
+        }
         if anchor.get_size() <= tail.size
             && self.reader.holds_checkpoint(tail)?
             && self.reader.holds_checkpoint(anchor.get_checkpoint())?

@@ -38,6 +38,10 @@ impl BranchUpload {
         Ok(Self { reader, archive, archived: ArchivedBranch { receipt, chunk_count: 0 }, next_index })
     }
 
+    pub(super) fn get_receipt(&self) -> &Receipt {
+        &self.archived.receipt
+    }
+
     /// The branch is listed after its last chunk. After an error the call may be repeated.
     pub fn upload_chunk(&mut self) -> Result<ArchiveProgress, StorageError> {
         let tree = &self.archived.receipt.checkpoint;
@@ -52,7 +56,7 @@ impl BranchUpload {
             self.archived.chunk_count += 1;
             return Ok(ArchiveProgress::Unfinished);
         }
-        let mut branches = discard_corrupt(self.archive.read_branches().map(Some))?.unwrap_or_default();
+        let mut branches = self.archive.read_surviving_branches()?;
         if !branches.contains(&self.archived) {
             branches.retain(|branch| {
                 !self.reader.holds_checkpoint(&branch.receipt.checkpoint).unwrap_or(false)
@@ -74,7 +78,7 @@ impl LogArchive {
     /// Turns `tail`, whose records start at `start_offset`, into a losing branch, so that its bytes may be overwritten.
     pub(super) fn detach_tail(&self, start_offset: u64, tail: &ArchiveTail) -> Result<(), StorageError> {
         let tree = &tail.receipt.checkpoint;
-        let mut branches = discard_corrupt(self.read_branches().map(Some))?.unwrap_or_default();
+        let mut branches = self.read_surviving_branches()?;
         if branches.iter().all(|branch| branch.receipt.checkpoint != *tree) {
             let mut chunk_count = 0;
             self.visit_intact_records(start_offset..tail.end_offset, |records| {
