@@ -21,6 +21,9 @@ pub struct Arguments {
     /// Another copy of the same center, with which a finding is narrowed to one entry. It is audited first.
     #[arg(long, value_name = "SOURCE")]
     reference: Option<String>,
+    /// The archive of --reference, if that is a data directory with released segments.
+    #[arg(long, value_name = "LOCATION", requires = "reference")]
+    reference_archive: Option<String>,
     /// Also check against the current root head, fetched with this client profile. Without it, a copy that was rolled
     /// back together with its stored head passes.
     #[arg(long)]
@@ -52,7 +55,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (mut reports, head) = copy.audit_logs(&genesis, current_head, |_, _| Ok(()))?;
     let is_intact = reports.iter().all(|report| report.finding.is_none());
     if !is_intact && let Some(location) = arguments.reference.as_deref() {
-        narrow_findings(&mut reports, &copy, location, &genesis)?;
+        let reference = CenterCopy::open_location(location, arguments.reference_archive.as_deref())?;
+        narrow_findings(&mut reports, &copy, &reference, &genesis)?;
     }
 
     let mut mirror_reports = Vec::new();
@@ -117,10 +121,9 @@ fn fetch_head(profile_path: &Path) -> anyhow::Result<RootSnapshot> {
 fn narrow_findings(
     reports: &mut [LogReport],
     copy: &CenterCopy,
-    location: &str,
+    reference: &CenterCopy,
     genesis: &Genesis,
 ) -> anyhow::Result<()> {
-    let reference = CenterCopy::open_location(location, None)?;
     ensure!(reference.center == copy.center, "the reference is of center {}, not {}", reference.center, copy.center);
     let (reference_reports, _) = reference.audit_logs(genesis, None, |_, _| Ok(()))?;
     if let Some(report) = reference_reports.iter().find(|report| report.finding.is_some()) {

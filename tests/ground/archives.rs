@@ -57,6 +57,13 @@ async fn serve_released_entries_and_restore_destroyed_center() {
     assert!(audit_source(&center, &[&data_path]).unwrap_err().contains("no archive is configured"));
     assert_eq!(audit_source(&center, &[&data_path, &"--archive", &location]).unwrap()["root_final_count"], 160_000);
     assert_eq!(audit_source(&center, &[&location]).unwrap()["finding"], Value::Null);
+    assert_eq!(audit_source(&center, &[&location, &"--keys-from", &data_path]).unwrap()["finding"], Value::Null);
+    let mut altered_records = records[..1].to_vec();
+    altered_records[0].signed.submission.entries[37] = Entry::Telemetry { satellite: NodeId(1), digest: Hash([0; 32]) };
+    replace_log(&mut center, 7, &altered_records);
+    let altered_path = get_data_path(&center, 7);
+    let report = audit_source(&center, &[&altered_path, &"--reference", &data_path, &"--reference-archive", &location]);
+    assert_eq!(report.unwrap()["finding"]["indexes"]["start"], 37);
 
     // The archive loses a part whose records are released.
     center.kill_process(1);
