@@ -149,3 +149,21 @@ async fn report_an_epoch_as_incomplete_until_its_losing_branch_is_copied() {
         center.kill_process(4);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_a_forked_epoch_as_incomplete_until_every_source_has_listed_its_branches() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    roll_back_commands(&mut center, &gateway).await;
+    center.wait_until_ready(NUMBERS).await;
+    // Validator 4 holds both sides of the fork. A third branch could be on validator 7 alone.
+    center.kill_process(7);
+    center.supervisor.stop_process(get_process_id(4), TIMEOUT);
+    center.start_process(4);
+    wait_for_losing_branch(&center, 4).await;
+    center.wait_until_ready([4]).await;
+    tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;
+    assert!(center.get_status(4).await.has_incomplete_epoch());
+    center.start_process(7);
+    wait_until("every source has answered", async || !center.get_status(4).await.has_incomplete_epoch()).await;
+}

@@ -64,6 +64,8 @@ pub struct EpochView<Reader> {
     pub(crate) has_whole_tail: bool,
     /// Whether a source may hold a losing branch that is not stored here.
     pub(crate) may_lack_branch: bool,
+    /// See [`orbital_transfer::Replicator::has_uncopied_source`]. One silent source sets it, so only the status reads it.
+    pub(crate) has_uncopied_source: bool,
     pub(crate) lag: CopyLag,
     /// What other centers hold of a log that this validator anchors. Its time is monotonic.
     pub(crate) mirror_progress: Option<MirrorProgress>,

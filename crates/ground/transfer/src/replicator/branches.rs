@@ -92,6 +92,17 @@ impl Replicator {
         self.has_forked() && !self.branches.is_complete
     }
 
+    /// Returns whether some source has never listed its branches, or last listed one that is not stored here. A fork can
+    /// have any number of branches, so this can hold although [`Self::may_lack_branch`] does not.
+    pub fn has_uncopied_source(&self) -> bool {
+        let registry = &self.head.state.registry;
+        let is_uncopied = |source: &Source| match &source.unstored_trees {
+            Some(trees) => !trees.is_empty(),
+            None => !registry.is_center_retired(source.id.center),
+        };
+        self.has_forked() && !self.branches.is_full() && self.sources.list_polled_sources().any(is_uncopied)
+    }
+
     /// Follows the reply to a poll. `had_summary` tells whether the source had answered the previous one.
     pub(super) fn request_branch_list(&mut self, now: Duration, id: SourceId, had_summary: bool) {
         if !self.has_forked() && (self.damage.is_none() || !self.branches.has_stored_branch()) {
@@ -109,8 +120,10 @@ impl Replicator {
     }
 
     pub(super) fn handle_branch_list(&mut self, id: SourceId, reply: Option<SourceReply>) -> Result<(), SourceFault> {
+        let has_answered = reply.is_some();
         let receipts = match reply.map(|reply| reply.response) {
             Some(LogResponse::Branches(receipts)) if receipts.len() <= MAX_BRANCH_COUNT => receipts,
+            Some(LogResponse::Unavailable) => Vec::new(),
             Some(_) => return Err(SourceFault::UnexpectedResponse),
             // An earlier release closes the connection.
             None => Vec::new(),
@@ -122,6 +135,10 @@ impl Replicator {
                 return Err(SourceFault::UnexpectedResponse);
             }
             receipt.verify(self.config.verifier.get_context(), validators)?;
+        }
+        if has_answered {
+            let trees = receipts.iter().map(|receipt| receipt.checkpoint);
+            source.unstored_trees = Some(trees.filter(|tree| !self.branches.held_trees.contains(tree)).collect());
         }
         source.branch_receipts = Some(receipts);
         Ok(())
@@ -199,6 +216,9 @@ impl Replicator {
                 continue;
             }
             self.branches.held_trees.push(tree);
+            for trees in self.sources.list.iter_mut().filter_map(|source| source.unstored_trees.as_mut()) {
+                trees.retain(|unstored| *unstored != tree);
+            }
         }
         Ok(missing_receipts)
     }

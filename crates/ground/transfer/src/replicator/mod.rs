@@ -276,7 +276,8 @@ impl Replicator {
         else {
             return;
         };
-        let is_poll = matches!(request, LogRequest::Summary | LogRequest::CertifiedRecords { .. });
+        let is_poll =
+            matches!(request, LogRequest::Summary | LogRequest::Branches | LogRequest::CertifiedRecords { .. });
         let reply = reply.filter(|reply| is_poll || reply.response != LogResponse::Unavailable);
         let duration = self.rotation.finish_request(now, id, reply.is_some()).unwrap_or_default();
         let result = match request {

@@ -1,7 +1,7 @@
 //! What each source has claimed, and when it is asked again.
 
 use crate::{LogRequest, LogSummary, SourceId};
-use orbital_protocol::{NodeId, Receipt, compute_quorum_size};
+use orbital_protocol::{Checkpoint, NodeId, Receipt, compute_quorum_size};
 use std::{sync::Arc, time::Duration};
 
 /// One validator of a growing log is polled per interval, in turn. Two that withhold receipts add two intervals of lag.
@@ -33,6 +33,8 @@ pub(super) struct Source {
     pub summary: Option<LogSummary>,
     /// The verified receipts of its branches. `None` until it has listed them or failed.
     pub branch_receipts: Option<Vec<Arc<Receipt>>>,
+    /// The trees of its last list that are not stored here. `None` before its first list. A failure does not reset it.
+    pub unstored_trees: Option<Vec<Checkpoint>>,
     /// It is not polled and has no `summary`. See [`Sources::update_fallback`].
     is_standby: bool,
     /// The unanswered request and the time at which it was sent.
@@ -129,6 +131,7 @@ impl Sources {
                 id,
                 summary: None,
                 branch_receipts: None,
+                unstored_trees: None,
                 is_standby: false,
                 request: None,
                 polled_at: None,
@@ -199,8 +202,13 @@ impl Sources {
         self.list.iter().all(|source| source.is_standby || is_finished(source))
     }
 
+    /// Lists the sources that are not on standby.
+    pub fn list_polled_sources(&self) -> impl Iterator<Item = &Source> {
+        self.list.iter().filter(|source| !source.is_standby)
+    }
+
     pub fn has_all_branch_lists(&self) -> bool {
-        self.list.iter().all(|source| source.is_standby || source.branch_receipts.is_some())
+        self.list_polled_sources().all(|source| source.branch_receipts.is_some())
     }
 
     /// Returns whether a quorum of the sources at `center` has stated what it holds.

@@ -194,3 +194,22 @@ fn report_a_missing_side_of_a_fork_while_a_source_is_unreachable() {
         assert!(!network.replicator.may_lack_branch(), "{winner_count}");
     }
 }
+
+#[test]
+fn report_a_source_that_may_hold_a_third_branch_until_it_is_copied() {
+    let (mut network, prefix) = create_forked_network(30);
+    network.set_logs([2], &network.extend_log(&prefix, 5, 2));
+    let stop_holder = |network: &mut Network| {
+        network.sources.remove(&1);
+        network.run_for(SETTLING_TIME);
+        network.replicator.has_uncopied_source()
+    };
+    assert!(stop_holder(&mut network));
+    for has_room in [false, true] {
+        network.has_room_for_branches = has_room;
+        network.set_logs([1], &network.extend_log(&prefix, 5, 3));
+        network.run_for(SETTLING_TIME);
+        assert_eq!(stop_holder(&mut network), !has_room);
+    }
+    assert_eq!(network.copied_branches.len(), 2);
+}

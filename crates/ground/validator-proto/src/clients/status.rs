@@ -29,7 +29,7 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
     };
     let incomplete_epochs = (view.copies.values())
         .filter(|other| has_ended(other))
-        .filter(|other| other.is_incomplete())
+        .filter(|other| other.is_incomplete() || other.has_uncopied_source)
         .map(|other| MirrorStatus { log: other.log, size: other.get_matching_size(), lag_ms: None });
     ValidatorStatus {
         log: epoch.log,

@@ -96,6 +96,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             settled_record: None,
             has_whole_tail: false,
             may_lack_branch: false,
+            has_uncopied_source: false,
             lag: CopyLag::Unknown,
             mirror_progress: None,
             tree_cache: Arc::default(),
@@ -361,6 +362,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         view.settled_record = output.settled_record;
         view.has_whole_tail = output.has_whole_tail;
         view.may_lack_branch = output.may_lack_branch;
+        view.has_uncopied_source = output.has_uncopied_source;
         view.lag = output.lag;
         view.mirror_progress = output.mirror_progress;
     }
