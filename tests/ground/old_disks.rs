@@ -147,3 +147,23 @@ async fn stop_signing_at_an_anchor_that_arrives_after_the_center_has_resumed() {
         wait_until("the lease has ended", async || !center.get_status(number).await.is_ready).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_no_old_disk_while_a_lagging_validator_waits_for_its_peers() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    center.kill_process(7);
+    let signed = center.sign_submission(LOG, CLIENTS[0], 0, 100, 0);
+    center.connect_client(CLIENTS[0], 1).await.submit_signed(&signed).await.unwrap();
+    gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 100).await;
+    (1..=6).for_each(|number| center.kill_process(number));
+    let start_time = std::time::Instant::now();
+    center.start_process(7);
+    let log_path = center.cluster.get_log_path(get_process_id(7));
+    let has_logged = |text| fs::read_to_string(&log_path).unwrap().contains(text);
+    wait_until("validator 7 knows the anchor", async || has_logged("signing nothing")).await;
+    (1..=6).for_each(|number| center.start_process(number));
+    center.wait_until_ready([7]).await;
+    // The validator waits for its peers for 10 s.
+    assert!(!has_logged("the disk lacks certified entries") || start_time.elapsed().as_secs() >= 10);
+}

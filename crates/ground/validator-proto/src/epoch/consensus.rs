@@ -45,6 +45,7 @@ pub(crate) struct Consensus<Log, ReplyAddress> {
     witnessed_anchors: Arc<WitnessedAnchors>,
     lease: Lease,
     disk_check: DiskCheck,
+    has_reported_old_disk: bool,
     peer_quorum: PeerQuorum,
     missing_certificate: MissingCertificate,
     heartbeat_interval: Option<Duration>,
@@ -71,6 +72,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             witnessed_anchors: root.witnessed_anchors.clone(),
             lease: Lease::new(members.len()),
             disk_check: DiskCheck::Pending,
+            has_reported_old_disk: false,
             peer_quorum: PeerQuorum::new(clocks.monotonic_time),
             missing_certificate: MissingCertificate::default(),
             heartbeat_interval,
@@ -121,14 +123,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             return;
         }
         self.disk_check = previous.compute_next_state(survey, size, &peer_sizes);
-        if self.disk_check == DiskCheck::Failed && previous != DiskCheck::Failed {
-            tracing::error!(
-                log = %self.log,
-                size,
-                certified_size = survey.certified_size,
-                "the disk lacks certified entries; signing nothing until peers that hold them connect, or governance replaces the validators"
-            );
-        }
+        self.report_disk_check(previous, survey, has_peer_quorum);
         if self.may_sign() && !previous.may_sign() {
             if survey.lacks_earlier_epoch {
                 tracing::warn!(log = %self.log, "voting before the earlier epochs are fetched, because the peers lack a quorum");
@@ -140,6 +135,28 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
                     self.send_heartbeat(peer, true, effects);
                 }
             }
+        }
+    }
+
+    /// An intact disk that lags fails the check too, until its peers have connected.
+    fn report_disk_check(&mut self, previous: DiskCheck, survey: SurveyResult, has_peer_quorum: bool) {
+        if self.disk_check != DiskCheck::Failed {
+            self.has_reported_old_disk = false;
+            return;
+        }
+        let size = self.ledger.get_status().size;
+        let certified_size = survey.certified_size;
+        if previous != DiskCheck::Failed {
+            tracing::info!(log = %self.log, size, certified_size, "signing nothing until peers confirm certified_size");
+        }
+        if (survey.is_certificate_lost || !has_peer_quorum) && !self.has_reported_old_disk {
+            self.has_reported_old_disk = true;
+            tracing::error!(
+                log = %self.log,
+                size,
+                certified_size,
+                "the disk lacks certified entries; signing nothing until peers that hold them connect, or governance replaces the validators"
+            );
         }
     }
 
