@@ -81,6 +81,39 @@ fn apply_retirement_only_to_the_registry_of_its_draft() {
 }
 
 #[test]
+fn report_the_result_of_an_applied_operation_that_is_submitted_again() {
+    let cluster = TestCluster::start_with_passes(3, ALL_NODES);
+    // The root keeps no record of the retirement, which is not queued and precedes every queued operation.
+    for (file, action) in [("retirement.json", "retire-center 1003"), ("revocation.json", "revoke-principal 2")] {
+        cluster.draft_and_sign(file, &[action]);
+        let expected = cluster.run_json(&format!("governance submit {file} --wait"));
+        let result = cluster.run_json(&format!("governance submit {file} --wait"));
+        assert_eq!((&result["hash"], &result["is_effective"]), (&expected["hash"], &true.into()));
+    }
+    assert_eq!(cluster.run_json("governance submit retirement.json")["is_effective"], true);
+}
+
+#[test]
+fn list_the_open_commands_of_a_dead_center_before_closing_its_epoch() {
+    let cluster = TestCluster::start_with_passes(2, "validator,gateway");
+    let report = cluster.run_json("command issue --satellite 1 --apid 16 --data 01 --valid-for 600h --center 1002");
+    let id = report["id"].as_str().unwrap();
+    let is_mirrored = |number| {
+        let source = format!("cluster/validator-1001-{number}/data/mirror-1002");
+        let path = cluster.directory.path().join(source);
+        let state = orbital_validator::read_stored_state(&path, orbital_fixtures::TestFleet::LOG);
+        let index = report["location"]["index"].as_u64().unwrap();
+        state.ok().flatten().is_some_and(|(_, receipts)| receipts.iter().any(|receipt| receipt.checkpoint.size > index))
+    };
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(90), || (1..=7).all(is_mirrored)));
+    get_stdout(cluster.run_orbital("cluster down"));
+    let selectors = Vec::from_iter((1..=7).map(|number| format!("validator-1001-{number}"))).join(",");
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
+    let error = get_error(cluster.run_orbital("governance draft close.json close-epoch 1002 0 --timeout 20s"));
+    assert!(error.contains(id) && !error.contains("was not read"), "{error}");
+}
+
+#[test]
 fn refuse_to_extend_draft_whose_key_was_revoked_meanwhile() {
     let cluster = TestCluster::start_with_passes(1, ALL_NODES);
     get_stdout(cluster.run_orbital("key generate new.key"));

@@ -174,7 +174,8 @@ async fn draft_action(
         eprintln!("warning: `submit` will refuse this file as it is: {error:#}");
     }
     versions::check_versions(session, before, &after).await?;
-    let open_commands = CommandScanner::new(session, before, &after).list_open_commands(keeps_commands).await?;
+    let open_commands =
+        CommandScanner::new(session, &operation, before, &after).list_open_commands(keeps_commands).await?;
     open_commands.require_consent(consent.void_commands)?;
     let file = OperationFile {
         open_commands,

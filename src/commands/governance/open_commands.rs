@@ -6,7 +6,7 @@ use crate::commands::{
 use anyhow::ensure;
 use orbital_client::{CommandFollower, UnreadLog};
 use orbital_history::{StateChange, VoidingCause};
-use orbital_protocol::{CommandId, RootState, escape_text};
+use orbital_protocol::{CommandId, GovernanceAction, GovernanceOperation, RootState, escape_text};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -79,13 +79,23 @@ pub struct CommandScanner<'a> {
     session: &'a ClientSession,
     follower: CommandFollower,
     change: StateChange<'a>,
+    progress_timeout: Duration,
 }
 
 impl<'a> CommandScanner<'a> {
-    /// `before` and `after` are the states without and with the operation.
-    pub fn new(session: &'a ClientSession, before: &'a RootState, after: &'a RootState) -> Self {
+    /// `before` and `after` are the states without and with `operation`.
+    pub fn new(
+        session: &'a ClientSession,
+        operation: &GovernanceOperation,
+        before: &'a RootState,
+        after: &'a RootState,
+    ) -> Self {
         let change = StateChange { context: session.client.get_session().get_context(), before, after };
-        Self { session, follower: session.client.follow_commands(), change }
+        // The end of a dead center's log is known only after the request timeout, which bounds each step of a read.
+        let closes_epoch = operation.actions.iter().any(|action| matches!(action, GovernanceAction::CloseEpoch { .. }));
+        let progress_timeout =
+            if closes_epoch && !operation.is_urgent() { Duration::MAX } else { READ_PROGRESS_TIMEOUT };
+        Self { session, follower: session.client.follow_commands(), change, progress_timeout }
     }
 
     /// Also warns of each log that could not be read.
@@ -118,7 +128,7 @@ impl<'a> CommandScanner<'a> {
         let list_indexes = || Vec::from_iter(logs.iter().map(|log| self.follower.get_next_index(*log)));
         let mut previous_indexes = list_indexes();
         loop {
-            let mut unread_logs = self.follower.read_logs(READ_PROGRESS_TIMEOUT).await;
+            let mut unread_logs = self.follower.read_logs(self.progress_timeout).await;
             unread_logs.retain(|unread| !unread.is_remainder_read);
             let indexes = list_indexes();
             let has_progress = |unread: &UnreadLog| {

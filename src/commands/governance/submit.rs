@@ -30,8 +30,17 @@ pub async fn submit_operation(
     let context = client.get_session().get_context();
     let OperationFile { governance, open_commands: drafted_commands, .. } = read_operation(path, context)?;
     let operation = &governance.operation;
+    if let Some(result) = find_operation_result(session, operation).await {
+        check_operation_result(result)?;
+        // Another profile may have logged the orphaned entries again, which this one cannot tell.
+        relog_closed_epochs(session, operation, false).await;
+        let result = serde_json::json!({
+            "log": null, "index": null, "is_effective": true, "hash": operation.compute_id().hash,
+        });
+        return session.print_result(&result, "It is already in effect, so nothing was logged.");
+    }
     let mut prediction = check_operation(session, &governance, should_wait).await?;
-    let scanner = CommandScanner::new(session, &prediction.before, &prediction.after);
+    let scanner = CommandScanner::new(session, operation, &prediction.before, &prediction.after);
     let open_commands = scanner.list_open_commands(consent.keeps_commands(&drafted_commands)).await?;
     open_commands.require_consent(consent.void_commands)?;
     if open_commands.are_kept {
@@ -63,6 +72,35 @@ pub async fn submit_operation(
         (false, false) => "It takes effect once it is root-final.",
     };
     session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
+}
+
+/// Returns the result of `operation`, if the root has taken it by the session's head.
+async fn find_operation_result(session: &ClientSession, operation: &GovernanceOperation) -> Option<OperationResult> {
+    let registry = &session.client.get_session().get_head().state.registry;
+    if let Some(record) = registry.find_operation_record(operation.compute_id().hash) {
+        return Some(record.result);
+    }
+    if operation.is_queued() || operation.sequence >= registry.governance_sequence {
+        return None;
+    }
+    // One that is not queued may leave no record. It has applied if no other operation at its sequence leads to the head.
+    let history = session.client.collect_registries().await;
+    let versions = history.get_versions().iter();
+    let successors = versions.filter(|version| version.registry.governance_sequence == operation.sequence + 1);
+    let operations = successors.map(|version| version.operation.as_ref().map(|logged| &logged.governance.operation));
+    (history.is_complete() && operations.eq([Some(operation)])).then_some(OperationResult::Applied)
+}
+
+fn check_operation_result(result: OperationResult) -> anyhow::Result<()> {
+    match result {
+        OperationResult::Applied => Ok(()),
+        OperationResult::Overridden => bail!(
+            "a later draft or a revocation overrides some actions, and the others are in effect; compare with `orbital governance registry`"
+        ),
+        OperationResult::Refused => bail!(
+            "the root refused the operation, which conflicts with an earlier one; only its revocations, if any, are in effect"
+        ),
+    }
 }
 
 /// Checks `governance` against the session's head and the pending operations.
@@ -145,13 +183,7 @@ async fn wait_for_effect(
     loop {
         let state = &client.get_session().get_head().state;
         match state.registry.find_operation_record(id.hash).map(|record| record.result) {
-            Some(OperationResult::Applied) => return Ok(()),
-            Some(OperationResult::Overridden) => bail!(
-                "a later draft or a revocation overrides some actions, and the others are in effect; compare with `orbital governance registry`"
-            ),
-            Some(OperationResult::Refused) => bail!(
-                "the root refused the operation, which conflicts with an earlier one; only its revocations, if any, are in effect"
-            ),
+            Some(result) => return check_operation_result(result),
             None if state.registry == *expected_registry => return Ok(()),
             None if id.is_expired(&state.registry) => bail!(orbital_protocol::GovernanceError::Expired),
             None if !governance.operation.is_queued()
