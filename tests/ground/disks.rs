@@ -126,3 +126,22 @@ async fn refuse_submissions_on_full_disk_and_resume_without_restart() {
     load.wait_for_receipts(20).await;
     check_all_validators(&center, load).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fail_a_shutdown_whose_sync_a_full_disk_prevents() {
+    let (mut center, disks) = start_center().await;
+    let load = Load::start(&center, create_large_entry);
+    load.wait_for_receipts(20).await;
+    disks[&7].set_free_bytes(Some(0));
+    let mut connection = center.connect_client(FleetSpec::FIRST_OPERATOR, 7).await;
+    let probe = center.sign_submission(LOG, FleetSpec::FIRST_OPERATOR, 5, 1, 0);
+    let is_full = async || matches!(connection.submit_signed(&probe).await, Err(Refusal::StorageFailure(_)));
+    wait_until("the write-ahead log is full", is_full).await;
+    let error = center.stop_thread(7).unwrap_err();
+    assert!(matches!(error.downcast_ref(), Some(orbital_storage::StorageError::DiskFull { .. })), "{error:#}");
+
+    disks[&7].set_free_bytes(None);
+    disks[&7].cycle_power();
+    center.start_thread(7, &disks[&7]);
+    check_all_validators(&center, load).await;
+}

@@ -75,6 +75,30 @@ fn drop_pending_submission_of_revoked_client() {
 }
 
 #[test]
+fn commit_after_leader_proposes_under_key_that_only_its_peers_know_as_replaced() {
+    let mut network = Network::start(5);
+    let leader = network.get_status(ValidatorId(2)).leader.unwrap();
+    let follower = VALIDATORS.into_iter().rfind(|id| *id != leader).unwrap();
+    let mut registry = Registry::clone(&network.fleet.genesis.registry);
+    registry.principals.get_mut(&CLIENTS[0]).unwrap().key = registry.principals[&CLIENTS[2]].key;
+    for id in VALIDATORS.into_iter().filter(|id| *id != leader) {
+        network.update_ledger(id, |ledger| ledger.set_registry(Hashed::new(registry.clone())));
+    }
+    network.submit_at(leader, network.create_submission(CLIENTS[0], 0, 8));
+    network.run_for(Duration::from_millis(50));
+    let reason = network.ledgers[&follower].get_rejected_blocks().last_reason.clone();
+    assert_eq!(reason, Some(BlockRejection::InvalidSubmission(Rejection::InvalidSignature)));
+
+    network.submit_at(follower, network.create_submission(CLIENTS[1], 0, 8));
+    network.run_for(Duration::from_secs(1));
+    assert!(network.replies.iter().any(|reply| is_committed(&reply.outcome)));
+    for ledger in network.ledgers.values() {
+        let clients = ledger.get_log().list_submissions().map(|(_, _, submission)| submission.get_client());
+        assert_eq!(Vec::from_iter(clients), [CLIENTS[1]]);
+    }
+}
+
+#[test]
 fn commit_closing_entry_only_once_quorum_knows_of_replacement() {
     let mut network = Network::start(6);
     let first_submission = network.create_submission(CLIENTS[0], 0, 8);

@@ -203,6 +203,16 @@ fn append_no_block_of_branch_that_differs_only_in_released_entries() {
     );
 }
 
+/// A known bug: the write-ahead log of an earlier release holds no hash of the entries before its first block.
+#[test]
+#[should_panic(expected = "appended a block of the other branch")]
+fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_earlier_release() {
+    assert!(
+        replay_onto_released_entries(CLIENTS[1], CLIENTS[2], 0, 2).is_err(),
+        "appended a block of the other branch"
+    );
+}
+
 #[test]
 fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log() {
     let mut network = Network::start(1);
