@@ -291,6 +291,16 @@ fn replace_leader_that_commits_tiny_blocks() {
     assert_replaced(Strategy { submission_interval_ms: Some(4), ..Strategy::default() });
 }
 
+/// The interval is that of the workload strategy `tiny-blocks`.
+#[test]
+fn replace_leader_with_tiny_blocks_within_one_second() {
+    for origin_count in [1, 5] {
+        let strategy = Strategy { submission_interval_ms: Some(30), ..Strategy::default() };
+        let replaced_at_ms = measure_strategy(1, strategy, origin_count).replaced_at_ms;
+        assert!(replaced_at_ms.is_some_and(|time_ms| time_ms < 1_000), "replaced_at_ms is {replaced_at_ms:?}");
+    }
+}
+
 #[test]
 fn replace_leader_that_delays_one_client_and_fills_its_blocks() {
     for padding_origin in [ValidatorId(1), ValidatorId(7)].map(Some) {
