@@ -73,6 +73,10 @@ async fn follow_log(
                 anyhow::bail!("{range}; to continue after them, pass --follow --cursor {}", range.next_cursor)
             }
             Err(error) if error.is_subscription_paused() => {
+                if has_passed_last_epoch(session, subscription.get_position()) {
+                    eprintln!("note: center {} is retired, so no further entry follows", session.center);
+                    break;
+                }
                 let warning = error.to_string();
                 if last_warning.as_ref() != Some(&warning) {
                     eprintln!("warning: {warning}");
@@ -84,6 +88,14 @@ async fn follow_log(
         }
     }
     Ok(())
+}
+
+/// Returns whether `position` follows every log of a retired center, and no ruling can extend one of them.
+fn has_passed_last_epoch(session: &ClientSession, position: EntryLocation) -> bool {
+    let state = &session.client.get_session().get_head().state;
+    let mut logs = state.chain.logs.iter().filter(|(log, _)| log.center == session.center);
+    state.registry.is_center_retired(session.center)
+        && logs.all(|(log, log_state)| *log < position.log && log_state.is_tail_orphaned())
 }
 
 async fn print_log(session: &ClientSession, start: EntryLocation, mut remaining_count: u64) -> anyhow::Result<()> {

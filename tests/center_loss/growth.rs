@@ -65,6 +65,22 @@ impl GrowingFleet {
         id
     }
 
+    /// Epoch 0 of `center` ends with its closing entry at `size`, and epoch 1 is that of its retirement.
+    fn check_end_of_removed_center(&self, center: NodeId, size: u64) {
+        let run_client = |arguments: String| {
+            let output =
+                self.create_command(&format!("{arguments} --center {center} --timeout 120s")).output().unwrap();
+            (output.status.success(), String::from_utf8(output.stderr).unwrap())
+        };
+        for (epoch, index) in [(0, size), (1, 0)] {
+            let (_, error) = run_client(format!("get {index} --epoch {epoch}"));
+            assert!(error.contains("has no entry"), "{error}");
+            assert_eq!(run_client(format!("log --epoch {epoch}")), (true, String::new()));
+        }
+        let (is_success, note) = run_client("log --epoch 0 --follow".into());
+        assert!(is_success && note.contains("is retired") && !note.contains("epoch 2"), "{note}");
+    }
+
     fn create_client(&self, name: &str) -> Client {
         Client::from_profile(&ClientProfile::read_file(&self.cluster.get_profile_path(name)).unwrap()).unwrap()
     }
@@ -170,6 +186,8 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
             })
         });
     }
+
+    fleet.check_end_of_removed_center(added, retired_size);
 
     let mirror_path = format!("validator-{first}-1/data/mirror-{added}");
     fleet.run_until(

@@ -127,8 +127,9 @@ impl Client {
                 _ => Ok(list),
             }
         };
-        let lists =
-            self.query_with_mirrors(Query::new(log, agreement), fetch_list, || !entries.lock().is_empty()).await?;
+        let query =
+            Query { spans_epochs: matches!(request, Request::FindCommand { .. }), ..Query::new(log, agreement) };
+        let lists = self.query_with_mirrors(query, fetch_list, || !entries.lock().is_empty()).await?;
         let entries = std::mem::take(&mut *entries.lock());
         let honest_count = Agreement::OneHonest.get_answer_count(&*self.get_voters(log)?);
         let is_proven = |location: &&EntryLocation| entries.contains_key(*location);

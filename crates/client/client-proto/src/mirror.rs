@@ -8,11 +8,11 @@ use crate::machine::wait_until;
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, Session};
 use event_listener::Event;
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use orbital_protocol::ledger::{Refusal, Request, ValidatorStatus, list_mirror_centers};
-use orbital_protocol::{LogId, NodeId};
+use orbital_protocol::{EntryLocation, LogId, NodeId};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -53,6 +53,19 @@ impl Session {
     /// Lists the logs whose last read was answered by a mirror. Such an answer can lack the log's newest entries.
     pub fn list_mirrored_logs(&self) -> Vec<LogId> {
         self.0.outages.mirrored_logs.lock().iter().copied().collect()
+    }
+
+    /// Turns the end of the mirrors into an absence if the root head shows that a retired center's log ends before `location`.
+    pub(crate) fn resolve_mirror_end(&self, location: EntryLocation, error: ClientError) -> ClientError {
+        let state = &self.get_head().state;
+        let log = location.log;
+        let is_past_end = state.registry.is_center_retired(log.center)
+            && state.chain.logs.get(&log).is_some_and(|log| log.is_tail_orphaned() && location.index >= log.get_size())
+            && !self.may_have_branches(log);
+        match error {
+            ClientError::MirrorEnded(_) if is_past_end => Refusal::NotFound.into(),
+            error => error,
+        }
     }
 }
 
@@ -97,7 +110,9 @@ impl Client {
             if self.list_reachable_mirrors(log).is_empty() {
                 return std::future::pending().await;
             }
-            self.wait_for_outage(log).await;
+            // A rebuilt center serves its new epoch while it still fetches the earlier ones.
+            let epochs = if query.spans_epochs { 0..=log.epoch } else { log.epoch..=log.epoch };
+            select_all(epochs.map(|epoch| Box::pin(self.wait_for_outage(LogId { epoch, ..log })))).await;
             has_outage.store(true, Relaxed);
             Box::pin(self.query_mirrors(query, log, &attempt, &is_useful, false)).await
         });

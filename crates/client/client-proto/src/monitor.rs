@@ -45,7 +45,14 @@ pub(crate) fn run_monitor(client: &Client) -> impl Future<Output = ()> + use<> {
 }
 
 fn create_head_query(center: NodeId) -> Query {
-    Query { center, log: None, agreement: Agreement::OneHonest, server_wait: Duration::ZERO, asks_all: false }
+    Query {
+        center,
+        log: None,
+        agreement: Agreement::OneHonest,
+        server_wait: Duration::ZERO,
+        asks_all: false,
+        spans_epochs: false,
+    }
 }
 
 impl Client {

@@ -27,6 +27,8 @@ pub(crate) struct Query {
     pub server_wait: Duration,
     /// Whether a refusal counts only after every validator has answered, failed or timed out. Mirrors are then asked too.
     pub asks_all: bool,
+    /// Whether an answer also needs the earlier epochs of `log`.
+    pub spans_epochs: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,7 +53,14 @@ impl Agreement {
 
 impl Query {
     pub fn new(log: LogId, agreement: Agreement) -> Self {
-        Self { center: log.center, log: Some(log), agreement, server_wait: Duration::ZERO, asks_all: false }
+        Self {
+            center: log.center,
+            log: Some(log),
+            agreement,
+            server_wait: Duration::ZERO,
+            asks_all: false,
+            spans_epochs: false,
+        }
     }
 }
 

@@ -210,3 +210,28 @@ async fn refresh_head_for_removed_center_whose_retirement_is_not_known_yet() {
     client.refresh_head(OTHER_CENTER).await.unwrap();
     assert!(matches!(client.refresh_head(NodeId(1009)).await, Err(ClientError::UnknownCenter(_))));
 }
+
+#[tokio::test]
+async fn find_command_at_the_mirror_while_its_rebuilt_center_fetches_the_earlier_epoch() {
+    for is_closed in [false, true] {
+        let fleet = MockFleet::start_fleet();
+        append_commands(&fleet, 1);
+        let mut actions = vec![create_replacement()];
+        actions.extend(is_closed.then_some(GovernanceAction::CloseEpoch { log: LOG }));
+        let head = finalize_governance(&fleet.finalize_branch(0), actions);
+        [CENTER, OTHER_CENTER].into_iter().for_each(|center| fleet.set_head(center, &head));
+        fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.mirrored_branch = Some(0));
+        fleet.update_validators(CENTER, 1..=7, |validator| validator.epoch = 1);
+        let refuse_lists = change_results(|result| {
+            if matches!(result, Ok(Response::Locations(_))) {
+                *result = Err(Refusal::NotReady);
+            }
+        });
+        fleet.set_behavior(1..=7, refuse_lists);
+        let client = fleet.create_client(OPERATOR);
+        client.get_session().accept_head(head).unwrap();
+        let id = TestFleet::create_order(NodeId(1), 16, 0).compute_id();
+        let report = client.get_command_report(CENTER, id).await.unwrap();
+        assert_eq!((report.location, report.unread_centers), (create_location(0), vec![CENTER]));
+    }
+}
