@@ -261,11 +261,13 @@ impl MirrorStatus {
 
 /// Lists the centers that must hold every log of `center` in full, whether or not `center` is retired.
 ///
-/// There are two, so that an anchor has a second copy while either is down, and a retired center's logs have two.
+/// Three active centers hold each log, so that an anchor has a second copy while one is down, and a complete log
+/// survives the loss of two. An active `center` is one of them.
 pub fn list_assigned_mirrors(registry: &Registry, center: NodeId) -> Vec<NodeId> {
-    const ASSIGNED_MIRROR_COUNT: usize = 2;
+    const COPY_COUNT: usize = 3;
+    let mirror_count = COPY_COUNT - usize::from(!registry.is_center_retired(center));
     let mut centers = list_mirror_centers(registry, center);
-    centers.truncate(if registry.parameters.has_wan { ASSIGNED_MIRROR_COUNT } else { 0 });
+    centers.truncate(if registry.parameters.has_wan { mirror_count } else { 0 });
     centers
 }
 

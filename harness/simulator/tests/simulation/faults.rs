@@ -264,6 +264,11 @@ fn list_entries_of_retired_center_while_its_mirror_is_rebuilt() {
 }
 
 #[test]
+fn keep_log_of_retired_center_after_two_other_centers_are_destroyed() {
+    assert_seeds_pass_in_mode([7_000_346, 7_000_359], FinalityMode::TwoPhase);
+}
+
+#[test]
 fn keep_two_copies_on_random_center_changes() {
     assert_seeds_pass_in_mode(3_000_003..3_000_004, FinalityMode::TwoPhase);
 }
