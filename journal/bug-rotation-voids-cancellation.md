@@ -27,14 +27,9 @@ The wrong guess had been that a cancellation cannot outlive its key because revo
 verifications per signature. The warnings take one more request to each gateway per status.
 
 **Limits.** Satellites on 10e8ad4 and 59c83e23 reject the replaced key once they know the rotation. Gateways then withhold the command, but one on board runs, and the warnings remain.
-They also remain for a revocation or a lost role. A node cannot count a key that it has never seen, as after a lost disk or, on a validator, a restart; the keys of genesis are always known.
+They also remain for a revocation or a lost role.
 
-**Open.** An independent tester (a model) showed that a target without contact from a key's registration until its replacement never learns that key, and runs the command
-(`apply_cancellation_whose_key_was_registered_and_replaced_while_its_target_was_off`, an expected failure). The fix had also removed the warnings for that case. Reports now rely only on the keys
-of genesis, so they also warn of cancellations that still work. A fix could send the target the operation that registered the key, which the registry's records prove; that was not tried.
-
-The same tester showed that restarted validators stop repeating such a cancellation, so a gateway that was down gets it only from another gateway or a satellite
-(`repeat_cancellation_after_restart_although_its_replaced_key_is_not_in_genesis`, an expected failure). The warnings cover it too. Validators would have to store the keys; that was not tried.
+This fix left out the [keys that a node has never seen](bug-skipped-key-voids-cancellation.md).
 
 **Tests.** `cancellation::apply_cancellation_that_is_logged_before_key_rotation_of_its_signer_is_final` in `orbital-command`, `deliver_cancellation_after_key_rotation_and_restart_of_every_node`
 in `orbital-byzantine`, `repeat_cancellation_after_key_rotation_but_not_after_revocation` in `orbital-finality`, `keep_cancellation_effective_through_key_rotation` in `orbital-history`,

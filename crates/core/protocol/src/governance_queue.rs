@@ -119,6 +119,11 @@ impl GovernanceHistory {
         self.revoked_keys.iter().filter(move |(_, sequence)| **sequence > governance_sequence).map(|(key, _)| *key)
     }
 
+    /// Lists each revoked key with the `governance_sequence` after its revocation.
+    pub(crate) fn list_key_revocations(&self) -> impl Iterator<Item = (Ed25519PublicKey, u64)> {
+        self.revoked_keys.iter().map(|(key, sequence)| (*key, *sequence))
+    }
+
     fn add_record(&mut self, record: OperationRecord) {
         if self.operations.len() >= MAX_OPERATION_RECORD_COUNT {
             self.fingerprints.push(OperationFingerprint::new(&self.operations.remove(0)));

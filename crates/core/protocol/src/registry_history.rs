@@ -72,12 +72,20 @@ impl RegistryHistory {
     }
 
     fn from_versions(versions: Vec<RegistryVersion>, is_complete: bool) -> Self {
-        let mut key_history = PrincipalKeyHistory::from_registries(versions.iter().map(|version| &version.registry));
-        key_history.retain_genesis_keys(&versions[0].registry);
+        let mut key_history = PrincipalKeyHistory::default();
+        for RegistryVersion { registry, operation, .. } in &versions {
+            // A registry without records does not show that one operation has revoked a principal and registered it again.
+            if let Some(LoggedOperation { governance: SignedGovernance { operation, .. }, .. }) = operation
+                && !operation.is_queued()
+            {
+                key_history.apply_operation(operation.sequence, operation, OperationResult::Applied);
+            }
+            key_history.add_registry(registry);
+        }
         Self { versions, is_complete, key_history: Arc::new(key_history) }
     }
 
-    /// Returns the replaced keys that every node knows.
+    /// Returns the replaced keys that count on cancellations.
     pub fn get_key_history(&self) -> &Arc<PrincipalKeyHistory> {
         &self.key_history
     }

@@ -92,8 +92,8 @@ pub(crate) struct CommandTracker {
     deferred_cancellations: SpillSet<(Fingerprint, u64)>,
     /// The open commands whose deferred cancellations from the given index on are not examined yet. They are not released.
     unchecked_commands: BTreeMap<CommandId, u64>,
-    /// The index of the attached cancellation of a command.
-    attached_indexes: BTreeMap<CommandId, u64>,
+    /// The indexes of a command's attached cancellations: a verified one, and per author one that only gateways can judge.
+    attached_indexes: BTreeMap<(CommandId, Option<PrincipalId>), u64>,
     /// The first command that waits for a receipt, or that was resumed after the last release.
     first_awaiting_index: Option<u64>,
     /// The latest `delivery_end` of an expired command.
@@ -253,8 +253,12 @@ impl CommandTracker {
         let command = self.open.remove(&index).expect("index names an open command");
         self.shares.entry(command.share_id).or_default().remove_index(index);
         self.indexes_by_id.remove(&(command.id, index));
-        if let Some(target) = command.cancelled_id.filter(|target| self.attached_indexes.get(target) == Some(&index)) {
-            self.attached_indexes.remove(&target);
+        if let Some(target) = command.cancelled_id {
+            for slot in [(target, None), (target, Some(command.share_id.author))] {
+                if self.attached_indexes.get(&slot) == Some(&index) {
+                    self.attached_indexes.remove(&slot);
+                }
+            }
         }
         self.hazardous_indexes.remove(&index);
     }
@@ -266,7 +270,6 @@ impl CommandTracker {
         context: &CryptoContext,
         registry: &Registry,
     ) -> Result<(), MerkleError> {
-        self.key_history.add_registry(registry);
         for id in Vec::from_iter(self.open.values().map(|open| open.id)) {
             self.schedule_cancellation_check(id, 0);
         }
@@ -360,14 +363,27 @@ pub(crate) fn prioritize_cancellations(messages: &mut [ToGateway]) {
     });
 }
 
-/// Returns `None` unless the signatures of `command` authorize it.
+/// Returns `None` unless the signatures of `command` authorize it, or [`may_have_unknown_key`] holds.
 fn classify_command(
     context: &CryptoContext,
     registry: &Registry,
     key_history: &PrincipalKeyHistory,
     command: &SignedCommand,
 ) -> Option<CommandClass> {
-    command.authorize(context, &key_history.resolve_registry(context, registry, command)).ok()
+    match command.authorize(context, &key_history.resolve_registry(context, registry, command)) {
+        Err(CommandError::MissingOperator) if may_have_unknown_key(registry, command) => Some(CommandClass::Routine),
+        result => result.ok(),
+    }
+}
+
+/// Returns whether `command` is a cancellation that an operator may have signed with a replaced key. Another center may
+/// have logged that key's registration, so only the gateways can judge it.
+fn may_have_unknown_key(registry: &Registry, command: &SignedCommand) -> bool {
+    let mut signers = command.signatures.iter().filter_map(|(id, _)| registry.principals.get(id));
+    // The keys of genesis are known, and any other takes one operation to register and one to replace.
+    is_cancellation(command)
+        && registry.governance_sequence >= 2
+        && signers.any(|principal| principal.roles.contains(&Role::Operator))
 }
 
 fn is_cancellation(command: &SignedCommand) -> bool {

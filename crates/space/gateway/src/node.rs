@@ -168,7 +168,16 @@ impl GatewayMachine for GatewayNode {
         match message {
             ToGateway::Anchor(anchor) => self.submit_item(now, Item::Anchor(anchor.into())),
             ToGateway::Evidence(evidence) => self.submit_item(now, Item::Evidence((*evidence).into())),
-            ToGateway::Governance(governance) => self.submit_item(now, Item::Governance(governance.into())),
+            ToGateway::Governance(governance) => {
+                let source = Source::Validator(log, validator);
+                if let Err(error) = self.relay.get_courier_mut().insert_key_operation(source, &governance) {
+                    tracing::debug!(%log, %validator, %error, "ignored a past governance operation");
+                }
+                // An operation that the root has recorded is repeated without its signatures.
+                if !governance.signatures.is_empty() {
+                    self.submit_item(now, Item::Governance(governance.into()));
+                }
+            }
             ToGateway::Resolution(resolution) => self.relay.get_replica_mut().submit_resolution(now, resolution),
             ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
             ToGateway::Head(update) => self

@@ -117,9 +117,7 @@ fn deliver_cancellation_after_key_rotation_and_restart_of_every_node() {
     assert_eq!(fleet.ground.list_outcomes(TARGET, order.compute_id()), [Accepted, Executed]);
 }
 
-/// See `journal/bug-rotation-voids-cancellation.md`.
 #[test]
-#[should_panic(expected = "the cancelled command has the outcomes [Accepted, Executed]")]
 fn apply_cancellation_whose_key_was_registered_and_replaced_while_its_target_was_off() {
     let mut fleet = VirtualFleet::start();
     let execute_at = Some(MissionTime(20 * HOUR_MS));

@@ -202,7 +202,7 @@ fn name_revoked_owner_who_has_signed_packet_of_mission_gate() {
 }
 
 #[test]
-fn report_voiding_of_cancellation_whose_key_its_target_may_never_have_seen() {
+fn keep_cancellation_effective_although_its_replaced_key_is_not_in_genesis() {
     let mut ledger = Ledger::new();
     let id = PrincipalId(50);
     let [registration, rotation] = [id, PrincipalId(51)].map(|key_owner| {
@@ -220,7 +220,8 @@ fn report_voiding_of_cancellation_whose_key_its_target_may_never_have_seen() {
     let before = ledger.head.state.clone();
     ledger.apply_governance(rotation);
     let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
-    assert!(change.voids_cancellations(&report));
+    assert!(!change.voids_cancellations(&report));
     let obstacle = ledger.create_report(&command).find_start_obstacle(&ledger.head.state, ledger.now);
-    assert_eq!(obstacle, Some(StartObstacle::VoidedCancellation));
+    assert_ne!(obstacle, Some(StartObstacle::VoidedCancellation));
+    assert!(ledger.create_report(&command).find_effective_cancellation().is_some());
 }

@@ -3,7 +3,7 @@
 //! A new cancellation is always released, since its command may be in another log. It displaces the oldest one, which the
 //! gateways have had. One deferred cancellation of each open command is *attached* to it, and is outside the limit.
 
-use super::{CommandTracker, ShareId};
+use super::{CommandTracker, ShareId, may_have_unknown_key};
 use crate::{CommandIndex, command_index::compute_fingerprint};
 use orbital_merkle::{MerkleError, SourceError};
 use orbital_protocol::*;
@@ -56,20 +56,19 @@ impl CommandTracker {
             let mut copies = Vec::new();
             for index in Vec::from_iter(self.list_authorized_copies(command)) {
                 if let Entry::Command(copy) = view.read_leaf(index)?.entry {
-                    copies.push(copy);
+                    copies.push(*copy);
                     self.await_release(index);
                 }
             }
-            while self.attached_indexes.get(&command).is_none_or(|index| self.open[index].class.is_none())
+            while self.is_slot_free(command, None)
                 && let Some(index) = self.find_deferred_cancellation(command, first_index)?
             {
                 first_index = index + 1;
                 let leaf = view.read_leaf(index)?;
                 if let Entry::Command(cancellation) = leaf.entry
                     && cancellation.order.is_unconditional()
-                    && let signer_registry = self.key_history.resolve_registry(context, registry, &cancellation)
-                    && cancellation.authorize(context, &signer_registry).is_ok()
-                    && copies.iter().any(|copy| cancellation.may_cancel(copy, context, &signer_registry))
+                    && let Some(author) = self.select_slot(context, registry, &cancellation, leaf.client, &copies)
+                    && self.is_slot_free(command, author)
                     && !command_index.has_terminal_outcome(&cancellation.order).unwrap_or(false)
                 {
                     if self.open.contains_key(&index) {
@@ -77,12 +76,37 @@ impl CommandTracker {
                     }
                     let share_id = ShareId { author: leaf.client, is_cancellation: true, is_attached: true };
                     self.open_command(context, registry, now, index, share_id, &cancellation);
-                    self.attached_indexes.insert(command, index);
+                    self.attached_indexes.insert((command, author), index);
                 }
             }
             self.unchecked_commands.remove(&command);
         }
         Ok(())
+    }
+
+    /// Returns the second part of the key in `attached_indexes`, unless `cancellation` has authority over none of `copies`.
+    fn select_slot(
+        &self,
+        context: &CryptoContext,
+        registry: &Registry,
+        cancellation: &SignedCommand,
+        author: PrincipalId,
+        copies: &[SignedCommand],
+    ) -> Option<Option<PrincipalId>> {
+        let resolved = self.key_history.resolve_registry(context, registry, cancellation);
+        if cancellation.authorize(context, &resolved).is_ok()
+            && copies.iter().any(|copy| cancellation.may_cancel(copy, context, &resolved))
+        {
+            return Some(None);
+        }
+        let has_unverified_signature =
+            cancellation.list_valid_signers(context, &resolved).count() < cancellation.signatures.len();
+        (has_unverified_signature && !copies.is_empty() && may_have_unknown_key(registry, cancellation))
+            .then_some(Some(author))
+    }
+
+    fn is_slot_free(&self, command: CommandId, author: Option<PrincipalId>) -> bool {
+        self.attached_indexes.get(&(command, author)).is_none_or(|index| self.open[index].class.is_none())
     }
 
     fn list_authorized_copies(&self, command: CommandId) -> impl Iterator<Item = u64> {

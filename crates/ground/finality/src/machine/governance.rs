@@ -22,11 +22,23 @@ impl Finality {
         Ok(())
     }
 
+    /// Adds the new `registry` to the key history, with the pending operations that it has taken.
+    pub(super) fn update_key_history(&mut self, registry: &Registry) {
+        let key_history = &mut self.commands.key_history;
+        key_history.add_registry(registry);
+        for signed in self.governance.list_operations() {
+            let _ = key_history.add_operation(self.verifier.get_context(), registry, signed);
+        }
+    }
+
     /// Any operator can log an operation, so an invalid one is no error of the log.
     pub(super) fn add_governance(&mut self, signed: &SignedGovernance) {
+        let registry = &self.prover.knowledge.snapshot.state.registry;
+        let status = self.commands.key_history.add_operation(self.verifier.get_context(), registry, signed);
         let result = self.governance.insert_operation(signed);
         // A faulty gateway may have been the first to show the operation, so a known one is sent too.
-        if result.is_ok() && !signed.operation.compute_id().is_superseded(&self.get_snapshot().state.registry) {
+        let is_pending = result.is_ok() && !signed.operation.compute_id().is_superseded(registry);
+        if is_pending || status == Ok(KeyOperationStatus::KeysChanged) {
             self.effects.gateway_messages.push(ToGateway::Governance(signed.clone()));
         }
     }

@@ -337,6 +337,9 @@ impl Finality {
         let has_new_anchor = self.prover.log_state.get_size() > previous_size;
         self.branch_status = BranchStatus::Behind;
         let is_new_boundary = self.anchors.set_final_size(self.prover.log_state.get_size());
+        if has_new_registry {
+            self.update_key_history(&registry);
+        }
         self.governance.set_head(Arc::clone(self.get_snapshot()));
         if has_new_registry {
             self.plan_changes.set_registry(&registry);
@@ -376,7 +379,8 @@ impl Finality {
     /// Lists what a gateway that has just connected may have missed.
     pub fn list_gateway_messages(&self, view: &dyn LogView) -> Result<Vec<ToGateway>, FinalityError> {
         let mut messages: Vec<_> = self.get_pending_evidence().map(ToGateway::Evidence).into_iter().collect();
-        messages.extend(self.governance.list_operations().cloned().map(ToGateway::Governance));
+        let taken_operations = self.commands.key_history.list_operations().map(|(_, signed)| signed);
+        messages.extend(taken_operations.chain(self.governance.list_operations()).cloned().map(ToGateway::Governance));
         messages.extend(self.list_head_dependent_messages(view)?);
         let source = BundleSource { view, prover: &self.prover, receipt: self.get_usable_receipt() };
         messages.extend(

@@ -246,9 +246,7 @@ fn prove_requested_success_that_only_its_target_has_signed() {
     assert_eq!(prove_outcome(NodeId(2)), None);
 }
 
-/// See `journal/bug-rotation-voids-cancellation.md`.
 #[test]
-#[should_panic(expected = "the restarted validator does not repeat the cancellation")]
 fn repeat_cancellation_after_restart_although_its_replaced_key_is_not_in_genesis() {
     let fleet = create_fleet();
     let id = PrincipalId(500);
@@ -272,4 +270,23 @@ fn repeat_cancellation_after_restart_although_its_replaced_key_is_not_in_genesis
     assert!(repeats_cancellation(&branch));
     let restarted = restart_validator(&branch, &snapshot);
     assert!(repeats_cancellation(&restarted), "the restarted validator does not repeat the cancellation");
+}
+
+#[test]
+fn repeat_taken_registration_of_an_operator_to_a_gateway() {
+    let fleet = create_fleet();
+    let id = PrincipalId(500);
+    let key = fleet.create_signer(KeyOwner::Principal(id)).get_ed25519_key();
+    let principal = Principal { name: "new".into(), key, roles: vec![Role::Operator] };
+    let governance = fleet.sign_queued_governance(0, 0, vec![GovernanceAction::SetPrincipal { id, principal }]);
+    let mut branch = Branch::new(&fleet, &ALL);
+    branch.commit_entry(50, Entry::Governance(Box::new(governance.clone())));
+    let snapshot = fleet.finalize_block(&fleet.genesis.create_snapshot(), |state| {
+        state.apply_governance(&fleet.context, &governance).unwrap()
+    });
+    branch.receive_snapshot(&snapshot);
+    let expected = ToGateway::Governance(SignedGovernance::create_unsigned(governance.operation));
+    for branch in [&restart_validator(&branch, &snapshot), &branch] {
+        assert!(branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap().contains(&expected));
+    }
 }

@@ -109,6 +109,20 @@ impl Courier {
         }
     }
 
+    /// Verifies the held and the deferred bundles again, after a change of the root state or the key history.
+    pub(super) fn reauthorize_bundles(&mut self, now: MissionTime) {
+        self.is_reauthorization_due = false;
+        self.verify_bundles();
+        if self.deferred.has_dropped_bundles() {
+            self.events.push_back(Event::BundlesDropped);
+        }
+        for (source, bundle) in self.deferred.take_bundles() {
+            let _ = self.insert_bundle(now, source, bundle);
+        }
+        self.update_needed_blobs(now);
+        self.record_change();
+    }
+
     pub(super) fn has_exhausted_failures(&self, peer: NodeId) -> bool {
         self.has_exhausted_failures_of_kind(peer, FailureKind::Other)
     }

@@ -48,7 +48,7 @@ impl Tag {
         Self(self.0 ^ u64::from(center.0))
     }
 
-    fn from_hash(hash: Hash) -> Self {
+    pub(super) fn from_hash(hash: Hash) -> Self {
         Self(u64::from_le_bytes(std::array::from_fn(|index| hash.0[index])))
     }
 }
@@ -102,6 +102,8 @@ pub enum CourierMessage {
         record: Arc<RecordProof>,
         inclusions: Vec<ReportInclusion>,
     },
+    /// See [`PrincipalKeyHistory::add_operation`]. Earlier releases cannot decode it.
+    KeyOperations(Vec<SignedGovernance>),
 }
 
 impl CourierMessage {

@@ -16,6 +16,7 @@ mod earlier_images;
 mod eviction;
 mod exchange;
 mod intake;
+mod key_operations;
 mod message;
 mod monitor;
 mod predecessors;
@@ -49,6 +50,7 @@ use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES};
 use cancellations::UnstoredCancellations;
 use chain::OutcomeChain;
 use intake::FailureKind;
+use key_operations::DeferredOperations;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use predecessors::RequestedOutcomes;
@@ -146,8 +148,11 @@ pub struct Courier {
     config: CourierConfig,
     root: Arc<RootState>,
     key_history: PrincipalKeyHistory,
+    /// The keys that count have changed since the bundles were verified.
+    is_reauthorization_due: bool,
     bundles: BundleStore,
     deferred: DeferredBundles,
+    deferred_operations: DeferredOperations,
     unstored_cancellations: UnstoredCancellations,
     /// A held command has an unstored cancellation, which the node has not requested again yet.
     lacks_cancellation: bool,
@@ -198,8 +203,10 @@ impl Courier {
         let mut courier = Self {
             root,
             key_history,
+            is_reauthorization_due: false,
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             deferred: DeferredBundles::default(),
+            deferred_operations: DeferredOperations::default(),
             unstored_cancellations: UnstoredCancellations::new(limits.unstored_cancellation_count),
             lacks_cancellation: false,
             has_unsaved_cancellation: false,
@@ -246,21 +253,13 @@ impl Courier {
         let count_active_logs =
             |root: &RootState| root.chain.logs.values().filter(|log| log.status.is_active()).count();
         if previous.registry != self.root.registry || count_active_logs(&previous) != count_active_logs(&self.root) {
-            self.key_history.add_registry(&self.root.registry);
-            self.verify_bundles();
+            self.update_key_history();
             if previous.registry.committee != self.root.registry.committee {
                 self.verify_reports();
             }
             // The peers' data may have failed only under the previous registry.
             self.failure_counts.clear();
-            if self.deferred.has_dropped_bundles() {
-                self.events.push_back(Event::BundlesDropped);
-            }
-            for (source, bundle) in self.deferred.take_bundles() {
-                let _ = self.insert_bundle(now, source, bundle);
-            }
-            self.update_needed_blobs(now);
-            self.record_change();
+            self.reauthorize_bundles(now);
         }
     }
 
@@ -322,6 +321,7 @@ impl Courier {
             CourierMessage::Bundles { finality, leaves } => {
                 leaves.into_iter().for_each(|leaf| self.handle_bundle(now, peer, leaf.into_bundle(finality.clone())));
             }
+            CourierMessage::KeyOperations(operations) => self.handle_key_operations(peer, &operations),
             CourierMessage::Chunk { blob, index, chunk } => match self.blobs.insert_chunk(blob, index, chunk) {
                 Ok(is_new) => self.revision += u64::from(is_new),
                 Err(error) => {

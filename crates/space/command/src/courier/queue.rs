@@ -7,18 +7,20 @@ use super::Tag;
 use super::bundles::Priority;
 use super::report::{Report, ReportProof};
 use crate::gate::get_order;
-use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, codec};
+use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, SignedGovernance, codec};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 const BUNDLES_PER_ROUND: usize = 8;
 const REPORTS_PER_ROUND: usize = 8;
 const PROOFS_PER_ROUND: usize = 8;
+pub const KEY_OPERATIONS_PER_ROUND: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank {
     DirectCancellation,
     CarriedCancellation,
+    KeyOperation,
     DirectBundle(Priority),
     OwnReport,
     CarriedBundle(Priority),
@@ -38,12 +40,14 @@ pub enum Item {
     Bundle { command: CommandId, tag: Tag, operator: PrincipalId, bundle: Arc<CommandBundle> },
     Report { report: Arc<Report>, lifetime_ms: u64 },
     Proof(Arc<ReportProof>),
+    KeyOperation { tag: Tag, signed: SignedGovernance },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Signer {
     Operator(PrincipalId),
     Satellite(NodeId),
+    Governance,
 }
 
 impl Item {
@@ -52,6 +56,7 @@ impl Item {
             Self::Bundle { operator, .. } => Signer::Operator(*operator),
             Self::Report { report, .. } => Signer::Satellite(report.get_satellite()),
             Self::Proof(proof) => Signer::Satellite(proof.inclusion.satellite),
+            Self::KeyOperation { .. } => Signer::Governance,
         }
     }
 
@@ -65,6 +70,7 @@ impl Item {
             Self::Bundle { .. } => BUNDLES_PER_ROUND,
             Self::Report { .. } => REPORTS_PER_ROUND,
             Self::Proof(_) => PROOFS_PER_ROUND,
+            Self::KeyOperation { .. } => KEY_OPERATIONS_PER_ROUND,
         }
     }
 
@@ -72,7 +78,7 @@ impl Item {
     fn can_share_message(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Bundle { bundle, .. }, Self::Bundle { bundle: other, .. }) => bundle.finality == other.finality,
-            (Self::Report { .. }, Self::Report { .. }) => true,
+            (Self::Report { .. }, Self::Report { .. }) | (Self::KeyOperation { .. }, Self::KeyOperation { .. }) => true,
             (Self::Proof(proof), Self::Proof(other)) => proof.record == other.record,
             _ => false,
         }
@@ -119,6 +125,7 @@ impl SendQueue {
             Item::Bundle { bundle, .. } => codec::get_encoded_size(bundle),
             Item::Report { report, .. } => codec::get_encoded_size(report),
             Item::Proof(proof) => codec::get_encoded_size(&(&proof.record, &proof.inclusion)),
+            Item::KeyOperation { signed, .. } => codec::get_encoded_size(signed),
         };
         self.items.iter().filter(|((_, rank), _)| !rank.is_carriage()).map(|(_, item)| get_size(item)).sum()
     }

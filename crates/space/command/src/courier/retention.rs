@@ -18,6 +18,9 @@ impl Courier {
         if self.restored_commands.take_if(|(deadline, _)| now >= *deadline || has_stepped_back).is_some() {
             self.revision += 1;
         }
+        if self.is_reauthorization_due {
+            self.reauthorize_bundles(now);
+        }
         if self.requested_outcomes.is_request_due {
             self.request_missing_outcomes();
         }

@@ -349,7 +349,10 @@ impl Courier {
     }
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> CourierMessage {
-        let tags = self.bundles.list_inventory_tags().chain(self.list_report_tags(now, peer));
+        let tags = self
+            .list_key_operation_tags()
+            .chain(self.bundles.list_inventory_tags())
+            .chain(self.list_report_tags(now, peer));
         CourierMessage::Inventory {
             tags: tags.take(kind.get_max_tag_count()).collect(),
             is_starting: !self.has_returned_outcomes,
@@ -409,6 +412,13 @@ impl Courier {
         }
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
         items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));
+        let operations = match session.peer_inventory_time {
+            Some(_) => self.list_missing_key_operations(&session.inventory),
+            None => self.list_key_operations_of_cancellations(peer, is_repetition_due),
+        };
+        for (tag, signed) in operations.into_iter().filter(|(tag, _)| !session.known.contains(tag)) {
+            items.push((Rank::KeyOperation, Item::KeyOperation { tag, signed: signed.clone() }));
+        }
         session.queue.set_items(items);
         // A proof only lets the peer delete an outcome, so no command waits for it.
         if session.remaining_pass_bytes == 0 {
@@ -416,7 +426,10 @@ impl Courier {
         }
         if session.is_at_limit {
             session.queue.retain_ranks(|rank| {
-                matches!(rank, Rank::DirectCancellation | Rank::CarriedCancellation | Rank::DirectBundle(_))
+                matches!(
+                    rank,
+                    Rank::DirectCancellation | Rank::CarriedCancellation | Rank::KeyOperation | Rank::DirectBundle(_)
+                )
             });
         }
         session.remove_items_beyond_budget();
@@ -524,6 +537,7 @@ impl Courier {
         let mut bundles = Vec::new();
         let mut reports = Vec::new();
         let mut inclusions = Vec::new();
+        let mut operations = Vec::new();
         for item in &items {
             match item {
                 Item::Bundle { command, tag, bundle, .. } => {
@@ -547,6 +561,10 @@ impl Courier {
                     session.known.insert(Tag::from_report(report));
                     reports.push(ForwardedReport::new((**report).clone(), *lifetime_ms));
                 }
+                Item::KeyOperation { tag, signed } => {
+                    session.known.insert(*tag);
+                    operations.push(signed.clone());
+                }
                 Item::Proof(proof) => {
                     session.known.insert(proof.get_tag());
                     inclusions.push(proof.inclusion.clone());
@@ -555,6 +573,7 @@ impl Courier {
         }
         let message = match &items[0] {
             Item::Bundle { .. } => CourierMessage::from_bundles(bundles)?,
+            Item::KeyOperation { .. } => CourierMessage::KeyOperations(operations),
             Item::Report { .. } => CourierMessage::Reports(reports),
             Item::Proof(proof) => CourierMessage::Proofs { record: proof.record.clone(), inclusions },
         };

@@ -19,7 +19,7 @@ const STORE_NAMES: [(RecordName, &str); 7] = [
     (RecordName::Votes, "votes"),
     (RecordName::Outbox, "outbox"),
     (RecordName::Sequencer, "sequencer"),
-    (RecordName::PrincipalKeys, "principal-keys"),
+    (RecordName::PrincipalKeys, "key-history"),
     (RecordName::Courier, "courier"),
     (RecordName::PlanChanges, "plan-changes"),
     (RecordName::Passes, "passes"),
