@@ -13,7 +13,7 @@ cancellation, and the burn ran. A review of every other place that can refuse, e
 | A gateway's outbox of unproven uplinks | A full share stopped cancellations | One whose command the peer has is sent |
 | The order and backoff of sending | The urgent cancellation waited behind a campaign's, and skipped one-way passes | It goes first, and in every pass |
 | A restart within 10 minutes | The disk had the command without its cancellation | The cancellation is written at once |
-| A gateway's start during a pass | It sent a stored command before validators had delivered the cancellations of its downtime | It waits for their repetition, up to 2 s |
+| A gateway's start during a pass | It sent a stored command before validators had delivered the cancellations of its downtime | It waits for their repetition, up to 2 s; [now always 2 s](bug-restarted-gateway-sends-cancelled-burn.md) |
 
 **Earlier images** keep their quotas. Other nodes therefore send them only a bounded number of cancellations of commands that cannot be on board, which leaves records for those that
 matter. The software version is 4, so that they can tell. `satellite_image::` tests this with the binaries of 10e8ad4 and 59c83e23.

@@ -15,8 +15,7 @@
 | After a gateway's new disk, a successor followed the whole backlog | Without its predecessor's outcome it was never due | It is sent by its own start time |
 | Recovery commands for a dead satellite kept out a command for another | They were evicted after the commands of all targets | They go last within their target |
 
-**Open.** A backlog that exceeds the share, fills a pass and is due within 12 hours still precedes a later urgent command, as in 59c83e23
-(`send_urgent_burn_before_backlog_that_is_due_within_twelve_hours`). Sorting by deadline alone would reorder untimed commands, which start on arrival.
+A backlog that was due within 12 hours [still preceded an urgent command](bug-backlog-precedes-urgent-command.md).
 
 **Limit.** Commands that exceed the share and are due before the next pass are still missed.
 

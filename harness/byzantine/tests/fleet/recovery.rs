@@ -272,3 +272,56 @@ fn start_stored_recovery_command_after_old_disk_and_empty_gateways_unless_it_was
         assert_eq!(fleet.count_executions(command), usize::from(!is_cancelled), "is_cancelled {is_cancelled}");
     }
 }
+
+#[test]
+fn execute_recovery_command_although_unproven_outcomes_of_its_operator_fill_the_chain() {
+    let mut fleet = VirtualFleet::start();
+    let rules = fleet.keys.genesis.registry.hazard_table.routine.clone();
+    let mut table = fleet.keys.genesis.registry.hazard_table.clone();
+    table.routine.push(RoutineRule { apid: BURN_APID, ..rules[0].clone() });
+    fleet.apply_governance(vec![
+        GovernanceAction::SetRecoveryRules { rules },
+        GovernanceAction::SetHazardTable { table },
+    ]);
+    fleet.run_for(2 * HOUR_MS);
+    let other_satellites = (1..=SATELLITE_COUNT).map(NodeId).filter(|node| *node != TARGET);
+    CENTERS.into_iter().chain(other_satellites).for_each(|node| fleet.stop_node(node));
+    let mut is_executed = |apid| {
+        let action = CommandAction::Packet { bytes: create_telecommand_packet(apid, &[0; 4000]).unwrap() };
+        let order = CommandOrder { action, ..fleet.create_order(TARGET, apid) };
+        let bundle = fleet.log_order(&order, &BOTH_OPERATORS[..1]);
+        fleet.send_bundle(CENTERS[0], TARGET, &bundle);
+        fleet.run_for(1000);
+        fleet.count_executions(order.compute_id()) == 1
+    };
+    let executed_count = (0..2000).take_while(|_| is_executed(BURN_APID)).count();
+    assert!((500..1000).contains(&executed_count), "executed_count {executed_count}");
+    assert!(is_executed(HOUSEKEEPING_APID), "the recovery command did not run");
+}
+
+/// See `journal/bug-lost-predecessor.md`.
+#[test]
+#[should_panic(expected = "the successor of an executed command has the outcomes [Accepted, Expired]")]
+fn execute_successor_of_command_whose_outcome_has_a_replaced_key() {
+    let mut fleet = VirtualFleet::start();
+    let signer = orbital_fixtures::create_stand_in_signer([3; 32]);
+    let keys = signer.get_node_keys();
+    fleet.next_signers.insert(TARGET, signer);
+    fleet.start_node(TARGET);
+    fleet.run_for(HOUR_MS);
+    let old_disk = fleet.disks[&TARGET].clone();
+    let predecessor = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, predecessor, Executed);
+    fleet.run_for(12 * HOUR_MS);
+    fleet.apply_governance(vec![GovernanceAction::SetSatellite { id: TARGET, keys }]);
+    fleet.run_for(4 * HOUR_MS);
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.start_node(TARGET);
+    fleet.run_for(12 * HOUR_MS);
+    let not_after = fleet.now.add_ms(12 * HOUR_MS);
+    let order = CommandOrder { predecessor: Some(predecessor), not_after, ..fleet.create_order(TARGET, BURN_APID) };
+    let successor = fleet.submit_order(&order);
+    fleet.run_for(16 * HOUR_MS);
+    let outcomes = fleet.ground.list_outcomes(TARGET, successor);
+    assert!(outcomes.contains(&Executed), "the successor of an executed command has the outcomes {outcomes:?}");
+}

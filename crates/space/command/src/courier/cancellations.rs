@@ -79,18 +79,10 @@ impl Courier {
         self.has_unsaved_cancellation
     }
 
-    /// On a gateway, at its start: a stored command may have been cancelled meanwhile. It is sent only from `deadline` on, or
-    /// once a validator has repeated it, which does so after its cancellations.
+    /// On a gateway, at its start: a command that was logged earlier may have been cancelled meanwhile, in any log. It is sent
+    /// only from `deadline` on, whether it comes from the disk, a validator or a peer.
     pub fn withhold_restored_commands(&mut self, deadline: MissionTime) {
-        let commands = self.bundles.list_entries().filter(|(_, held)| !held.get_order().action.is_control());
-        let commands = BTreeSet::from_iter(commands.map(|(command, _)| *command));
-        self.restored_commands = (!commands.is_empty()).then_some((deadline, commands));
-    }
-
-    pub(super) fn release_restored_command(&mut self, command: CommandId) {
-        if self.restored_commands.as_mut().is_some_and(|(_, commands)| commands.remove(&command)) {
-            self.revision += 1;
-        }
+        self.startup_period = Some(self.last_maintenance..deadline);
     }
 
     /// Returns whether `target`, a copy of `command`, could overtake a cancellation. The gate may need the command to judge
@@ -105,7 +97,7 @@ impl Courier {
     ) -> bool {
         let satellite = target.order.satellite;
         if !self.has_cancellation(command, target) {
-            return self.restored_commands.as_ref().is_some_and(|(_, commands)| commands.contains(&command));
+            return self.bundles.list_copies(command).any(|held| self.is_withheld_at_startup(held));
         }
         let may_have_other_copy =
             self.bundles.list_copies(command).nth(1).is_some() && self.is_accepted(satellite, command);
@@ -129,10 +121,10 @@ impl Courier {
             self.list_unconditional_cancellations(command).map(move |(_, held)| (held.get_order().satellite, command))
         });
         let unstored = self.unstored_cancellations.list_cancellations();
-        let restored = self.restored_commands.iter().flat_map(|(_, commands)| commands);
+        let restored = self.bundles.list_entries().filter(|(_, held)| self.is_withheld_at_startup(held));
         stored
             .chain(unstored.map(|(command, .., signed)| (signed.order.satellite, command)))
-            .chain(restored.filter_map(|id| Some((self.bundles.find_bundle(*id)?.get_order().satellite, *id))))
+            .chain(restored.map(|(command, held)| (held.get_order().satellite, *command)))
             .collect()
     }
 
@@ -180,6 +172,11 @@ impl Courier {
     pub(super) fn is_accepted(&self, satellite: NodeId, command: CommandId) -> bool {
         self.has_outcome(satellite, command)
             && !self.find_kind(satellite, command).is_some_and(OutcomeKind::is_terminal)
+    }
+
+    fn is_withheld_at_startup(&self, held: &HeldBundle) -> bool {
+        self.startup_period.as_ref().is_some_and(|period| held.bundle.leaf.time <= period.start)
+            && !held.get_order().action.is_control()
     }
 
     fn has_stored_cancellation(&self, command: CommandId, target: &SignedCommand) -> bool {

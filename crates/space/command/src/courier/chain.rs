@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub const MAX_CHAIN_BYTES: usize = 8 << 20;
+/// Only root finality frees capacity, and a recovery command may be meant to restore it.
+const RECOVERY_RESERVE_BYTES: usize = MAX_CHAIN_BYTES * 3 / 4;
 /// A smaller link is charged this size, which bounds the number of links.
 pub const MIN_LINK_CHARGE_BYTES: usize = 2048;
 const HEARTBEAT_INTERVAL_MS: u64 = 24 * HOUR_MS;
@@ -116,6 +118,11 @@ impl OutcomeChain {
 
     pub fn has_capacity(&mut self, share: Share) -> bool {
         self.get_usage().has_capacity(share)
+    }
+
+    /// No other command is admitted beyond [`MAX_CHAIN_BYTES`], or beyond half of it in one share, so none can use up the reserve.
+    pub fn has_recovery_capacity(&mut self, share: Share) -> bool {
+        self.get_usage().has_capacity_with_reserve(share, RECOVERY_RESERVE_BYTES)
     }
 
     pub fn admit_command(&mut self, command: CommandId, share: Share, copy: CommandCopy) {

@@ -77,35 +77,32 @@ impl Courier {
         let mut due_times = BTreeMap::new();
         let ranked = candidates.into_iter().enumerate().map(|(position, (command, held))| {
             let due_time = self.compute_due_time(command, held, &mut due_times);
-            ((!is_recovery(held), due_time, position), (command, held.copy_tag))
+            ((!is_recovery(held), due_time.is_none(), due_time, position), (command, held.copy_tag))
         });
         ranked.max().map_or(new_key, |(_, key)| key)
     }
 
     /// Returns the latest start time of `held` and its predecessors, so that no successor displaces its predecessor. It is
-    /// [`MissionTime::MAX`] if one of them is neither here nor on board. `due_times` caches the results.
+    /// `None` if one of them is neither here nor on board. `due_times` caches the results.
     pub(super) fn compute_due_time(
         &self,
         command: CommandId,
         held: &HeldBundle,
-        due_times: &mut BTreeMap<CommandId, MissionTime>,
-    ) -> MissionTime {
-        let mut due_time = held.get_order().get_start_time();
+        due_times: &mut BTreeMap<CommandId, Option<MissionTime>>,
+    ) -> Option<MissionTime> {
         let mut order = held.get_order();
-        while let Some(predecessor) = order.predecessor {
+        let mut latest_time = order.get_start_time();
+        let due_time = loop {
+            let Some(predecessor) = order.predecessor else { break Some(latest_time) };
             if let Some(known_time) = due_times.get(&predecessor) {
-                due_time = due_time.max(*known_time);
-                break;
+                break known_time.map(|time| time.max(latest_time));
             }
             let Some(held) = self.bundles.find_bundle(predecessor) else {
-                if !self.has_outcome(order.satellite, predecessor) {
-                    due_time = MissionTime::MAX;
-                }
-                break;
+                break self.has_outcome(order.satellite, predecessor).then_some(latest_time);
             };
             order = held.get_order();
-            due_time = due_time.max(order.get_start_time());
-        }
+            latest_time = latest_time.max(order.get_start_time());
+        };
         due_times.insert(command, due_time);
         due_time
     }

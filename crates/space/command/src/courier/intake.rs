@@ -29,9 +29,6 @@ impl Courier {
         let signed = bundle.get_command()?;
         let order = &signed.order;
         let command = order.compute_id();
-        if matches!(source, Source::Validator(..)) {
-            self.release_restored_command(command);
-        }
         // The target's gate judges expiry itself, since the clock may be wrong.
         let is_expired = order.satellite != self.config.node && is_past_grace(now, order);
         let is_redundant = |held: &HeldBundle| self.rank_finality(&bundle) <= self.rank_finality(&held.bundle);

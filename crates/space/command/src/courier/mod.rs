@@ -26,6 +26,7 @@ mod report_store;
 mod reports;
 mod retention;
 mod routing;
+mod send_order;
 mod session;
 mod shares;
 mod signing;
@@ -61,6 +62,7 @@ use session::CourierSession;
 use stalls::Stalls;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 /// A command without an outcome for this long goes to every peer, and its image does too.
@@ -158,7 +160,7 @@ pub struct Courier {
     lacks_cancellation: bool,
     has_unsaved_cancellation: bool,
     /// See [`Self::withhold_restored_commands`].
-    restored_commands: Option<(MissionTime, BTreeSet<CommandId>)>,
+    startup_period: Option<Range<MissionTime>>,
     stalls: Stalls,
     requested_outcomes: RequestedOutcomes,
     reports: BTreeMap<StoreId, ReportStore>,
@@ -210,7 +212,7 @@ impl Courier {
             unstored_cancellations: UnstoredCancellations::new(limits.unstored_cancellation_count),
             lacks_cancellation: false,
             has_unsaved_cancellation: false,
-            restored_commands: None,
+            startup_period: None,
             stalls: Stalls::default(),
             requested_outcomes: RequestedOutcomes::default(),
             reports: stored.reports,

@@ -46,6 +46,13 @@ impl Router {
         CarrierRoutes { arrivals: window.crosslinks.compute_arrivals(carrier, now) }
     }
 
+    /// Returns the end of the next planned uplink to `target` that starts within [`WINDOW_MS`].
+    pub fn find_next_ground_pass(&self, now: MissionTime, target: NodeId) -> Option<MissionTime> {
+        let contacts = self.plan.get_contacts_from(now.add_ms(1)).iter();
+        let mut contacts = contacts.take_while(|contact| contact.start < now.add_ms(WINDOW_MS));
+        contacts.find(|contact| contact.receiver == target && contact.sender.is_center()).map(|pass| pass.end)
+    }
+
     /// Returns whether the carrier of `routes` can reach `target` before the `antennas` are likely to.
     pub fn is_shortcut(
         &self,

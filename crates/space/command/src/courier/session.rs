@@ -1,15 +1,14 @@
-//! What a courier sends to one peer, and in which order.
+//! One session of a courier with a peer: its opening exchange, its budgets and its messages.
 
 use super::blobs::MAX_UPLOAD_COUNT;
-use super::bundles::{HeldBundle, Priority};
+use super::bundles::HeldBundle;
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
 use super::triggers::WithheldTriggers;
-use super::{Courier, CourierMessage, Event, ForwardedReport, OVERDUE_MS, Tag, is_overdue};
+use super::{Courier, CourierMessage, Event, ForwardedReport, Tag};
 use crate::gate::get_command;
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_INVENTORY_TAG_COUNT: usize = 8192;
@@ -28,10 +27,6 @@ const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
 /// No further message of cancellations precedes the root's head. The peer may need that head to verify them, and an earlier
 /// image drops all data of a peer after 32 failures.
 const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
-/// Commands that are due within this time may have no later pass, so they are sent in ledger order.
-const DUE_LEAD_MS: u64 = 12 * 3_600_000;
-/// After this many two-way passes with its target, an overdue command without a time no longer exceeds a pass's limit.
-const MAX_URGENT_PASS_COUNT: usize = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SessionKind {
@@ -55,35 +50,35 @@ pub enum Urgency {
 }
 
 pub struct CourierSession {
-    kind: SessionKind,
+    pub(super) kind: SessionKind,
     is_inventory_due: bool,
     /// When the last inventory was sent, and when that of the peer arrived.
     inventory_time: MissionTime,
-    peer_inventory_time: Option<MissionTime>,
+    pub(super) peer_inventory_time: Option<MissionTime>,
     is_return_due: bool,
     is_head_due: bool,
     /// What the peer has listed in its last inventory.
-    inventory: BTreeSet<Tag>,
+    pub(super) inventory: BTreeSet<Tag>,
     /// What the peer has listed, sent or been sent.
-    known: BTreeSet<Tag>,
+    pub(super) known: BTreeSet<Tag>,
     /// The peer's requests. A count decreases with each chunk sent.
     blob_requests: Vec<(BlobId, u32)>,
     /// Each blob of the last [`CourierMessage::BlobRequests`], and whether it was an offer.
     announced_blobs: Vec<(BlobId, bool)>,
-    queue: SendQueue,
+    pub(super) queue: SendQueue,
     /// As of `queue_revision`.
-    triggers: WithheldTriggers,
+    pub(super) triggers: WithheldTriggers,
     /// After the first round of the queue, its messages alternate with chunks.
     is_chunk_turn: bool,
     /// The courier's revision when `queue` was built.
     queue_revision: Option<u64>,
-    routes: Option<CarrierRoutes>,
+    pub(super) routes: Option<CarrierRoutes>,
     carriage_budget: usize,
     cancellation_reserve: usize,
     /// See [`Courier::set_pass_budget`].
-    remaining_pass_bytes: usize,
+    pub(super) remaining_pass_bytes: usize,
     /// See [`Courier::set_pass_limit`].
-    is_at_limit: bool,
+    pub(super) is_at_limit: bool,
 }
 
 impl CourierSession {
@@ -111,7 +106,7 @@ impl CourierSession {
         self.remove_items_beyond_budget();
     }
 
-    fn remove_items_beyond_budget(&mut self) {
+    pub(super) fn remove_items_beyond_budget(&mut self) {
         if self.carriage_budget == 0 {
             let has_reserve = self.cancellation_reserve > 0;
             self.queue.retain_ranks(|rank| !rank.is_carriage() || (has_reserve && rank == Rank::CarriedCancellation));
@@ -359,162 +354,8 @@ impl Courier {
         }
     }
 
-    fn build_queue(&mut self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
-        let harmful = if peer.is_satellite() { self.list_harmful_cancellations(now, peer) } else { BTreeSet::new() };
-        let inventory = session.peer_inventory_time.map(|_| &session.inventory);
-        session.triggers = self.list_withheld_triggers(peer, &session.known, inventory);
-        let mut candidates: Vec<_> = (self.bundles.list_entries())
-            .filter(|(command, held)| !harmful.contains(&(**command, held.copy_tag)))
-            .filter(|(command, held)| !session.known.contains(&self.bundles.get_exchange_tag(**command, held)))
-            .filter(|(command, held)| {
-                let inventory = inventory.filter(|_| held.get_order().satellite == peer);
-                !self.is_withheld(**command, get_command(&held.bundle), inventory)
-            })
-            .filter(|(command, _)| !session.triggers.commands.contains(command))
-            .filter(|(_, held)| {
-                self.is_repetition_due(peer, session, held.received_at)
-                    || self.is_command_at_peer(peer, session, held)
-                    || session.triggers.awaits_cancellation(held.get_order())
-            })
-            .map(|(command, held)| (*command, held.clone()))
-            .collect();
-        // The commands of a dead satellite stay overdue for days, and must not take the budget from newer ones.
-        let is_flooded = |held: &HeldBundle| held.get_order().satellite != peer && is_overdue(now, held);
-        candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-        let mut due_times = BTreeMap::new();
-        candidates.sort_by_cached_key(|(command, held)| {
-            // A full store drops what is needed last, so sending that first could fill every pass.
-            let order = held.get_order();
-            let delay_ms = match order.action.is_control() || self.root.registry.is_recovery_order(order) {
-                true => 0,
-                false => {
-                    // The target may hold the outcome of a predecessor that this node lacks.
-                    let due_time = Some(self.compute_due_time(*command, held, &mut due_times));
-                    let due_time = due_time.filter(|time| *time != MissionTime::MAX).unwrap_or(order.get_start_time());
-                    due_time.get_ms_since(now.add_ms(DUE_LEAD_MS))
-                }
-            };
-            let is_awaited = session.triggers.awaits_cancellation(held.get_order());
-            let urgency = (is_awaited, self.is_command_at_peer(peer, session, held), held.is_attached);
-            (Reverse(urgency), is_flooded(held), delay_ms)
-        });
-        candidates.retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held));
-        let mut items = Vec::new();
-        for (command, held) in candidates {
-            let rank = match (held.priority, held.get_order().satellite == peer) {
-                (Priority::Cancellation, true) => Rank::DirectCancellation,
-                (Priority::Cancellation, false) => Rank::CarriedCancellation,
-                (priority, true) => Rank::DirectBundle(priority),
-                (priority, false) => Rank::CarriedBundle(priority),
-            };
-            let tag = self.bundles.get_exchange_tag(command, &held);
-            items.push((rank, Item::Bundle { command, tag, operator: held.operator, bundle: held.bundle }));
-        }
-        let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
-        items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));
-        let operations = match session.peer_inventory_time {
-            Some(_) => self.list_missing_key_operations(&session.inventory),
-            None => self.list_key_operations_of_cancellations(peer, is_repetition_due),
-        };
-        for (tag, signed) in operations.into_iter().filter(|(tag, _)| !session.known.contains(tag)) {
-            items.push((Rank::KeyOperation, Item::KeyOperation { tag, signed: signed.clone() }));
-        }
-        session.queue.set_items(items);
-        // A proof only lets the peer delete an outcome, so no command waits for it.
-        if session.remaining_pass_bytes == 0 {
-            session.queue.remove_later_rounds(Rank::DirectProof);
-        }
-        if session.is_at_limit {
-            session.queue.retain_ranks(|rank| {
-                matches!(
-                    rank,
-                    Rank::DirectCancellation | Rank::CarriedCancellation | Rank::KeyOperation | Rank::DirectBundle(_)
-                )
-            });
-        }
-        session.remove_items_beyond_budget();
-        if session.kind == SessionKind::OneWayPass {
-            self.infer_blob_requests(peer, session);
-        }
-    }
-
-    /// Returns whether `held` is an attached cancellation whose command `peer` may have already.
-    fn is_command_at_peer(&self, peer: NodeId, session: &CourierSession, held: &HeldBundle) -> bool {
-        let target = held.get_order().satellite;
-        held.is_attached
-            && held.get_order().compute_cancelled_id().is_some_and(|command| {
-                session.known.contains(&Tag::from_command(target, command))
-                    || (target == peer && self.is_accepted(target, command))
-            })
-    }
-
-    /// An inventory shows what the peer lacks. Without one, repetitions become rarer.
-    fn is_repetition_due(&self, peer: NodeId, session: &CourierSession, received_at: MissionTime) -> bool {
-        session.kind != SessionKind::OneWayPass
-            || self.pass_histories.get(&peer).is_none_or(|history| history.is_repetition_due(received_at))
-    }
-
-    /// Returns whether `held` ends within [`OVERDUE_MS`], and is timed or has had few passes with its target. A backlog
-    /// that the target ignores can end all at once.
-    fn is_delivery_urgent(&self, now: MissionTime, held: &HeldBundle) -> bool {
-        let order = held.get_order();
-        let history = self.pass_histories.get(&order.satellite);
-        let pass_count = history.map_or(0, |history| history.count_answered_passes_since(held.received_at));
-        order.get_start_deadline() <= now.add_ms(OVERDUE_MS)
-            && (order.execute_at.is_some() || pass_count <= MAX_URGENT_PASS_COUNT)
-    }
-
-    fn should_send_bundle(
-        &mut self,
-        now: MissionTime,
-        peer: NodeId,
-        session: &mut CourierSession,
-        command: CommandId,
-        held: &HeldBundle,
-    ) -> bool {
-        let node = self.config.node;
-        let target = held.get_order().satellite;
-        let is_unloggable = peer.is_satellite()
-            && self.exhausted_shares.contains(&held.get_share())
-            && !self.is_command_at_peer(peer, session, held);
-        let is_own_cancellation = target == peer && held.get_order().compute_cancelled_id().is_some();
-        if is_unloggable || self.lacks_authority(held) || (self.is_retired_peer(peer) && !is_own_cancellation) {
-            return false;
-        }
-        if target == peer || session.kind == SessionKind::Wan {
-            // A target that takes no command would get its whole backlog from every carrier. Gateways send it up to the limit.
-            let is_budgeted = node.is_satellite() && session.kind == SessionKind::TwoWayPass && !is_own_cancellation;
-            let can_wait = !is_own_cancellation && !self.is_delivery_urgent(now, held);
-            let lacks_room = (is_budgeted && session.remaining_pass_bytes == 0) || (session.is_at_limit && can_wait);
-            return !(lacks_room && is_overdue(now, held));
-        }
-        // An accepted software load still travels, because it entitles carriers to the image.
-        let signed = get_command(&held.bundle);
-        // A carrier that lacks the acceptance of a cancellation would withhold its command.
-        let is_accepted = self.find_copy_kind(command, signed).is_some()
-            || (held.priority == Priority::Cancellation && self.is_copy_on_current_disk(command, signed));
-        if target == node || is_accepted {
-            return held.get_image().is_some() && is_overdue(now, held);
-        }
-        if is_overdue(now, held) || held.priority == Priority::Cancellation {
-            return true;
-        }
-        let registry = &self.root.registry;
-        if peer.is_center() {
-            return session.kind == SessionKind::TwoWayPass || !registry.parameters.has_wan;
-        }
-        if !registry.parameters.has_wan {
-            return true;
-        }
-        let is_connected =
-            |center: &NodeId| node.is_satellite() || *center == node || self.sessions.contains_key(center);
-        let antennas = registry.centers.keys().copied().filter(is_connected).collect();
-        let routes = session.routes.get_or_insert_with(|| self.router.compute_routes(now, registry, peer));
-        self.router.is_shortcut(now, routes, target, &antennas)
-    }
-
     /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.
-    fn infer_blob_requests(&self, peer: NodeId, session: &mut CourierSession) {
+    pub(super) fn infer_blob_requests(&self, peer: NodeId, session: &mut CourierSession) {
         let loads = self.bundles.list_bundles().filter(|held| held.get_order().satellite == peer);
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
         let images = loads.filter_map(|held| Some((held.get_image()?, held.received_at)));

@@ -41,6 +41,11 @@ impl ShareUsage {
         self.total_size < self.capacity && !self.is_exhausted(share)
     }
 
+    /// Like [`Self::has_capacity`], with a capacity that is larger by `reserve`.
+    pub(super) fn has_capacity_with_reserve(&self, share: Share, reserve: usize) -> bool {
+        Self { capacity: self.capacity + reserve, ..self.clone() }.has_capacity(share)
+    }
+
     fn is_exhausted(&self, share: Share) -> bool {
         let max_size = self.capacity.saturating_sub(self.total_size).max(self.capacity / MIN_SHARE_DIVISOR);
         self.sizes.get(&share).is_some_and(|size| *size >= max_size)

@@ -20,7 +20,10 @@ impl Courier {
     /// Returns whether the chain can keep the outcomes of the held `command`. If not, the gate must not admit it yet.
     pub fn has_chain_capacity(&mut self, command: &CommandId) -> bool {
         let share = self.get_command_share(command);
-        self.get_chain_mut().has_capacity(share)
+        let held = self.bundles.find_bundle(*command);
+        let is_recovery = held.is_some_and(|held| self.root.registry.is_recovery_order(held.get_order()));
+        let chain = self.get_chain_mut();
+        if is_recovery { chain.has_recovery_capacity(share) } else { chain.has_capacity(share) }
     }
 
     /// Keeps a copy of `bundle`, which the gate has admitted, for the first outcome of its command.

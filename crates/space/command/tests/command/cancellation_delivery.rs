@@ -349,10 +349,13 @@ fn keep_deferred_cancellation_and_request_the_commands_that_were_dropped() {
 }
 
 #[test]
-fn withhold_stored_command_after_start_until_validator_repeats_it_or_timeout() {
+fn withhold_only_commands_logged_before_the_start_until_timeout() {
     let mut ledger = Ledger::new();
-    let burns = [1, 2].map(|nonce| ledger.finalize_order(&create_burn(nonce)));
-    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burns[0], &burns[1]]);
+    let burns = [0, 1].map(|time_ms| {
+        ledger.time = MissionTime(time_ms);
+        ledger.finalize_order(&create_burn(time_ms.into()))
+    });
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burns[0]]);
     gateway.withhold_restored_commands(MissionTime(2000));
     open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::new());
     assert_eq!(poll_indexes(&mut gateway, TARGET), [0; 0]);
@@ -383,5 +386,23 @@ fn delay_overdue_burn_only_for_flood_of_cancellations_by_one_of_its_signers() {
             satellite.receive_briefing(peer, partial_briefing.clone(), true);
         }
         assert_eq!(satellite.executed.len(), expected_count, "flooder {flooder:?}, canceller {canceller:?}");
+    }
+}
+
+#[test]
+fn send_no_burn_after_a_start_before_the_cancellation_of_another_center_arrives() {
+    for is_stored in [true, false] {
+        let mut ledger = Ledger::new();
+        let burn = ledger.finalize_order(&create_burn(1));
+        let mut gateway = create_filled_courier(&ledger, GATEWAY, is_stored.then_some(&burn).as_slice());
+        let now = MissionTime(1000);
+        gateway.withhold_restored_commands(now.add_ms(2000));
+        open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::new());
+        gateway.insert_bundle(now, Source::Validator(TestFleet::LOG, ValidatorId(1)), burn).unwrap();
+        assert_eq!(poll_indexes(&mut gateway, TARGET), [0; 0], "is_stored {is_stored}");
+        let source = Source::Validator(LogId { center: NodeId(1002), epoch: 0 }, ValidatorId(1));
+        gateway.insert_bundle(now, source, log_cancellation(&mut ledger, &create_burn(1), BOTH_OPERATORS[0])).unwrap();
+        gateway.handle_timeout(gateway.get_deadline());
+        assert_eq!(poll_indexes(&mut gateway, TARGET), [1], "is_stored {is_stored}");
     }
 }

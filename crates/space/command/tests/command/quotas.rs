@@ -5,7 +5,7 @@ use crate::courier::{create_courier, list_sent_indexes, run_pass};
 use crate::{ledger::*, satellite::*};
 use orbital_command::courier::{CourierMessage, Event, SessionKind, Source, Tag};
 use orbital_command::{GateError, GateLimits};
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::{OutcomeKind::*, *};
 
@@ -253,9 +253,27 @@ fn send_successor_before_distant_commands_without_the_outcome_of_its_predecessor
     assert_eq!(list_sent_orders([create_timed_burn(0, from_hours(20), None), successor]), [1, 0]);
 }
 
-/// See `journal/bug-full-satellite-store.md`.
 #[test]
-#[should_panic(expected = "the urgent burn follows the backlog")]
+fn send_untimed_command_with_a_short_window_before_the_backlog_and_after_earlier_untimed_ones() {
+    let urgent = CommandOrder { not_after: from_hours(2), ..create_burn(2) };
+    let orders = [create_timed_burn(0, from_hours(10), None), create_burn(1), urgent, create_burn(3)];
+    assert_eq!(list_sent_orders(orders), [1, 2, 0, 3]);
+}
+
+#[test]
+fn keep_ledger_order_of_commands_that_are_due_before_the_next_planned_pass() {
+    let mut ledger = Ledger::new();
+    let start = from_hours(3);
+    let pass = Contact { start, end: start.add_ms(240_000), sender: GATEWAY, receiver: TARGET, bytes_per_s: 2000 };
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::new([pass]));
+    for hour in [10, 2, 1] {
+        let bundle = ledger.finalize_order(&create_timed_burn(0, from_hours(hour), None));
+        gateway.insert_bundle(MissionTime::ZERO, Source::Local, bundle).unwrap();
+    }
+    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, MissionTime::ZERO, TARGET)).concat(), [1, 2, 0]);
+}
+
+#[test]
 fn send_urgent_burn_before_backlog_that_is_due_within_twelve_hours() {
     let orders = [create_timed_burn(0, from_hours(10), None), create_timed_burn(1, from_hours(2), None)];
     assert_eq!(list_sent_orders(orders), [1, 0], "the urgent burn follows the backlog");
