@@ -146,10 +146,11 @@ fn replace_validators_without_losing_ground_final_entry() {
     assert_eq!(simulation.get_client_head(log.center).state.chain.logs[&log].status, EpochStatus::Closed);
 }
 
-/// Closes the log of a command before its uplink, and empties the disks of the other gateways after its run.
-fn assert_no_repeated_command(is_retired: bool, mut faults: Vec<Fault>) {
+/// Closes the log of a command before its uplink.
+fn execute_command_of_closed_log(is_retired: bool, center_count: u16, mut faults: Vec<Fault>) -> Simulation {
     faults.push(Fault { end_s: Some(12.0 * 3600.0), ..take_down(&[1], 0.0) });
-    let scenario = create_scenario(&[(3.0, CENTERS[1], 1)], faults);
+    let mut scenario = create_scenario(&[(3.0, CENTERS[1], 1)], faults);
+    scenario.fleet.center_count = center_count;
     let mut simulation =
         Simulation::new(&scenario, &SimulationOptions { has_mirrors: true, ..SimulationOptions::default() });
     let log = LogId { center: CENTERS[1], epoch: 1 };
@@ -162,6 +163,12 @@ fn assert_no_repeated_command(is_retired: bool, mut faults: Vec<Fault>) {
         vec![GovernanceAction::ReplaceValidators { center: log.center, validators }]
     };
     apply_operation(&mut simulation, actions);
+    simulation
+}
+
+/// Empties the disks of the gateways after the run of a closed log's command.
+fn assert_no_repeated_command(is_retired: bool, faults: Vec<Fault>) {
+    let mut simulation = execute_command_of_closed_log(is_retired, 3, faults);
     let other_centers = [CENTERS[0], CENTERS[2]];
     // No pass can return the outcome to a gateway between minutes 24 and 35.
     for (hours, restarts_validators) in [(20.41, false), (22.41, true)] {
@@ -187,6 +194,30 @@ fn repeat_no_command_of_a_closed_log_whose_outcome_is_in_another() {
         let shutdown = create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 16.5, None);
         assert_no_repeated_command(is_retired, vec![shutdown]);
     }
+}
+
+/// Returns the number of commands that the gateway of a mirror holds after all gateways have lost their disks.
+fn count_repeated_commands(mut simulation: Simulation, center_count: u16, validator_disk: DiskState) -> usize {
+    simulation.run_to_hour(28.41);
+    (1001..1001 + center_count).for_each(|center| simulation.restart_node(NodeId(center), DiskState::Empty));
+    simulation.restart_validators(CENTERS[2], &list_validators([1]), validator_disk).unwrap();
+    simulation.run_to_hour(28.56);
+    assert_eq!(list_statuses(&simulation.create_report()), [Executed]);
+    simulation.get_relay(CENTERS[2]).unwrap().get_courier().get_status().bundle_count
+}
+
+#[test]
+fn repeat_no_command_from_a_validator_that_has_not_fetched_the_later_log() {
+    for is_retired in [false, true] {
+        let simulation = execute_command_of_closed_log(is_retired, 3, Vec::new());
+        assert_eq!(count_repeated_commands(simulation, 3, DiskState::Empty), 0, "is_retired {is_retired}");
+    }
+}
+
+#[test]
+fn repeat_no_command_from_the_mirror_of_a_retired_center_in_a_fleet_of_six() {
+    let simulation = execute_command_of_closed_log(true, 6, Vec::new());
+    assert_eq!(count_repeated_commands(simulation, 6, DiskState::Intact), 0);
 }
 
 /// They hold no log with the outcome.
