@@ -22,6 +22,12 @@ from an honest one by two checkpoints. An honest log that the base leaves open k
 My first version let already readmitted satellites ignore the locks that only the second draft names, while their holders were overridden: a closing could then orphan them. They now adopt the locks of every pending
 draft, and the override starts only after the draft's view, when those bind.
 
+**Second attempt at the discard.** One satellite of an earlier release, or one dead satellite without a version, still permitted it, although the others could resume. It is now refused while a quorum of
+running satellites has a release that keeps the base (`discard_no_block_while_a_quorum_of_running_satellites_can_keep_it`). A faulty satellite that reports such a release and never votes can thereby prolong the halt.
+
+What remains has no fix. A quorum then needs an honest satellite whose image votes for no child of the base. So every block that the root can certify leaves the base's chain, and the base can be final, by the argument above.
+Refusing always would be safe, but a software load needs a root-final proof, and so does the retirement of that satellite. A fleet without another way to load images would lose every burn and all governance for good.
+
 **Not built.** Merkle links between each lock and the base's checkpoint would let honest logs resume on the first draft. They need a new item and running validators, and would save the day between two drafts.
 
 | Option, by reading | Why not |

@@ -1,6 +1,6 @@
 //! Drafts a readmission from the reports of the gateways.
 
-use super::versions::read_oldest_version;
+use super::versions::read_running_versions;
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, ensure};
 use orbital_protocol::*;
@@ -52,9 +52,10 @@ pub async fn draft_readmission(
     }
     if discards_uncertified_blocks && plan.base != plan.certified {
         let last_height = plan.base.height;
-        let oldest_version = read_oldest_version(session, &head.state).await;
+        let is_rejoining = |satellite| plan.requests.iter().any(|request| request.satellite == satellite);
+        let running_versions = read_running_versions(session, &head.state, is_rejoining).await;
         let remedy = if has_witness_votes { "with --override-locks instead" } else { "without it" };
-        plan.discard_uncertified_blocks(&registry, oldest_version)
+        plan.discard_uncertified_blocks(&registry, &running_versions)
             .with_context(|| format!("--discard-uncertified is refused; draft {remedy}"))?;
         eprintln!(
             "warning: blocks {} to {} can be final, and may be reverted with their governance operations; a forked log may lose root-final entries, and commands under them may have run",

@@ -109,7 +109,7 @@ fn submit_readmission(tree: &ModelTree<'_>, gateway: &mut Replica, kind: DraftKi
     let mut plan = plan_readmission(&tree.forge.fleet.create_verifier(), gateway.get_snapshot(), &reports).unwrap();
     plan.overrides_locks = kind == DraftKind::LockOverride;
     if kind == DraftKind::Discard {
-        plan.discard_uncertified_blocks(&gateway.get_final_state().registry, WITNESS_SOFTWARE_VERSION).unwrap();
+        plan.discard_uncertified_blocks(&gateway.get_final_state().registry, &[WITNESS_SOFTWARE_VERSION; 4]).unwrap();
     }
     // The closing is drafted at time 1.
     let signed = tree.forge.fleet.sign_queued_governance(0, 2 + kind as u64, plan.create_actions());

@@ -218,7 +218,7 @@ fn discard_uncertified_blocks_only_for_satellites_that_cannot_keep_them() {
         let forge = Forge::new(&FleetSpec { finality, ..crate::network::create_spec(4, 1, lock_rule) });
         for version in 0..=SOFTWARE_VERSION {
             let mut discarded = plan.clone();
-            let result = discarded.discard_uncertified_blocks(&forge.genesis.registry, version);
+            let result = discarded.discard_uncertified_blocks(&forge.genesis.registry, &[version; 4]);
             let expected = match version < first_refused_version {
                 true => (Ok(()), plan.certified),
                 false => (Err(DiscardError { first_height: 2, last_height: 3 }), plan.base),
@@ -226,6 +226,14 @@ fn discard_uncertified_blocks_only_for_satellites_that_cannot_keep_them() {
             assert_eq!((result, discarded.base), expected, "{finality:?}, {lock_rule:?}, version {version}");
         }
     }
+}
+
+#[test]
+fn discard_no_block_while_a_quorum_of_running_satellites_can_keep_it() {
+    let (_, plan) = start_readmitted(&[report_two_branches().0]);
+    let versions = [WITNESS_SOFTWARE_VERSION, SOFTWARE_VERSION, SOFTWARE_VERSION, SOFTWARE_VERSION];
+    let is_accepted = |versions| plan.clone().discard_uncertified_blocks(&FORGE.genesis.registry, versions).is_ok();
+    assert_eq!([&versions[..], &versions[..3]].map(is_accepted), [false, true]);
 }
 
 /// The lost disks can have finalized `longer` or witnessed `shorter`. See `journal/bug-readmission-halts-root.md`.
@@ -248,7 +256,7 @@ fn keep_every_block_that_can_be_final_after_discarding_uncertified_blocks() {
     let (mut replica, mut plan) = start_readmitted(&[report]);
     let rival = build_anchor(&certified, 2, "aa");
     assert!(!accepts_chain(&replica, &[&rival]));
-    plan.discard_uncertified_blocks(&FORGE.genesis.registry, WITNESS_SOFTWARE_VERSION).unwrap();
+    plan.discard_uncertified_blocks(&FORGE.genesis.registry, &[WITNESS_SOFTWARE_VERSION; 4]).unwrap();
     deliver_draft(&mut replica, 1, &plan);
     assert!(!accepts_chain(&replica, &[&rival]), "a block that can be final is reverted");
 }
