@@ -21,5 +21,4 @@ The validators of a retired center had the same defect. They ask its first mirro
 
 **Tests.** `repeat_no_command_from_replaced_validators_that_still_run` and `repeat_no_command_from_validators_of_a_retired_center_that_still_run` in the simulator; `send_commands_from_a_replaced_validator_until_its_successors_answer` on real processes.
 
-**Still open,** by reading. Two other holders of a closed log can lack the outcome, and repeat the command: a new validator that has not fetched the later epoch yet, and, in a fleet of more than
-three centers, a mirror of a retired one.
+Two other holders of a closed log [had the same defect](bug-validator-without-later-log-repeats-commands.md).

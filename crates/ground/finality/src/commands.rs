@@ -357,10 +357,11 @@ impl CommandTracker {
 /// Moves the commands behind all other messages, cancellations included: a gateway may uplink a command as soon as it has
 /// received it.
 pub(crate) fn prioritize_cancellations(messages: &mut [ToGateway]) {
-    messages.sort_by_key(|message| match message {
-        ToGateway::Command(bundle) => !bundle.get_command().is_ok_and(is_cancellation),
-        _ => false,
-    });
+    messages.sort_by_key(is_command_other_than_cancellation);
+}
+
+pub(crate) fn is_command_other_than_cancellation(message: &ToGateway) -> bool {
+    matches!(message, ToGateway::Command(bundle) if !bundle.get_command().is_ok_and(is_cancellation))
 }
 
 /// Returns `None` unless the signatures of `command` authorize it, or [`may_have_unknown_key`] holds.

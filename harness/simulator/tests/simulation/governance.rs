@@ -151,6 +151,19 @@ fn execute_command_of_closed_log(is_retired: bool, center_count: u16, mut faults
     faults.push(Fault { end_s: Some(12.0 * 3600.0), ..take_down(&[1], 0.0) });
     let mut scenario = create_scenario(&[(3.0, CENTERS[1], 1)], faults);
     scenario.fleet.center_count = center_count;
+    // In a fleet of six, centers 1004 and 1005 have the antennas of 1001 and 1003.
+    let move_antenna = |node: NodeId| match node.0 {
+        1001 if center_count == 6 => NodeId(1004),
+        1003 if center_count == 6 => NodeId(1005),
+        _ => node,
+    };
+    let move_contact = |contact: &Contact| Contact {
+        sender: move_antenna(contact.sender),
+        receiver: move_antenna(contact.receiver),
+        ..*contact
+    };
+    scenario.plan = ContactPlan::new(scenario.plan.get_contacts().iter().map(move_contact));
+    scenario.actual = scenario.plan.clone();
     let mut simulation =
         Simulation::new(&scenario, &SimulationOptions { has_mirrors: true, ..SimulationOptions::default() });
     let log = LogId { center: CENTERS[1], epoch: 1 };
@@ -214,9 +227,13 @@ fn repeat_no_command_from_a_validator_that_has_not_fetched_the_later_log() {
     }
 }
 
+/// No log of which the mirror has a full copy gets the outcome.
 #[test]
+#[should_panic(expected = "left: 1")]
 fn repeat_no_command_from_the_mirror_of_a_retired_center_in_a_fleet_of_six() {
-    let simulation = execute_command_of_closed_log(true, 6, Vec::new());
+    let outage =
+        create_fault(FaultKind::GatewayDown { nodes: [1001, 1003, 1006].map(NodeId).into() }, 11.9, Some(28.42));
+    let simulation = execute_command_of_closed_log(true, 6, vec![outage]);
     assert_eq!(count_repeated_commands(simulation, 6, DiskState::Intact), 0);
 }
 

@@ -16,6 +16,11 @@ impl CommandTracker {
         self.open.contains_key(&index)
     }
 
+    /// Makes the next release cover every open command.
+    pub(crate) fn reset_releases(&mut self) {
+        self.open.values_mut().for_each(|command| command.released = None);
+    }
+
     pub(crate) fn has_deliverable_command(&self) -> bool {
         self.shares.values().any(|share| !share.deliverable_indexes.is_empty())
     }

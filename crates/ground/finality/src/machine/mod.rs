@@ -93,6 +93,7 @@ pub struct Finality {
     due_size: u64,
     detector: ForkDetector,
     commands: CommandTracker,
+    later_log_progress: later_logs::LaterLogProgress,
     gateway_entries: GatewayEntryTracker,
     command_index: CommandIndex,
     governance: PendingOperations,
@@ -138,6 +139,7 @@ impl Finality {
             due_size: 0,
             detector: ForkDetector::default(),
             commands: CommandTracker::from_key_history(key_history),
+            later_log_progress: Default::default(),
             gateway_entries: GatewayEntryTracker::default(),
             command_index: CommandIndex::default(),
             effects: Effects::default(),
@@ -156,7 +158,9 @@ impl Finality {
 
     pub fn poll_effects(&mut self) -> Effects {
         prioritize_cancellations(&mut self.effects.gateway_messages);
-        std::mem::take(&mut self.effects)
+        let mut effects = std::mem::take(&mut self.effects);
+        self.remove_withheld_commands(&mut effects.gateway_messages);
+        effects
     }
 
     pub fn get_prover(&self) -> &Arc<Prover> {
@@ -386,6 +390,7 @@ impl Finality {
         messages.extend(
             self.commands.list_bundles(&source)?.into_iter().map(|bundle| ToGateway::Command(Box::new(bundle))),
         );
+        self.remove_withheld_commands(&mut messages);
         prioritize_cancellations(&mut messages);
         Ok(messages)
     }

@@ -5,6 +5,15 @@ use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
 use orbital_protocol::*;
 
 impl Finality {
+    /// Answers [`FromGateway::FindOutcomes`]. The gateway asks again for an outcome that cannot be read.
+    pub fn prove_terminal_outcomes(&self, view: &dyn LogView, commands: &[(NodeId, CommandId)]) -> Vec<ToGateway> {
+        let results = commands.iter().map(|&(satellite, command)| {
+            let result = self.prove_terminal_outcome(view, satellite, command);
+            result.inspect_err(|error| tracing::warn!(log = %self.log, %command, %error, "cannot read an outcome"))
+        });
+        results.filter_map(Result::ok).flatten().collect()
+    }
+
     /// Returns the answer to [`FromGateway::FindOutcomes`] for one `command` of `satellite`, if this log has one.
     pub fn prove_terminal_outcome(
         &self,

@@ -128,3 +128,24 @@ fn rebuild_damaged_indexes_and_resume_deferred_commands() {
     assert_eq!(machine.get_command_history(&command).unwrap().unwrap().command_indexes, [5]);
     assert!(list_command_indexes(machine.poll_effects().gateway_messages).into_iter().eq(1..=SHARE_SIZE));
 }
+
+#[test]
+fn attach_deferred_cancellation_whose_key_the_validator_has_never_seen() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &[1]);
+    let id = PrincipalId(500);
+    branch.receive_snapshot(&fleet.finalize_block(&fleet.genesis.create_snapshot(), |state| {
+        for (sequence, key_owner) in [(0, id), (1, PrincipalId(501))] {
+            let key = fleet.create_signer(KeyOwner::Principal(key_owner)).get_ed25519_key();
+            let principal = Principal { name: "new".into(), key, roles: vec![Role::Operator] };
+            let actions = vec![GovernanceAction::SetPrincipal { id, principal }];
+            state.apply_governance(&fleet.context, &fleet.sign_queued_governance(sequence, sequence, actions)).unwrap();
+        }
+    }));
+    let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0).create_cancellation([1; 16]);
+    let entry = Entry::Command(Box::new(fleet.sign_command(order, &[id])));
+    commit_leaves(&mut branch, [Leaf { client: FLOODER, ..TestFleet::create_leaf(MissionTime::ZERO, entry) }]);
+    commit_leaves(&mut branch, (1..=SHARE_SIZE).map(|nonce| create_cancellation_leaf(&fleet, nonce)));
+    let command_leaf = create_order_leaf(&fleet, OTHER_OPERATOR, OTHER_OPERATOR, 0);
+    assert_eq!(commit_leaves(&mut branch, [command_leaf]), [0, SHARE_SIZE + 1]);
+}

@@ -1,5 +1,6 @@
 use crate::branch::*;
 use orbital_fixtures::TestFleet;
+use orbital_merkle::{NodeSource, SourceError};
 use orbital_protocol::*;
 
 fn list_classes(branch: &Branch, messages: &[ToGateway], snapshot: &RootSnapshot) -> Vec<CommandClass> {
@@ -289,4 +290,43 @@ fn repeat_taken_registration_of_an_operator_to_a_gateway() {
     for branch in [&restart_validator(&branch, &snapshot), &branch] {
         assert!(branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap().contains(&expected));
     }
+}
+
+/// A log whose leaf at `damaged_index` cannot be read.
+struct DamagedLog<'a> {
+    log: &'a dyn LogView,
+    damaged_index: u64,
+}
+
+impl NodeSource for DamagedLog<'_> {
+    fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, SourceError> {
+        self.log.get_subtree_hash(level, index)
+    }
+}
+
+impl LogView for DamagedLog<'_> {
+    fn get_size(&self) -> u64 {
+        self.log.get_size()
+    }
+
+    fn read_leaf(&self, index: u64) -> Result<Leaf, SourceError> {
+        if index == self.damaged_index { Err(SourceError("damaged".into())) } else { self.log.read_leaf(index) }
+    }
+}
+
+#[test]
+fn prove_requested_outcome_that_follows_an_unreadable_one() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let commands = [0, 1].map(|number| (NodeId(1), Hash::compute(&[number])));
+    let indexes = commands.map(|(satellite, command)| {
+        let outcome = Outcome { command, center: LOG.center, satellite, kind: OutcomeKind::Executed, time: branch.now };
+        let signed = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
+        branch.commit_entry(60, Entry::Outcome(Box::new(signed)))
+    });
+    branch.commit_action(1300, "load");
+    branch.receive_snapshot(&branch.finalize_anchors(&fleet.genesis.create_snapshot()));
+    let view = DamagedLog { log: &branch.log, damaged_index: indexes[0] };
+    let messages = branch.nodes[0].machine.prove_terminal_outcomes(&view, &commands);
+    assert!(matches!(&messages[..], [ToGateway::FinalEntries { leaves, .. }] if leaves[0].index == indexes[1]));
 }

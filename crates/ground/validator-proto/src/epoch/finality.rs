@@ -231,10 +231,8 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 self.output.gateway_messages.extend(messages.map(|message| (Some(center), message)));
             }
             FinalityInput::FindOutcomes(commands) => {
-                for (satellite, command) in commands {
-                    let message = self.machine.prove_terminal_outcome(&self.reader, satellite, command)?;
-                    self.output.gateway_messages.extend(message.map(|message| (Some(self.config.center), message)));
-                }
+                let messages = self.machine.prove_terminal_outcomes(&self.reader, &commands).into_iter();
+                self.output.gateway_messages.extend(messages.map(|message| (Some(self.config.center), message)));
             }
             FinalityInput::Certificate(certificate) => self.machine.handle_certificate(&self.reader, certificate)?,
             FinalityInput::OlderHead(head) => self.machine.handle_older_head(&self.reader, now, &head)?,
@@ -285,6 +283,9 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     /// After a read error, a command is delivered again, and its target does not run it twice.
     fn follow_later_logs(&mut self, now: MissionTime, later_logs: &[(LogId, Reader)]) {
         for (later_log, reader) in later_logs {
+            if [self.log.center, self.config.center].contains(&later_log.center) {
+                self.machine.set_later_log_size(*later_log, reader.get_size());
+            }
             let read_leaves = |from_index| Ok(reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?);
             if let Err(error) = self.machine.follow_later_log(now, *later_log, read_leaves) {
                 tracing::warn!(log = %self.log, %later_log, %error, "cannot read the outcomes of a closed log's commands");
@@ -371,6 +372,10 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
             results.push(self.machine.handle_witnessed_anchor(&self.reader, now, anchor.clone()));
         }
         self.follow_later_logs(now, &later_logs);
+        results.push(self.machine.release_withheld_commands(&self.reader, now));
+        if self.machine.awaits_later_log() {
+            self.output.retry_at = Some(clocks.monotonic_time + REREAD_INTERVAL);
+        }
         for input in inputs {
             results.push(self.handle_input(now, input));
         }
