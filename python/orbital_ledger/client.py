@@ -195,7 +195,7 @@ class Client:
 
     def get_campaign(self, campaign_id: str) -> Campaign:
         """Read a campaign, and verify that its orders are exactly those that the identifier covers."""
-        body = self._transport.send_request("GET", f"v1/campaigns/{campaign_id}")
+        body = self._transport.send_request("GET", f"v1/campaigns/{campaign_id}", {"center": self.center})
         reports = body["commands"]
         orders = [report["command"]["order"] for report in reports]
         orders = json.loads(_native.verify_campaign(campaign_id, json.dumps(orders)))
@@ -286,7 +286,11 @@ class Client:
         # The request reaches the gateways, which the server asks, after its receipt.
         deadline = time.monotonic() + self._transport.timeout_s
         while time.monotonic() < deadline:
-            for item in self._fetch_bookings(period)["items"]:
+            try:
+                items = self._fetch_bookings(period)["items"]
+            except ApiError as error:
+                raise ApiError("retry", f"the request is logged, but its state is unknown: {error}") from error
+            for item in items:
                 has_kind = item["state"].startswith("cancel") == (kind == "cancel")
                 if has_kind and item["requested_by"] == self.principal and nodes.items() <= item.items():
                     return Booking.from_json(item)
@@ -372,7 +376,9 @@ class Client:
     def _verify_outcome(self, expected: Json) -> None:
         """Find the signed outcome that the server reports. Any center may have logged it."""
         failures, key_error = [], None
-        for center in dict.fromkeys([self.center, *(item["center"] for item in self.get_overview()["centers"])]):
+        overview = self.get_overview()
+        centers = [item["center"] for item in overview["centers"] + overview.get("retired_centers", [])]
+        for center in dict.fromkeys([self.center, *centers]):
             try:
                 for entry in self._get_reader(center).search_entries(
                     {"kind": "outcome", "satellite": expected["satellite"]}
@@ -469,7 +475,17 @@ class Client:
         """Return the last entry of each submission."""
         entries = (self._key.sign_command(self._genesis, self.principal, json.dumps(command)) for command in commands)
         submissions = json.loads(_native.split_submissions(f"[{','.join(entries)}]"))
-        return [self._submitter.submit_entries(path, entries) for entries in submissions]
+        results: list[VerifiedEntry] = []
+        for submission in submissions:
+            try:
+                results.append(self._submitter.submit_entries(path, submission))
+            except ApiError as error:
+                if not results or is_temporary(error):
+                    raise
+                logged_count = sum(map(len, submissions[: len(results)]))
+                message = f"the first {logged_count} of {len(commands)} orders are logged, and can take effect"
+                raise ApiError("partly-logged", f"{message}; the next ones failed: {error}") from error
+        return results
 
     def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> tuple[bytes, int]:
         return self._key.sign_submission(self._genesis, self.center, epoch, self.principal, sequence, entries_json)

@@ -24,6 +24,7 @@ MAX_CONFLICT_DELAY_S = 0.02
 # For this long after a receipt, the next sequence number is assumed and not requested. If the assumption is wrong, the
 # log must be read from that receipt on.
 MAX_PREDICTION_AGE_S = 2.0
+SIGNATURE_BYTES = 64
 
 # Takes the epoch, the sequence number and the entries as JSON text. Returns the submission and its stream tag.
 SignSubmission = Callable[[int, int, str], tuple[bytes, int]]
@@ -76,7 +77,7 @@ class Submitter:
                     if may_be_logged and error.code != "forked":
                         raise _create_unknown_result_error(submission, error) from error
                     raise
-                result = self._look_up_submission(submission)
+                result = self._resolve_refusal(submission)
                 if isinstance(result, VerifiedEntry):
                     return result
                 if time.monotonic() >= deadline:
@@ -120,6 +121,24 @@ class Submitter:
     def _has_sequence(self, entry: VerifiedEntry, submission: Submission) -> bool:
         expected = (submission.min_position.epoch, self._principal, submission.sequence)
         return (entry.position.epoch, entry.client, entry.sequence) == expected
+
+    def _resolve_refusal(self, submission: Submission) -> VerifiedEntry | Absence:
+        """Look the submission up. A refusal of that read says nothing about the submission."""
+        try:
+            result = self._look_up_submission(submission)
+            if isinstance(result, VerifiedEntry):
+                self._check_logged_signature(submission, result.position)
+        except ApiError as error:
+            if error.code == "forked":
+                raise
+            raise _create_unknown_result_error(submission, error) from error
+        return result
+
+    def _check_logged_signature(self, submission: Submission, position: Position) -> None:
+        """Detect equal leaves of another process. No proof covers the answer, so it never causes a second copy."""
+        answer = self._transport.send_request("GET", f"{self._reader.path}/entries/{position}/signature")
+        if answer["signature"] != submission.signed_bytes[-SIGNATURE_BYTES:].hex():
+            raise ApiError("sequence-conflict", f"the server reports another signature for the equal entry {position}")
 
     def _look_up_submission(self, submission: Submission) -> VerifiedEntry | Absence:
         """Return the submission's last entry if it is logged."""

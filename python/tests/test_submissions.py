@@ -145,3 +145,44 @@ def test_name_cause_when_epoch_is_closed_during_submissions(two_center_deploymen
         deployment.apply_operation("close-epoch", 1002, 0)
         has_closed.set()
     assert set(codes) <= {"epoch-closed", "forked", "orphaned", "retry"}
+
+
+def test_report_no_refusal_of_logged_submission_whose_lookup_fails(operator, monkeypatch):
+    def refuse_read(start):
+        raise ApiError("unauthorized", "the key was revoked")
+
+    refuse_every_submission(operator, "epoch-closed")
+    monkeypatch.setattr(operator._reader, "read_entries", refuse_read)
+    with pytest.raises(ApiError, match="retry: the result .* is unknown: unauthorized"):
+        operator.submit_entries([create_operator_action("logged")])
+
+
+def test_count_logged_commands_of_campaign_whose_later_submission_is_refused(private_deployment, tmp_path):
+    operator = private_deployment.create_client("operator-1")
+    steps = (f"[[step]]\npacket = '1010c0000f9f{index:08000x}'\n" for index in range(100))
+    path = tmp_path / "large.toml"
+    path.write_text("name = 'large'\nreason = 'test'\nsatellites = [1]\n" + "".join(steps))
+    submissions = set()
+
+    def refuse_second_submission(request):
+        if request.method == "POST":
+            submissions.add(request.content)
+        if len(submissions) > 1:
+            raise ApiError("forbidden", "the role was removed")
+
+    operator._http.event_hooks["request"].append(refuse_second_submission)
+    with pytest.raises(ApiError, match=r"partly-logged: the first \d+ of 100 orders are logged.*forbidden"):
+        operator.issue_campaign(path)
+
+
+def test_return_no_entry_of_other_process_whose_stream_tag_collides(deployment):
+    rival, client = (deployment.create_client("operator-1") for _ in range(2))
+    action = create_operator_action(secrets.token_hex())
+
+    def sign_with_colliding_tag(*arguments):
+        signed_bytes, _ = client._sign_submission(*arguments)
+        return signed_bytes, rival.submit_entries([action]).stream_tag
+
+    client._submitter._sign_submission = sign_with_colliding_tag
+    with pytest.raises(ApiError, match="retry: the result .* is unknown: .*another signature"):
+        client.submit_entries([action])

@@ -1,5 +1,6 @@
 //! What every subcommand that acts as a client shares: the profile, the runtime, the saved state and the output.
 
+use super::command::TrackArguments;
 use super::input::parse_timeout;
 use super::order_text::TextContext;
 use anyhow::{Context, anyhow};
@@ -7,7 +8,7 @@ use orbital_client::{Client, ClientError, Submitter, Timeouts};
 use orbital_config::{ClientProfile, ConfigFile, UtcScale};
 use orbital_contact_plan::NodeNames;
 use orbital_orders::{Dictionaries, DraftContext};
-use orbital_protocol::{CommandOrder, LogId, MissionTime, NodeId, Role};
+use orbital_protocol::{CommandId, CommandOrder, EntryStatus, LogId, MissionTime, NodeId, Role};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -139,6 +140,10 @@ impl ClientArguments {
     }
 }
 
+pub fn describe_unread_status(noun: &str, id: CommandId) -> String {
+    format!("{noun} {id} is logged, but its status is unknown; read it before you repeat anything")
+}
+
 impl ClientSession {
     pub fn get_time(&self) -> anyhow::Result<MissionTime> {
         Ok(self.profile.read_clock()?.get_time())
@@ -210,6 +215,24 @@ impl ClientSession {
             anyhow!("no receipt within {:?} ({cause}). The submission may still be logged: check with `orbital log` before you repeat it", self.timeout)
         })?;
         Ok(result?)
+    }
+
+    /// Takes the `result` of the report that follows the receipt of the command or campaign `id`. Only with `wait` is its
+    /// failure an error, because a script may repeat what has failed.
+    pub fn finish_logged_order(
+        &self,
+        noun: &str,
+        TrackArguments { id, wait }: TrackArguments,
+        result: anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let Err(error) = result else { return Ok(()) };
+        if wait {
+            let is_read_failure = error.is::<ClientError>();
+            return Err(if is_read_failure { error.context(describe_unread_status(noun, id)) } else { error });
+        }
+        eprintln!("warning: {}: {error:#}", describe_unread_status(noun, id));
+        let value = serde_json::json!({"id": id, "status": EntryStatus::GroundFinal, "stage": null});
+        self.print_result(&value, format!("{}\n  {noun}  {id}", EntryStatus::GroundFinal))
     }
 
     /// Prints `value` with --json, and `text` otherwise.

@@ -13,6 +13,7 @@ mod history_timing;
 mod mission_gate;
 mod plan_updates;
 mod planner_service;
+mod receipts;
 mod workloads;
 
 use serde_json::Value;

@@ -57,7 +57,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
             let count =
                 session.await_receipt(&submitter, submitter.approve_campaign(&reports, session.get_time()?)).await?;
             eprintln!("signed {count} of {} commands", reports.len());
-            report_campaign(session, arguments).await
+            session.finish_logged_order("campaign", arguments, report_campaign(session, arguments).await)
         }
         Action::Cancel { id } => {
             let reports = session.client.get_campaign_reports(session.center, id).await?;
@@ -96,9 +96,8 @@ async fn issue_campaign(session: &ClientSession, path: &Path, is_dry_run: bool) 
     let submitter = session.client.open_submitter(session.center);
     let result = session.await_receipt(&submitter, submitter.issue_campaign(orders)).await;
     result.with_context(|| format!("cannot issue campaign {id}"))?;
-    report_campaign(session, TrackArguments { id, wait: false })
-        .await
-        .with_context(|| format!("campaign {id} is logged"))
+    let arguments = TrackArguments { id, wait: false };
+    session.finish_logged_order("campaign", arguments, report_campaign(session, arguments).await)
 }
 
 async fn read_reports(session: &ClientSession, id: CommandId) -> anyhow::Result<Vec<CommandReport>> {

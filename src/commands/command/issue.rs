@@ -132,7 +132,8 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
         .await_receipt(&submitter, submitter.issue_command(order))
         .await
         .with_context(|| format!("cannot issue command {id}"))?;
-    report_command(session, TrackArguments { id, wait }).await
+    let arguments = TrackArguments { id, wait };
+    session.finish_logged_order("command", arguments, report_command(session, arguments).await)
 }
 
 pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {

@@ -68,7 +68,7 @@ enum Action {
     History(history::HistoryArguments),
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 pub struct TrackArguments {
     /// The identifier, as `issue` prints it.
     #[arg(value_parser = parse_hash)]
@@ -83,7 +83,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         Action::Issue(arguments) => issue_command(session, *arguments).await,
         Action::Approve(arguments) => {
             approve_command(session, arguments.id).await?;
-            report_command(session, arguments).await
+            session.finish_logged_order("command", arguments, report_command(session, arguments).await)
         }
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,

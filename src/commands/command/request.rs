@@ -2,8 +2,8 @@
 
 use super::status::{report_command, wait_for_outcome};
 use super::{CommandView, TrackArguments};
-use crate::commands::client_session::ClientSession;
-use anyhow::ensure;
+use crate::commands::client_session::{ClientSession, describe_unread_status};
+use anyhow::{Context, ensure};
 use orbital_client::CommandStage;
 use orbital_protocol::{CommandId, OutcomeKind, Role};
 
@@ -21,10 +21,16 @@ pub async fn cancel_command(
         session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await?;
     let instruction =
         format!("you did not sign this hazardous command, so an approver must also run `orbital command cancel {id}`");
-    let mut stage = follow_request(session, cancellation, wait, &instruction).await?;
+    let describe_failure = || describe_unread_status("cancellation", cancellation);
+    let mut stage = follow_request(session, cancellation, wait, &instruction).await.with_context(describe_failure)?;
     // The command can end before the satellite answers this cancellation, for example by another one.
     if wait && !matches!(stage, CommandStage::Reported(_)) {
-        let kind = session.client.get_command_report(session.center, id).await?.get_terminal_outcome();
+        let kind = session
+            .client
+            .get_command_report(session.center, id)
+            .await
+            .with_context(describe_failure)?
+            .get_terminal_outcome();
         stage = kind.map_or(stage, |kind| CommandStage::Reported(kind.derive_cancellation_outcome()));
     }
     let (result, explanation) = match stage {
@@ -62,15 +68,17 @@ pub async fn confirm_command(
     let (confirmation, _) =
         session.await_receipt(&submitter, submitter.confirm_command(&report, session.get_time()?)).await?;
     let instruction = format!("a second person must also run `orbital command confirm {id}`");
-    let stage = follow_request(session, confirmation, wait, &instruction).await?;
+    let describe_failure = || describe_unread_status("confirmation", confirmation);
+    let stage = follow_request(session, confirmation, wait, &instruction).await.with_context(describe_failure)?;
     if wait {
         // The command can end without this confirmation, for example after another one.
-        ensure!(
-            stage == CommandStage::Reported(OutcomeKind::Executed)
-                || session.client.get_command_report(session.center, id).await?.get_terminal_outcome().is_some(),
-            "confirmation {confirmation} ended as {stage}"
-        );
-        return report_command(session, TrackArguments { id, wait }).await;
+        if stage != CommandStage::Reported(OutcomeKind::Executed) {
+            let report = session.client.get_command_report(session.center, id).await.with_context(describe_failure)?;
+            ensure!(report.get_terminal_outcome().is_some(), "confirmation {confirmation} ended as {stage}");
+        }
+        let arguments = TrackArguments { id, wait };
+        let result = report_command(session, arguments).await;
+        return session.finish_logged_order("the confirmation of command", arguments, result);
     }
     let (result, explanation) = match stage {
         CommandStage::AwaitingApproval => ("awaiting-approval", &*instruction),

@@ -27,6 +27,11 @@ pub enum ClientError {
     /// The submission may still be logged: look it up by its sequence number before repeating its entries.
     #[error("the result of submission {sequence} to {log} is unknown: {cause}")]
     UnknownResult { log: LogId, sequence: u64, cause: Box<ClientError> },
+    /// A later submission of a campaign's orders has failed.
+    #[error(
+        "the first {logged_count} of {total_count} orders are logged, and can take effect; the next ones failed: {cause}"
+    )]
+    PartlyLogged { logged_count: usize, total_count: usize, cause: Box<ClientError> },
     /// The submission was never signed, so it is not logged.
     #[error("the submission was cancelled before it was sent")]
     Cancelled,

@@ -140,11 +140,18 @@ impl Submitter {
     }
 
     async fn submit_commands(&self, commands: Vec<SignedCommand>) -> Result<usize, ClientError> {
-        let command_count = commands.len();
+        let total_count = commands.len();
+        let mut logged_count = 0;
         for entries in split_submissions(commands.into_iter().map(Box::new).map(Entry::Command)) {
-            self.submit_entries(entries).await?;
+            match self.submit_entries(entries).await {
+                Ok(receipt) => logged_count += receipt.entry_count as usize,
+                Err(error) if logged_count == 0 => return Err(error),
+                Err(cause) => {
+                    return Err(ClientError::PartlyLogged { logged_count, total_count, cause: Box::new(cause) });
+                }
+            }
         }
-        Ok(command_count)
+        Ok(total_count)
     }
 
     fn sign_new_order(&self, order: CommandOrder) -> Result<SignedCommand, ClientError> {
