@@ -87,3 +87,21 @@ def test_refuse_altered_campaign_and_dictionary(deployment, operator, monkeypatc
         with pytest.raises(ProofError, match="do not form the campaign"):
             approver.approve_campaign(campaign_id)
     deployment.run_orbital("campaign", "cancel", campaign_id)
+
+
+def test_repeat_own_campaign_cancellation_once_at_each_center(two_center_deployment):
+    deployment = two_center_deployment
+    deployment.kill_nodes("satellite")
+    first, second = (deployment.create_client("operator-1", center=center) for center in (1001, 1002))
+    campaign_id = first.issue_campaign(CAMPAIGN_PATH)
+    http = deployment.open_http("operator-1")
+
+    def is_cancellable_at_some_center():
+        return http.get(f"/v1/campaigns/{campaign_id}").json()["actions"]["cancel"]["is_allowed"]
+
+    assert first.cancel_campaign(campaign_id) == 12
+    wait_until(lambda: not first.get_campaign(campaign_id).actions["cancel"]["is_allowed"])
+    assert first.cancel_campaign(campaign_id) == 0
+    assert is_cancellable_at_some_center()
+    assert second.cancel_campaign(campaign_id) == 12
+    wait_until(lambda: not is_cancellable_at_some_center())

@@ -444,6 +444,8 @@ paths:
     get:
       operationId: getCampaign
       summary: Every command of a campaign, in order.
+      parameters:
+        - { name: center, in: query, description: "Where the caller would log a cancellation; by default at any open center. `actions.cancel` omits the commands that it has cancelled there.", schema: { $ref: "#/components/schemas/Node" } }
       responses:
         "200":
           description: The campaign.

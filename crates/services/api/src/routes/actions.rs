@@ -104,7 +104,8 @@ pub(super) struct CampaignActions {
 }
 
 impl CampaignActions {
-    pub fn new(signer: &SignerContext, reports: &[CommandReport]) -> Self {
+    /// The cancellation is that for whichever of `centers` lacks the most.
+    pub fn new(signer: &SignerContext, reports: &[CommandReport], centers: &[NodeId]) -> Self {
         let total_count = reports.len();
         let format_approval = |count| format!("Your signature releases {count} of the {total_count} commands.");
         let format_cancellation = |count| {
@@ -114,7 +115,9 @@ impl CampaignActions {
             )
         };
         let approval = signer.check_campaign_approval(reports);
-        let cancellation = signer.check_campaign_cancellation(reports, None);
+        let cancellations = centers.iter().map(|center| signer.check_campaign_cancellation(reports, Some(*center)));
+        let cancellation = cancellations.max_by_key(|result| result.as_ref().map_or(0, Vec::len));
+        let cancellation = cancellation.unwrap_or_else(|| signer.check_campaign_cancellation(reports, None));
         Self {
             approve: ActionBody::from_campaign_check(approval, SignatureEffect::Release, format_approval),
             cancel: ActionBody::from_campaign_check(cancellation, SignatureEffect::Cancel, format_cancellation),

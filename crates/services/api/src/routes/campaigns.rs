@@ -1,7 +1,7 @@
 //! Campaigns: list, review, and log their commands together.
 
 use super::{
-    Caller, Path, SharedState,
+    Caller, Path, Query, SharedState,
     actions::CampaignActions,
     command_lists::{READ_TIMEOUT, add_evicted_logs},
     commands::{CommandBody, describe_commands},
@@ -15,7 +15,7 @@ use axum::{Extension, Json, extract::State};
 use orbital_client::{CommandReport, UnreadLog};
 use orbital_history::{CampaignRefusals, CampaignSummary, StageCounts};
 use orbital_protocol::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const MAX_LISTED_CAMPAIGN_COUNT: usize = 1000;
 
@@ -60,17 +60,25 @@ pub(super) async fn list_campaigns(State(state): SharedState) -> Json<CampaignLi
     })
 }
 
+#[derive(Deserialize)]
+pub(super) struct CampaignParameters {
+    /// Where the caller would log a cancellation. By default, at any open center of the server.
+    center: Option<NodeId>,
+}
+
 pub(super) async fn get_campaign(
     State(state): SharedState,
     Extension(caller): Extension<Caller>,
     Path(id): Path<CommandId>,
+    Query(CampaignParameters { center }): Query<CampaignParameters>,
 ) -> ApiResult<Json<CampaignBody>> {
     let reports = read_reports(&state, id).await?;
     let name = reports[0].command.order.extensions.campaign.as_ref().map(|link| link.name.clone());
     let stage_counts = reports.iter().map(|report| report.stage).collect();
     let cancellation_request_count = CommandReport::count_cancellation_requests(&reports);
     let authorized_cancellation_count = CommandReport::count_authorized_cancellations(&reports);
-    let actions = CampaignActions::new(&caller.create_signer_context(&state), &reports);
+    let centers = center.map_or_else(|| list_open_centers(&state), |center| vec![center]);
+    let actions = CampaignActions::new(&caller.create_signer_context(&state), &reports, &centers);
     let encodings = Vec::from_iter(reports.iter().map(|report| hex::encode(codec::encode(&report.command.order))));
     let bodies = describe_commands(&state, caller, reports).await.into_iter().zip(encodings);
     let commands = bodies.map(|(body, order_hex)| CampaignCommand { body, order_hex }).collect();
@@ -83,6 +91,12 @@ pub(super) async fn get_campaign(
         actions,
         commands,
     }))
+}
+
+fn list_open_centers(state: &ServerState) -> Vec<NodeId> {
+    let session = state.client.get_session();
+    let is_open = |center: &NodeId| session.get_current_log(*center).is_ok_and(|log| session.is_log_open(log));
+    state.centers.iter().copied().filter(is_open).collect()
 }
 
 /// If the server's catalog may lack entries of the campaign, the validators are asked instead.
@@ -125,7 +139,7 @@ pub(super) async fn cancel_campaign(
 ) -> SubmissionResponse {
     let check = async {
         let reports = read_reports(&request.state, id).await?;
-        request.create_signer_context().check_campaign_cancellation(&reports, None)?;
+        request.create_signer_context().check_campaign_cancellation(&reports, Some(request.get_center()))?;
         check_members(&request, &reports, CommandOrder::compute_cancelled_id)
     };
     request.relay_submission(check).await
