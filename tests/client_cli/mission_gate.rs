@@ -498,3 +498,29 @@ fn release_burn_after_one_approval_if_gate_signs_hazardous_commands() {
     let status = cluster.run_json(&format!("command approve {} --as operator-2", event["id"].as_str().unwrap()));
     assert_eq!(status["stage"], "awaiting-root");
 }
+
+#[test]
+fn report_telecommands_as_failed_after_key_of_gate_is_replaced() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let gate = TestGate::start_gate(&cluster);
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    // The running gate keeps its key, and the operation is submitted with another one.
+    let replace_key = |source: &str| {
+        let directory = cluster.directory.path();
+        std::fs::copy(directory.join(source), directory.join("cluster/clients/operator-1/secret.key")).unwrap();
+    };
+    replace_key("cluster/clients/operator-2/secret.key");
+    apply_action(&cluster, "set-principal 1 new.key.pub --name operator-1 --roles operator,approver", 1001);
+    replace_key("new.key");
+    let digest = gate.exchange_telemetry(0);
+    (1..=2).for_each(|tag| gate.send_command(tag));
+    let count_failures =
+        || read_events(&gate.output_path).iter().filter(|event| event["event"] == "command-failed").count();
+    assert!(wait_until(TIMEOUT, || count_failures() == 2));
+    gate.end_gate(Signal::KILL);
+
+    let gate = TestGate::start_gate(&cluster);
+    assert!(wait_until(TIMEOUT, || list_logged_values(&cluster, "/digest").contains(&digest)));
+    let events = gate.end_gate(Signal::TERM);
+    assert!(events.iter().all(|event| event["event"] != "command-logged"), "{events:?}");
+}

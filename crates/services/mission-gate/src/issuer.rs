@@ -8,9 +8,10 @@ use crate::command_finality::LoggedCommand;
 use crate::failures::FailureCounter;
 use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
 use orbital_client::{
-    Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, SubmissionRoute,
+    Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
 };
-use orbital_protocol::{CommandClass, Entry, Hash};
+use orbital_protocol::ledger::list_mirror_centers;
+use orbital_protocol::{CommandClass, Entry, Hash, NodeId};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -43,27 +44,59 @@ impl CommandIssuer<'_> {
             let oldest = self.queue.read_state(|state| {
                 state.commands.first_key_value().map(|(number, command)| (*number, command.clone()))
             });
-            let Some((number, mut command)) = oldest else { return Ok(()) };
-            let mut route = self.submitter.lock_route().await;
-            let mut earlier_result = None;
+            let Some((number, command)) = oldest else { return Ok(()) };
             may_be_submitted &= command.log.epoch != UNSUBMITTED_EPOCH || self.queue.is_damaged;
-            if may_be_submitted {
-                earlier_result = self.recover_command(&mut route, &command).await;
-            }
-            let was_logged = matches!(earlier_result, Some(Ok(_)));
-            let result = match earlier_result {
-                Some(result) => result,
-                None => {
-                    if !may_be_submitted {
-                        self.update_order(&mut route, number, &mut command).await;
-                    }
-                    self.submit_command(&mut route, number, command.clone()).await?
-                }
+            let attempt = tokio::select! {
+                biased;
+                result = self.issue_command(number, command.clone(), may_be_submitted) => Ok(result?),
+                refusal = self.wait_for_key_refusal(command.log.center) => Err(refusal),
             };
+            let command = self.queue.read_state(|state| state.commands.get(&number).cloned()).unwrap_or(command);
+            let (result, was_logged) = attempt.unwrap_or_else(|refusal| {
+                let may_be_logged = may_be_submitted || command.log.epoch != UNSUBMITTED_EPOCH;
+                (
+                    Err(format!("{refusal}{}", if may_be_logged { "; it may be in the log" } else { "" })),
+                    may_be_submitted,
+                )
+            });
             recovered_count = recovered_count.saturating_sub(1);
             may_be_submitted = recovered_count > 0 && (was_logged || self.queue.is_damaged);
-            drop(route);
             self.finish_command(number, command, result).await?;
+        }
+    }
+
+    /// Returns the result, and whether the previous run has logged the command.
+    async fn issue_command(
+        &self,
+        number: u64,
+        mut command: QueuedCommand,
+        may_be_submitted: bool,
+    ) -> Result<(IssueResult, bool), OutboxError> {
+        let mut route = self.submitter.lock_route().await;
+        if !may_be_submitted {
+            self.update_order(&mut route, number, &mut command).await;
+        } else if let Some(result) = self.recover_command(&mut route, &command).await {
+            let was_logged = result.is_ok();
+            return Ok((result, was_logged));
+        }
+        Ok((self.submit_command(&mut route, number, command).await?, false))
+    }
+
+    /// Completes once the gate's key is revoked or replaced, which the route would treat as an outage without an end. The
+    /// first center that answers decides, starting with `first_center`.
+    async fn wait_for_key_refusal(&self, first_center: NodeId) -> ClientError {
+        loop {
+            tokio::time::sleep(RETRY_DELAY).await;
+            let other_centers = list_mirror_centers(&self.client.get_session().get_head().state.registry, first_center);
+            for center in std::iter::once(first_center).chain(other_centers) {
+                match self.client.refresh_head_from(center).await.and_then(|()| self.client.get_principal()) {
+                    Ok(_) => break,
+                    Err(error @ (ClientError::Refused(Refusal::Invalid(_)) | ClientError::UnknownKey(_))) => {
+                        return error;
+                    }
+                    Err(_) => {}
+                }
+            }
         }
     }
 
