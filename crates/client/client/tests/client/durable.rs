@@ -117,6 +117,22 @@ async fn log_entries_of_losing_branch_again() {
     fixture.assert_logged_again(&submitter, 5..10).await;
 }
 
+/// The root's ruling comes after the later entry's receipt; see `journal/bug-requeued-digests-out-of-order.md`.
+#[tokio::test]
+#[should_panic(expected = "the requeued entries follow a later one")]
+async fn log_requeued_entries_before_later_entries() {
+    let fixture = Fixture::start_fleet();
+    let submitter = fixture.open_submitter(TIMEOUT);
+    log_entries(&submitter, 0..2).await;
+    submitter.close_submitter().await;
+    fixture.fleet.set_behavior(1..=7, refuse_submissions(Refusal::NotReady));
+    let submitter = fixture.open_submitter(Duration::from_secs(2));
+    log_entries(&submitter, [2]).await;
+    fixture.close_epoch(&FLEET.genesis.create_snapshot());
+    wait_until(|| fixture.list_digests(OTHER_LOG).len() >= 3).await;
+    assert_eq!(fixture.list_digests(OTHER_LOG), create_entries(0..3), "the requeued entries follow a later one");
+}
+
 #[tokio::test]
 async fn log_anchored_entries_again_if_nobody_proves_them() {
     let fixture = Fixture::start_fleet();
