@@ -12,8 +12,7 @@
 | Omit it until governance says that all centers are upgraded | Every existing fleet of 59c83e23 would lose those two guarantees until it acts |
 | Only the client's own center decides | An upgraded center's mirror on 10e8ad4 cannot decode the entries either, so the [order of the upgrade](../docs/upgrade.md) is needed anyway |
 
-**What is fixed.** A submitter now fails at once, and says that the center must be upgraded. After as many closed connections in a row as the center has validators, it asks each further one for its status before it submits.
-It gives up once another round has answered that and then closed. Counting closed connections alone would be wrong: a validator at its limit of connections closes them too. `orbital serve` tries each validator once for a
+**What is fixed.** A submitter now fails at once, and says that the center must be upgraded. After as many closed connections in a row as the center has validators, it [probes the release](bug-connection-resets-blame-release.md) of each further one. Counting closed connections alone would be wrong: a validator at its limit of connections closes them too. `orbital serve` tries each validator once for a
 relayed submission, and still reports a temporary failure.
 
 **Tests.** `tell_current_client_to_upgrade_released_center`. `log_entry_of_current_client_at_released_center` is expected to fail. Both need the binary of 10e8ad4.

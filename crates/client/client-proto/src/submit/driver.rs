@@ -3,7 +3,7 @@
 use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection, ValidatorLink};
 use super::pipeline::Position;
 use super::{Acknowledgement, SharedState, SubmissionLookup};
-use crate::channel::expect_response;
+use crate::channel::{Channel, expect_response};
 use crate::machine::wait_until;
 use crate::query::Agreement;
 use crate::{Client, ClientError};
@@ -81,6 +81,17 @@ pub(super) async fn run_driver(shared: Arc<SharedState>) {
     }
 }
 
+/// Returns whether the validator answers requests that release 10e8ad4 knows, and closes the connection at one that it
+/// cannot decode. A network fault or a limit on connections does not tell those apart.
+async fn detect_outdated_validator(channel: &Channel) -> Result<bool, ClientError> {
+    for _ in 0..2 {
+        expect_response!(channel, Request::GetStatus, Status);
+    }
+    let request = Request::GetWitnessedAnchors { known_sizes: Vec::new() };
+    let fetch_anchors = async { Ok(expect_response!(channel, request, WitnessedAnchors)) };
+    Ok(matches!(fetch_anchors.await, Err(ClientError::Connection(_))))
+}
+
 impl<'a> Driver<'a> {
     pub fn new(shared: &'a SharedState, route: Route) -> Self {
         let signing_head = shared.client.get_session().get_head();
@@ -117,11 +128,17 @@ impl<'a> Driver<'a> {
             None => Self::connect_validator(shared, candidates, timeout.get_timeout()).await?,
         };
         let slots = session.get_slots(log.center)?;
-        let closed_count = std::mem::take(&mut self.closed_connection_count);
+        let mut closed_count = std::mem::take(&mut self.closed_connection_count);
         if closed_count >= slots.len() {
-            // A validator at its limit of connections closes them too, but answers no request first.
-            let fetch_status = async { Ok(expect_response!(link.channel, Request::GetStatus, Status)) };
-            shared.client.limit_request(log.center, timeout.get_timeout(), fetch_status).await?;
+            let probe = detect_outdated_validator(&link.channel);
+            if shared.client.limit_request(log.center, timeout.get_timeout() * 3, probe).await? {
+                if closed_count >= 2 * slots.len() {
+                    return Err(ClientError::OutdatedCenter(log.center));
+                }
+                self.closed_connection_count = closed_count + 1;
+                return Ok(());
+            }
+            closed_count = 0;
         }
         let end = loop {
             let end = SubmitConnection::run_connection(shared, &slots[link.index], &mut link, log, timeout).await;
@@ -154,9 +171,6 @@ impl<'a> Driver<'a> {
         session.record_failure(&slot.address, &error);
         let has_stream = shared.pipeline.lock().get_first_signed().is_some_and(|oldest| oldest.stream.id != 0);
         if has_stream && matches!(error, ClientError::Connection(_)) {
-            if closed_count >= 2 * slots.len() {
-                return Err(ClientError::OutdatedCenter(log.center));
-            }
             self.closed_connection_count = closed_count + 1;
         }
         *self.shared.last_failure.lock() = Some(error);

@@ -527,3 +527,18 @@ async fn reject_receipt_for_equal_entry_of_process_whose_stream_tag_collides() {
     let entry_count = count_entries_after_tag_collision(confirm_equal_leaves).await;
     assert_eq!(entry_count, 2, "one entry was confirmed to both processes");
 }
+
+#[tokio::test]
+async fn log_submission_at_current_center_after_many_closed_connections() {
+    let fleet = MockFleet::start_fleet();
+    let submission_count = AtomicU32::new(0);
+    let close_connections: Behavior = Arc::new(move |message, answer_honestly| {
+        if matches!(message, ClientMessage::Submit(_)) && submission_count.fetch_add(1, Ordering::Relaxed) < 20 {
+            // Unwinding ends the task of the connection.
+            std::panic::resume_unwind(Box::new(()));
+        }
+        answer_honestly()
+    });
+    fleet.set_behavior(1..=7, close_connections);
+    assert_eq!(submit_each(&fleet.create_client(OPERATOR), [0]).await.unwrap(), [0]);
+}
