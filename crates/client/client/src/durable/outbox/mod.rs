@@ -34,7 +34,7 @@ const FORMAT_VERSION: u8 = 1;
 const COMMIT_FORMAT_VERSION: u8 = 2;
 /// Bounds memory while the disk accepts no write: 60 s of 20,000 digests per second.
 const MAX_RECENT_BYTES: usize = 40 << 20;
-/// Exceeds what an idle outbox keeps in memory: the cached entries, and those that only a later commit flushes.
+/// What an idle outbox keeps in memory at most: the cached entries, and those that only a later commit flushes.
 const MAX_IDLE_BYTES: usize = 4 << 20;
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -291,9 +291,9 @@ impl Outbox {
     /// Waits until [`Self::has_memory_capacity`], for a caller that appends faster than the disk writes.
     pub async fn wait_for_memory_capacity(&self) -> Result<(), OutboxError> {
         while !self.has_memory_capacity() {
-            // Only a commit starts the next flush.
-            let ((), change) = self.update_contents(|_| {});
-            self.wait_until_durable(change).await?;
+            if let Some(error) = self.shared.contents.lock().failure.clone() {
+                return Err(error);
+            }
             tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
         }
         Ok(())

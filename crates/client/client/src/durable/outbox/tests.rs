@@ -170,6 +170,22 @@ async fn accept_largest_batch_after_earlier_entries_and_name_the_limit_for_a_lar
     assert_eq!(append_batch(max_count + 1), Err(OutboxError::BatchTooLarge((max_count + 1) * entry_bytes)));
 }
 
+#[tokio::test]
+async fn free_memory_of_large_batch_without_further_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let outbox = Outbox::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap();
+    let entry_count = (2 * MAX_IDLE_BYTES / ENTRY_BYTES) as u64;
+    for batch_index in 0..3 {
+        let numbers = batch_index * entry_count..(batch_index + 1) * entry_count;
+        let entries = numbers.map(|number| Entry::OperatorAction { bytes: create_content(number) }).collect();
+        outbox.update_contents(|contents| contents.append_entries(entries)).0.unwrap();
+        wait_for_contents(&outbox, |contents| contents.recent_bytes <= MAX_IDLE_BYTES).await;
+    }
+    drop(outbox);
+    let outbox = Outbox::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap();
+    assert!(list_missing(&outbox, 0..3 * entry_count).await.is_empty());
+}
+
 /// The library of commit 59c83e23 wrote the archive, with an attempt for the entries 3 and 4.
 #[tokio::test]
 async fn open_outbox_of_format_version_1_whole() {

@@ -2,7 +2,7 @@
 
 use super::segments::{SegmentWriter, remove_segment};
 use super::state::Record;
-use super::{COMMIT_FORMAT_VERSION, OutboxContents, SharedOutbox, Stage};
+use super::{COMMIT_FORMAT_VERSION, MAX_IDLE_BYTES, OutboxContents, SharedOutbox, Stage};
 use orbital_protocol::codec;
 use orbital_storage::disk::PAGE_BYTES;
 use orbital_storage::{StorageError, Wal, WalOptions};
@@ -35,11 +35,13 @@ pub(super) fn run_log_writer(shared: &SharedOutbox, mut wal: Wal) -> Result<(), 
         while contents.durable_change == contents.last_change {
             if contents.is_closing {
                 return Ok(());
+            } else if contents.needs_flush() {
+                break;
             }
             shared.commit_requested.wait(&mut contents);
         }
         let is_flushed = contents.flushed_number == contents.flush_target;
-        let has_snapshot = is_flushed && written_bytes >= SNAPSHOT_INTERVAL_BYTES;
+        let has_snapshot = contents.needs_flush() || (is_flushed && written_bytes >= SNAPSHOT_INTERVAL_BYTES);
         let records = contents.take_records(has_snapshot);
         let change = contents.last_change;
         let end_number = contents.state.next_number;
@@ -129,6 +131,7 @@ fn flush_entries(shared: &SharedOutbox, open_writer: &mut Option<SegmentWriter>)
         let entry = contents.recent_entries.pop_front().expect("recent_bytes is not 0");
         contents.recent_bytes -= codec::get_encoded_size(&entry);
     }
+    shared.commit_requested.notify_one();
     Ok(())
 }
 
@@ -173,6 +176,13 @@ fn reclaim_segments(shared: &SharedOutbox) -> io::Result<()> {
 }
 
 impl OutboxContents {
+    /// Returns whether a commit must start a flush, even without a change.
+    fn needs_flush(&self) -> bool {
+        self.recent_bytes > MAX_IDLE_BYTES
+            && self.flushed_number == self.flush_target
+            && self.flush_target < self.state.next_number
+    }
+
     fn take_records(&mut self, has_snapshot: bool) -> Vec<Record> {
         let mut records = std::mem::take(&mut self.uncommitted_records);
         for key in std::mem::take(&mut self.uncommitted_metadata_keys) {
