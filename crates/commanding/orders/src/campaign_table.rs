@@ -110,6 +110,8 @@ impl RowArguments {
                     // Names match in any case, and `MB/s` is not `Mb/s`.
                     if definition.unit.is_some() {
                         cell.check_unit(definition)?;
+                    } else {
+                        cell.check_suffix(&definition.name)?;
                     }
                     (&definition.name, cell.get_text(definition))
                 }
@@ -141,6 +143,17 @@ impl ArgumentCell {
             return Err(format!("the header gives {} in {unit:?}, but the dictionary has {expected}", definition.name));
         }
         Ok(())
+    }
+
+    /// Fails if the unit and the suffix of `name` differ in a letter whose case is a scale: milli or mega, bit or byte.
+    fn check_suffix(&self, name: &str) -> Result<(), String> {
+        let select_scale_letters = |text: &str| String::from_iter(text.matches(['m', 'M', 'b', 'B']));
+        match &self.unit {
+            Some(unit) if !select_scale_letters(name).ends_with(&select_scale_letters(unit)) => Err(format!(
+                "the dictionary has no unit for {name}, which may not be in {unit:?}; if it is, name the column {name}"
+            )),
+            _ => Ok(()),
+        }
     }
 
     fn get_text(&self, definition: &ArgumentSummary) -> &str {

@@ -200,6 +200,20 @@ fn match_unit_of_a_column_to_the_suffix_of_an_argument() {
 }
 
 #[test]
+fn reject_unit_of_a_column_if_the_case_of_a_suffix_leaves_its_scale_open() {
+    let dictionary = DICTIONARY.replace("<UnitSet><Unit>m/s</Unit></UnitSet>", "");
+    for (suffix, unit, is_accepted) in
+        [("mbps", "MBps", false), ("MW", "mW", false), ("kbps", "kBps", false), ("mw", "mW", true), ("hz", "Hz", true)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.set_dictionary(&dictionary.replace("delta_v", &format!("limit_{suffix}")));
+        let table = format!("satellite,command,Limit ({unit}),direction\n1,burn,0.5,PROGRADE");
+        let result = fixture.draft_file("a.csv", &table);
+        assert_eq!(result.is_ok(), is_accepted, "{unit}: {result:?}");
+    }
+}
+
+#[test]
 fn leave_time_to_start_at_end_of_window() {
     let fixture = Fixture::new();
     let draft_step = |window: &str, execute_at: &str| {
