@@ -2,11 +2,13 @@
 
 import contextlib
 import re
+import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
-from conftest import CENTER, wait_until
+from conftest import BINARY, CENTER, wait_until
 
 from orbital_ledger import ApiError, create_operator_action, create_telemetry
 from orbital_ledger.entries import Position
@@ -95,6 +97,29 @@ def test_reload_addresses_during_searches(private_deployment):
                 assert deployment.server.stdout.readline().startswith("Serving on")
         finally:
             is_finished.set()
+
+
+def test_keep_serving_through_reload_with_unreadable_files(private_deployment):
+    deployment = private_deployment
+    deployment.stop_main_server()
+    opportunities = shutil.copy(deployment.directory / "plan.ionrc", deployment.directory / "opportunities.ionrc")
+    command = [BINARY, "serve", "--listen", "127.0.0.1:0", "--opportunities", opportunities]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    deployment.server = subprocess.Popen(command, cwd=deployment.directory, text=True, **pipes)
+
+    def wait_for_line(text):
+        return next(line for line in deployment.server.stdout if text in line)
+
+    deployment.url = wait_for_line("Serving on").split()[-1]
+    opportunities.unlink()
+    path = deployment.directory / "cluster/clients/relay/profile.toml"
+    moved_key = path.with_name("secret.key").rename(path.with_name("moved.key"))
+    path.with_suffix(".new").write_text(re.sub(r"\[\[validators\]\]\n(.+\n)+", "", path.read_text(), count=1))
+    path.with_suffix(".new").replace(path)
+    wait_for_line("keeping the previous addresses")
+    assert deployment.create_client("auditor").get_overview()
+    moved_key.rename(path.with_name("secret.key"))
+    wait_for_line("Serving on")
 
 
 def test_report_center_that_commits_nothing_as_stopped(private_deployment):

@@ -36,22 +36,41 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         None => super::client_session::find_cluster_profile(&cluster, "relay")?,
     };
     let mut watcher = ConfigWatcher::<ClientProfile>::open(&profile_path)?;
+    let mut is_first_start = true;
     // A session's addresses are fixed, so new ones need a new server. Dropping the runtime ends every task of the old one.
     loop {
         let options = ServerOptions { profile: watcher.get_config().clone(), listen, tls: tls.clone() };
         tokio::runtime::Runtime::new()?.block_on(async {
             let server = Server::bind(options).await?;
             if let Some(path) = &opportunities {
-                server.offer_expediting(path.clone())?;
+                match server.offer_expediting(path.clone()) {
+                    Err(error) if !is_first_start => eprintln!("warning: cannot read the opportunities yet: {error}"),
+                    result => result?,
+                }
             }
+            is_first_start = false;
             listen = server.get_address();
             // The reader of the first line may have closed the pipe.
             let _closed = writeln!(std::io::stdout(), "Serving on {}", server.get_url());
             tokio::select! {
                 result = server.serve_requests() => result,
-                () = wait_for_new_addresses(&mut watcher) => Ok(()),
+                () = wait_for_reload(&mut watcher, listen, tls.as_ref()) => Ok(()),
             }
         })?;
+    }
+}
+
+/// Completes once the addresses have changed, and a new server can read its files.
+async fn wait_for_reload(watcher: &mut ConfigWatcher<ClientProfile>, listen: SocketAddr, tls: Option<&TlsFiles>) {
+    wait_for_new_addresses(watcher).await;
+    for failure_count in 1_u64.. {
+        let options = ServerOptions { profile: watcher.get_config().clone(), listen, tls: tls.cloned() };
+        let Err(error) = options.check_files().await else { return };
+        if failure_count.is_power_of_two() {
+            eprintln!("warning: keeping the previous addresses until the file is readable: {error}");
+        }
+        tokio::time::sleep(CONFIG_POLL_INTERVAL).await;
+        watcher.poll_change();
     }
 }
 

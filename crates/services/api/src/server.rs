@@ -31,12 +31,30 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
+impl TlsFiles {
+    async fn load_config(&self) -> Result<RustlsConfig, ServerError> {
+        RustlsConfig::from_pem_file(&self.certificate, &self.key).await.map_err(ServerError::Tls)
+    }
+}
+
 pub struct ServerOptions {
     /// The server's own key, addresses and data directory. Submissions need a key with the relay role.
     pub profile: ClientProfile,
     pub listen: SocketAddr,
     /// Required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
+}
+
+impl ServerOptions {
+    /// Fails if [`Server::bind`] could not load a file. A server with the same files may be running.
+    pub async fn check_files(&self) -> Result<(), ServerError> {
+        if let Some(files) = &self.tls {
+            files.load_config().await?;
+        }
+        self.profile.read_clock()?;
+        Client::from_profile(&self.profile)?;
+        Ok(())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,9 +82,7 @@ impl Server {
     /// Must be called inside a multi-threaded tokio runtime.
     pub async fn bind(ServerOptions { profile, listen, tls }: ServerOptions) -> Result<Self, ServerError> {
         let tls = match tls {
-            Some(files) => {
-                Some(RustlsConfig::from_pem_file(files.certificate, files.key).await.map_err(ServerError::Tls)?)
-            }
+            Some(files) => Some(files.load_config().await?),
             None if listen.ip().is_loopback() => None,
             None => return Err(ServerError::TlsRequired(listen)),
         };
@@ -109,10 +125,9 @@ impl Server {
     }
 
     /// Makes the server tell what the passes in the file at `path` would gain for a waiting command. It reads the file
-    /// for each answer, so the file may be replaced. Only the first call has an effect.
+    /// for each answer, so the file may be replaced. Only the first call has an effect, even if the file is unreadable now.
     pub fn offer_expediting(&self, path: PathBuf) -> Result<(), ServerError> {
-        routes::expediting::read_opportunities(self.state.utc, &path)?;
-        self.state.opportunity_path.get_or_init(|| path);
+        routes::expediting::read_opportunities(self.state.utc, self.state.opportunity_path.get_or_init(|| path))?;
         Ok(())
     }
 
