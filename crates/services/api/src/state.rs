@@ -64,6 +64,16 @@ impl ServerState {
         Ok(self.client.get_session().get_current_log(center)?)
     }
 
+    /// Fails for a removed center, whose mirrors serve only its entries.
+    pub fn require_validators(&self, center: NodeId) -> ApiResult<()> {
+        self.get_current_log(center)?;
+        if self.centers.contains(&center) {
+            return Ok(());
+        }
+        let message = format!("only the validators of center {center} answer this request, and it has been removed");
+        Err(ApiError::new(axum::http::StatusCode::CONFLICT, "unavailable", message))
+    }
+
     /// Takes the current head of `center`, or of the server's own if the profile has no address for `center`.
     pub async fn catch_up_with(&self, center: Option<NodeId>) -> ApiResult<()> {
         self.heads.catch_up(center.filter(|center| self.centers.contains(center)).unwrap_or(self.home_center)).await

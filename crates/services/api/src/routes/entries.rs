@@ -86,7 +86,7 @@ impl ProvenEntryBody {
 
 /// Returns a C2SP signed note.
 pub(super) async fn get_checkpoint(State(state): SharedState, Path(center): Path<NodeId>) -> ApiResult<String> {
-    state.get_current_log(center)?;
+    state.require_validators(center)?;
     Ok(state.client.get_signed_note(center).await?.note)
 }
 
@@ -133,5 +133,6 @@ pub(super) async fn get_signature(
     // An index without an entry gets the same error as in a read.
     let parameters = Query(ReadParameters { leaf_hash: None, wait_s: 0 });
     drop(get_entry(State(state.clone()), Path((center, position)), parameters).await?);
+    state.require_validators(center)?;
     Ok(Json(SignatureBody { signature: state.client.get_submission_signature(position.to_location(center)).await? }))
 }
