@@ -193,3 +193,6 @@ The simulator now shows the observer each honest node's root state.
 | A retired satellite's command needed no outcome | It gets none unless it is on board, since the satellite's key may have leaked. Its report must say that it cannot start |
 
 Seed 701482 was [the observer's fault](bug-observer-phase-count.md). So was [seed 701176](bug-observer-skips-fully-forked-log.md).
+
+Seed 5,000,490 was the read audit's fault. Twins had split a center, so the auditor reached three honest validators, none with a lease. The audit also counted the two
+behind the partition, and expected the answer of a quorum. It now takes reachability from the function that routes the auditor's connections.

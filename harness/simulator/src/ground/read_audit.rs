@@ -4,7 +4,7 @@
 use super::Ground;
 use super::reader::holds_checkpoint;
 use super::reviews::Review;
-use super::validator::{InstanceId, Validator};
+use super::validator::{Branch, InstanceId, Validator};
 use crate::context::Context;
 use orbital_client_proto::{Client, ClientError};
 use orbital_history::HistoryQuery;
@@ -94,8 +94,11 @@ impl Ground {
         let admits_auditor =
             |validator: &&Validator| validator.get_view().is_some_and(|view| view.find_client(&auditor_key).is_some());
         let validators = honest_logs.flat_map(|log| self.list_validators(log)).filter(admits_auditor);
+        let is_reachable =
+            |validator: &&Validator| !validator.is_isolated && self.can_serve_branch(validator, Branch::First);
         let holders = validators
-            .filter(|validator| !validator.is_faulty && !validator.is_isolated && read_leaf(validator, key).is_some());
+            .filter(is_reachable)
+            .filter(|validator| !validator.is_faulty && read_leaf(validator, key).is_some());
         holders.map(|validator| (validator.id, validator.start_count)).collect()
     }
 

@@ -121,6 +121,14 @@ fn lock_readmitted_satellite_on_the_base_without_voting_for_it() {
 }
 
 #[test]
+fn report_the_base_as_the_lock_of_a_readmitted_satellite() {
+    let forge = Forge::create_small(LockRule::Reports);
+    let (mut replica, base, readmission) = start_wiped(&forge);
+    deliver_all(&mut replica, &forge, &base, sign_readmission(&forge, readmission));
+    assert_eq!(find_own_report(&replica).unwrap().lock, base.get_id().into());
+}
+
+#[test]
 fn ignore_readmission_of_an_earlier_start_or_without_enough_signatures() {
     let forge = Forge::create_small(LockRule::Unlock);
     let (mut replica, base, readmission) = start_wiped(&forge);
