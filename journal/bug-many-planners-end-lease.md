@@ -9,4 +9,4 @@ the count. The share itself cannot grow, since satellites of earlier releases mu
 
 **Cost.** A fleet with over 20 planners must take the role from some before it runs the service.
 
-**Test.** `refuse_more_planners_than_the_planner_service_supports`.
+**Tests.** `refuse_more_planners_than_the_planner_service_supports`, `refuse_start_of_planner_service_with_more_planners_than_it_supports`.

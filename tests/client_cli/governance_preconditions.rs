@@ -285,9 +285,8 @@ fn refuse_rotation_of_planner_key_that_ends_the_plan() {
     get_stdout(cluster.run_client("governance submit both.json"));
 }
 
-#[test]
-fn refuse_more_planners_than_the_planner_service_supports() {
-    let cluster = TestCluster::start_cluster(ALL_NODES);
+/// Writes `planners.json`, which adds 20 planners, and a service's `planner.toml`.
+fn write_planner_files(cluster: &TestCluster) {
     let add_planner = |id| {
         get_stdout(cluster.run_orbital(&format!("key generate {id}.key")));
         format!("set-principal {id} {id}.key.pub --name planner-{id} --roles planner")
@@ -297,6 +296,24 @@ fn refuse_more_planners_than_the_planner_service_supports() {
     let config =
         "version = 1\ninstance = 'only'\nprofile = 'cluster/clients/planner/profile.toml'\nopportunities = 'absent'\n";
     cluster.write_file("planner.toml", config);
+}
+
+#[test]
+fn refuse_start_of_planner_service_with_more_planners_than_it_supports() {
+    let cluster = TestCluster::start_with_passes(1, ALL_NODES);
+    write_planner_files(&cluster);
+    get_stdout(cluster.run_client("governance submit planners.json --wait"));
+    let mut command = super::create_command(cluster.directory.path(), "planner --config planner.toml");
+    let mut child = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    orbital_cluster::wait_until(std::time::Duration::from_secs(60), || child.try_wait().unwrap().is_some());
+    child.kill().unwrap();
+    assert_refusal(child.wait_with_output().unwrap(), "supports at most 20");
+}
+
+#[test]
+fn refuse_more_planners_than_the_planner_service_supports() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    write_planner_files(&cluster);
     let command = super::create_command(cluster.directory.path(), "planner --config planner.toml");
     let _planner = orbital_cluster::ChildProcess::spawn_command(command).unwrap();
     let has_heartbeat = || cluster.run_json("plan status")["planner"]["state"] != "unused";

@@ -57,7 +57,7 @@ struct Service {
     urgent_bookings: UrgentBookings,
 }
 
-/// Fails only at the start. It must run in a multi-threaded runtime, whose end stops its tasks.
+/// Fails only at the start, or with too many planners. It must run in a multi-threaded runtime, whose end stops its tasks.
 pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> anyhow::Result<Infallible> {
     let client = Client::from_profile(profile)?;
     let utc = UtcScale::from_genesis(client.get_session().get_genesis());
@@ -81,13 +81,14 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
     };
     tracing::info!(instance = config.instance, "started as a standby");
     service.run_cycle().await;
-    ServiceStatus::check_planner_count(&ledger.client.get_session().get_head().state.registry)?;
     let instance = config.instance.clone();
     tokio::spawn(
         HeartbeatTask { ledger: ledger.clone(), instance, state: service.state.clone(), claimed_term: None }
             .send_heartbeats(),
     );
     loop {
+        // The head at the start can be an old one.
+        ServiceStatus::check_planner_count(&ledger.client.get_session().get_head().state.registry)?;
         ledger.sleep_for_ms(ledger.extend_duration_ms(CYCLE_INTERVAL_MS, MIN_WALL_CYCLE_INTERVAL)).await;
         service.run_cycle().await;
     }

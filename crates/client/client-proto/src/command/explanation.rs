@@ -269,6 +269,7 @@ impl Explainer<'_> {
         match stage {
             CommandStage::Reported(_) => "The satellite has accepted it, and its first start time has passed.",
             _ if !self.report.deliveries.is_empty() => "A gateway has sent it.",
+            CommandStage::AwaitingRoot => "A center that did not answer may have its root proof, and may have sent it.",
             _ => "It is ready, and a gateway may have sent it without a log entry that could be read.",
         }
     }
