@@ -10,7 +10,7 @@ an unexpired change would become valid. The planner then needs a new key, or the
 **Not built.** A validator could store what it has voided. That helps no node with a new disk, none that was down across both operations, and no satellite of an earlier release. A time in the
 registry would help, but satellites of every release must compute the same registry.
 
-**What remains.** An unread log gives only a warning. A role that an earlier release has already granted again stays exposed until the changes expire, or the key is replaced.
+**What remains.** An unread log gives only a warning. A role that an earlier release has already granted again has [its own entry](bug-replay-revives-plan-change-of-earlier-release.md).
 
 **Cost.** Such an operation reads the control entries once more, and waits up to 10 s for a dead center.
 

@@ -99,6 +99,7 @@ pub struct Finality {
     governance: PendingOperations,
     /// The changes in this log that are in force.
     plan_changes: PlanChangeSet,
+    plan_authority: plan_changes::AuthoritySequences,
     effects: Effects,
 }
 
@@ -118,6 +119,7 @@ impl Finality {
         let key_history = PrincipalKeyHistory::from_registries(registries);
         Ok(Self {
             log,
+            plan_authority: Default::default(),
             plan_changes: PlanChangeSet::new(&prover.knowledge.snapshot.state.registry),
             governance: PendingOperations::new(verifier.get_context().clone(), prover.knowledge.snapshot.clone()),
             verifier,
@@ -245,7 +247,10 @@ impl Finality {
             self.command_index.add_leaf(&self.verifier, &prover.knowledge.snapshot.state.registry, *index, leaf);
             match &leaf.entry {
                 Entry::Closing => (self.closing_size, self.round) = (Some(index + 1), None),
-                Entry::Governance(governance) => self.add_governance(governance),
+                Entry::Governance(governance) => {
+                    self.remove_voided_plan_changes(&governance.operation);
+                    self.add_governance(governance);
+                }
                 Entry::PlanChange(signed) => self.add_plan_change(now, signed),
                 _ => {
                     let registry = &prover.knowledge.snapshot.state.registry;

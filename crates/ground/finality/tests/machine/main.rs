@@ -8,5 +8,6 @@ mod commands;
 mod forks;
 mod governance;
 mod mirror_limit;
+mod plan_changes;
 mod spill;
 mod witnessed;
