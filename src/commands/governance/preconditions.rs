@@ -51,9 +51,15 @@ pub fn check_transition(operation: &GovernanceOperation, before: &RootState, aft
             );
         }
         let opens_closed_epoch = center.epochs.len() > previous.epochs.len() && !has_open_epoch(after, id);
+        let ends_center = opens_closed_epoch || center.is_retired() != previous.is_retired();
         ensure!(
-            !operation.is_queued() || !(opens_closed_epoch || center.is_retired() != previous.is_retired()),
+            !operation.is_queued() || !ends_center,
             "the operation ends center {id} whatever the registry is by then; draft `retire-center {id}` into a new file"
+        );
+        ensure!(
+            !ends_center || count_open_centers(after) >= MIN_ACTIVE_CENTER_COUNT,
+            "{MIN_ACTIVE_CENTER_COUNT} centers with an open epoch must remain, since each outcome is logged at that many; \
+             first add a center, or replace the validators of one whose log is closed"
         );
         let is_closing = after.chain.logs.iter().any(|(log, state)| log.center == id && state.status.is_active());
         let changes_plan = after.registry.contact_plan != before.registry.contact_plan;
@@ -92,9 +98,8 @@ pub fn check_satellite_numbers(
 
 /// Checks that a log remains to take the next operation.
 pub fn check_open_epochs(before: &RootState, after: &RootState) -> anyhow::Result<()> {
-    let has_open_center = |state: &RootState| state.registry.list_active_centers().any(|id| has_open_epoch(state, id));
     ensure!(
-        has_open_center(after) || !has_open_center(before),
+        count_open_centers(after) > 0 || count_open_centers(before) == 0,
         "no center would have an open epoch, so no further operation could be logged; the operation also \
          needs `replace-validators` for one center"
     );
@@ -235,7 +240,32 @@ pub async fn check_voided_changes(session: &ClientSession, before: &Registry, af
     Ok(())
 }
 
+fn count_open_centers(state: &RootState) -> usize {
+    state.registry.list_active_centers().filter(|id| has_open_epoch(state, *id)).count()
+}
+
 fn has_open_epoch(state: &RootState, center: NodeId) -> bool {
     let log = state.registry.get_current_log(center);
     log.and_then(|log| state.chain.logs.get(&log)).is_some_and(|log| log.status == EpochStatus::Open)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+
+    #[test]
+    fn count_no_center_whose_retirement_has_begun_as_remaining() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 3));
+        let mut state = fleet.genesis.create_snapshot().state;
+        let [first, second] = [1003, 1002].map(|number| {
+            let before = state.clone();
+            let actions = before.registry.create_closing_actions(NodeId(number)).unwrap();
+            let governance = fleet.sign_governance(before.registry.governance_sequence, actions);
+            state.apply_governance(&fleet.context, &governance).unwrap();
+            check_transition(&governance.operation, &before, &state).map_err(|error| error.to_string())
+        });
+        assert_eq!(first, Ok(()));
+        assert!(second.unwrap_err().contains("2 centers with an open epoch must remain"));
+    }
 }

@@ -84,7 +84,7 @@ pub use proof::*;
 pub use readmission::*;
 pub use registry::*;
 pub use registry_history::*;
-pub use retirement::RetirementError;
+pub use retirement::{MIN_ACTIVE_CENTER_COUNT, RetirementError};
 pub use ruling::*;
 pub use snapshot::*;
 pub use standard_scheme::*;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// Marks a retired gateway.
 const RETIRED_LINK_KEY: X25519PublicKey = X25519PublicKey(*b"orbital/1/retired-center-gateway");
 /// A satellite keeps each outcome until it is root-final at this many centers.
-const MIN_ACTIVE_CENTER_COUNT: usize = 2;
+pub const MIN_ACTIVE_CENTER_COUNT: usize = 2;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum RetirementError {
