@@ -146,3 +146,29 @@ fn report_cancellation_to_requester_whose_request_was_never_approved() {
         assert_eq!(request.join().unwrap()["result"], "cancelled");
     });
 }
+
+#[test]
+fn refuse_retirement_beside_an_operation_that_a_silent_gateway_has_not_reported() {
+    let cluster = TestCluster::create_with_passes(3);
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 3 --plan plan.ionrc --no-wan"));
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    let draft_and_sign = |action: &str| {
+        get_stdout(cluster.run_client(&format!("governance draft rotate.json {action}")));
+        (1..=2).for_each(|number| drop(get_stdout(sign_rotation(&cluster, number, ""))));
+    };
+    draft_and_sign("retire-center 1003");
+    let directory = cluster.directory.path();
+    std::fs::rename(directory.join("rotate.json"), directory.join("retire.json")).unwrap();
+    draft_and_sign("revoke-principal 2");
+    get_stdout(cluster.run_client("governance submit rotate.json --center 1002"));
+    // On a slow machine, a log counts as unread.
+    let error = get_error(cluster.run_client("governance submit retire.json"));
+    assert!(error.contains("pending_operation_count is 1") || error.contains("may hold a pending"), "{error}");
+
+    get_stdout(cluster.run_orbital("cluster down"));
+    let selectors = Vec::from_iter((1..=7).map(|number| format!("validator-1001-{number}"))).join(",");
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
+    let error = get_error(cluster.run_client("governance submit retire.json"));
+    assert!(error.contains("may hold a pending"), "{error}");
+}

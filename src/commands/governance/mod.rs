@@ -113,7 +113,7 @@ async fn draft_action(
 ) -> anyhow::Result<()> {
     let context = session.client.get_session().get_context();
     let head = session.client.get_session().get_head();
-    let pending_state = session.client.get_pending_state(None).await;
+    let (pending_state, _) = session.client.collect_pending_state(None).await;
     let mut earlier_actions = Vec::new();
     let mut keeps_commands = consent.keep_commands;
     let mut sequence = head.state.registry.governance_sequence;

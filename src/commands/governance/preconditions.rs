@@ -30,6 +30,24 @@ pub fn check_exclusive_sequence(sequence: u64, head: &Registry, pending: &Regist
     Ok(())
 }
 
+/// Checks that no center which outlasts a retirement can hold an unseen operation. With a WAN, every gateway gets those.
+pub fn check_unread_logs(
+    operation: &GovernanceOperation,
+    unread_logs: &[LogId],
+    after: &RootState,
+) -> anyhow::Result<()> {
+    if !operation.is_queued()
+        && !after.registry.parameters.has_wan
+        && let Some(log) = unread_logs.iter().find(|log| has_open_epoch(after, log.center))
+    {
+        bail!(
+            "{log} may hold a pending operation, and neither its gateway nor its validators answer; retry once they do, or \
+             close that epoch first"
+        );
+    }
+    Ok(())
+}
+
 /// Checks that an operation which another one can displace holds nothing that must never be lost.
 pub fn check_urgent_actions(operation: &GovernanceOperation) -> anyhow::Result<()> {
     ensure!(

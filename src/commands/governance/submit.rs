@@ -113,7 +113,7 @@ async fn check_operation(
     let context = client.get_session().get_context();
     let head = client.get_session().get_head();
     let operation = &governance.operation;
-    let pending_state = client.get_pending_state(Some(operation)).await;
+    let (pending_state, unread_logs) = client.collect_pending_state(Some(operation)).await;
     if !operation.is_queued() && head.state.registry.find_operation_record(operation.compute_id().hash).is_none() {
         preconditions::check_exclusive_sequence(operation.sequence, &head.state.registry, &pending_state.registry)?;
     }
@@ -144,6 +144,7 @@ async fn check_operation(
         Err(_) => (head.state.clone(), expected_state.clone()),
     };
     preconditions::check_transition(operation, &before, &after)?;
+    preconditions::check_unread_logs(operation, &unread_logs, &after)?;
     preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
     preconditions::check_open_epochs(&before, &after)?;
     preconditions::check_planner_shares(session, &before.registry, &after.registry).await?;

@@ -3,27 +3,83 @@
 use crate::{Client, ClientError};
 use futures::future::join_all;
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
-use orbital_protocol::{GovernanceOperation, NodeId, RootState};
+use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Refusal, Request};
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Bounds how long a silent gateway delays a revocation.
 const PENDING_STATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for each page of the operations in a log.
+const OPERATION_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Returns the state that the session's head would have after the operations that any responding gateway holds,
     /// other than `excluded`.
     pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> RootState {
+        let operations = self.fetch_gateway_operations().await.into_values().flatten().collect();
+        self.apply_pending_operations(operations, excluded)
+    }
+
+    /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer. Also
+    /// returns those of them that could not be read.
+    pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> (RootState, Vec<LogId>) {
+        let answers = self.fetch_gateway_operations().await;
+        let state = &self.get_session().get_head().state;
+        let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
+        logs.retain(|log| state.get_active_validators(*log).is_some() && !answers.contains_key(&log.center));
+        let mut operations = Vec::from_iter(answers.into_values().flatten());
+        let mut unread_logs = Vec::new();
+        for (log, result) in logs.iter().zip(join_all(logs.iter().map(|log| self.list_logged_operations(*log))).await) {
+            match result {
+                Ok(logged) => operations.extend(logged),
+                Err(_) => unread_logs.push(*log),
+            }
+        }
+        (self.apply_pending_operations(operations, excluded), unread_logs)
+    }
+
+    /// Returns the pending operations of each gateway that answers.
+    async fn fetch_gateway_operations(&self) -> BTreeMap<NodeId, Vec<SignedGovernance>> {
         let fetch_operations = |center| async move {
             match self
                 .limit_time(PENDING_STATE_TIMEOUT, self.query_gateway(center, &GatewayRequest::GetPendingOperations))
                 .await
             {
-                Some(Ok(GatewayResponse::PendingOperations(operations))) => operations,
-                _ => Vec::new(),
+                Some(Ok(GatewayResponse::PendingOperations(operations))) => Some((center, operations)),
+                _ => None,
             }
         };
         let answers = join_all(self.get_session().0.gateways.iter().map(|gateway| fetch_operations(gateway.center)));
-        let mut operations = answers.await.concat();
+        answers.await.into_iter().flatten().collect()
+    }
+
+    async fn list_logged_operations(&self, log: LogId) -> Result<Vec<SignedGovernance>, ClientError> {
+        let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
+        let mut operations = Vec::new();
+        let mut locations = BTreeSet::new();
+        for skip_count in (0..).step_by(MAX_LOCATION_COUNT as usize) {
+            let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
+            let page = self.limit_request(log.center, OPERATION_PAGE_TIMEOUT, page).await?;
+            if page.has_unproven_entry {
+                return Err(Refusal::Unavailable.into());
+            }
+            for (_, proven) in page.entries.into_iter().filter(|(location, _)| locations.insert(*location)) {
+                operations.extend(LoggedOperation::from_leaf(&proven.entry.leaf).map(|logged| logged.governance));
+            }
+            // A faulty validator can fill every page with earlier entries, so only distinct ones count.
+            if locations.len() < (skip_count + MAX_LOCATION_COUNT) as usize {
+                break;
+            }
+        }
+        Ok(operations)
+    }
+
+    fn apply_pending_operations(
+        &self,
+        mut operations: Vec<SignedGovernance>,
+        excluded: Option<&GovernanceOperation>,
+    ) -> RootState {
         operations.sort_by_cached_key(|signed| signed.operation.compute_id());
         operations.dedup();
         let mut state = self.get_session().get_head().state.clone();
