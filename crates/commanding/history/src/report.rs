@@ -207,7 +207,7 @@ impl CommandReport {
         let start_deadline = self.command.order.get_start_deadline();
         let may_get_outcome = match self.cancellations.first() {
             Some(earliest) => earliest.issued_at <= start_deadline,
-            None => !self.outcomes.is_empty(),
+            None => self.outcomes.iter().any(|outcome| outcome.kind == OutcomeKind::Cancelled),
         };
         if may_get_outcome { self.get_outcome_deadline() } else { start_deadline }
     }
@@ -327,6 +327,14 @@ impl CommandReport {
             .all(|outcome| matches!(outcome.kind, OutcomeKind::Cancelled | OutcomeKind::Expired | OutcomeKind::Missed));
         // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
         let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
+        let end_time = order.get_start_deadline().max(issued_at);
+        let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
+        let was_unsent =
+            has_only_refusals && deliveries.iter().all(|delivery| delivery.time > order.get_start_deadline());
+        // An approval that commits after the last start time releases nothing, unless a gate can run it without a clock.
+        if was_unsent && !is_recovery && issued_at <= order.get_start_deadline() {
+            copies.retain(|copy| copy.logged_at <= end_time);
+        }
         let mut candidates = copies.clone();
         if has_only_refusals && sequence.find_admitted_copy().is_none() {
             remove_unsent_orphans(keys, &mut candidates, former_scope);
@@ -339,12 +347,7 @@ impl CommandReport {
             }
             None => judge_copies(keys, &candidates, head_scope, former_scope)?,
         };
-        let end_time = order.get_start_deadline().max(issued_at);
-        if authorization.class == CommandClass::Routine
-            && has_only_refusals
-            && deliveries.iter().all(|delivery| delivery.time > order.get_start_deadline())
-            && has_ended_unapproved(keys, &copies, end_time)
-        {
+        if authorization.class == CommandClass::Routine && was_unsent && has_ended_unapproved(keys, &copies, end_time) {
             authorization = keys.select_copy(&[copy], RegistryScope::Logging)?.1;
         }
         let has_valid_copy = match last_kind {
@@ -388,7 +391,6 @@ impl CommandReport {
                 }
             }
         }
-        let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
         let unapproved_outcome_time = match is_unreleased && has_only_refusals {
             true => statements.authentic.first().map(|entry| entry.leaf.time),
             false => None,

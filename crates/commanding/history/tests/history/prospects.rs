@@ -489,3 +489,24 @@ fn count_possible_run_of_burn_whose_root_proof_may_be_at_unread_center() {
         assert!(!report.is_run_plausible(RunEvidence { may_lack_uplink_entry: false, ..evidence }, ledger.now));
     }
 }
+
+#[test]
+fn keep_terminal_stage_of_burn_whose_approval_is_logged_after_its_last_start_time() {
+    for (status, expected) in [(EntryStatus::GroundFinal, WindowEnded), (EntryStatus::Orphaned, Orphaned)] {
+        let mut ledger = Ledger::new();
+        let burn = create_timed_burn(&ledger);
+        ledger.log_order(HOME, &burn, &[OPERATOR]);
+        ledger.entries[0].status = status;
+        ledger.now = burn.get_start_deadline().add_ms(1);
+        let mut stages = vec![get_stage(&ledger, &burn)];
+        ledger.log_order(OTHER, &burn, &[OPERATOR, APPROVER]);
+        stages.push(get_stage(&ledger, &burn));
+        log_uplink(&mut ledger, &burn);
+        ledger.log_outcome(&burn, Missed);
+        stages.push(get_stage(&ledger, &burn));
+        check_stages(&stages, expected);
+        ledger.log_outcome(&burn, Executed);
+        assert_eq!(get_stage(&ledger, &burn), (Reported(Executed), true));
+        assert!(ledger.create_report(&burn).is_authorized);
+    }
+}
