@@ -108,7 +108,7 @@ async fn read_reports(state: &ServerState, id: CommandId) -> ApiResult<Vec<Comma
         reports.extend(catalog.get_campaign(id).into_iter().flatten().cloned());
     }
     drop(catalog);
-    reports.iter_mut().for_each(|report| report.unread_centers.clone_from(&unread_centers));
+    reports.iter_mut().for_each(|report| report.set_unread_centers(&unread_centers));
     if reports.is_empty() {
         reports = state.client.get_campaign_reports(state.home_center, id).await?;
     }
