@@ -19,6 +19,10 @@ whole roots. An unreadable one is covered by the next, and the last is in memory
 Each snapshot of the write-ahead log, and each catch-up, stores the frontier from which the remaining blocks continue: at most 2 KiB. A write-ahead log of an earlier release lacks it until its
 next snapshot, and is compared from the first readable root on.
 
+**Open for that write-ahead log.** It holds no receipt and no root, and block identifiers cannot be computed from entries, so no local check covers what precedes its first block. Two designs were rejected,
+and neither was built. Reading the archive covers only its own blocks, and makes a start wait for the archive. Appending nothing until three peers sign the log's root fails when a whole center is upgraded
+and fewer hold the longest log. `append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_earlier_release` is expected to fail.
+
 **Cost.** A catch-up needs three peers and one more round trip, as with an empty disk. A start hashes the blocks that both logs hold; that was not measured.
 
 **Tests.** `append_no_block_of_other_branch_without_write_ahead_log`, `append_no_block_of_other_branch_after_fetching_its_earlier_blocks` and

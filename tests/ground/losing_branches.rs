@@ -1,7 +1,7 @@
 //! What remains of a branch that has lost a fork.
 
 use super::{archives::run_store, audit::*, center::*, epochs::*, maintenance::*};
-use orbital_client::CommandStage;
+use orbital_client::{ClientError, CommandStage};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
@@ -166,4 +166,21 @@ async fn report_a_forked_epoch_as_incomplete_until_every_source_has_listed_its_b
     assert!(center.get_status(4).await.has_incomplete_epoch());
     center.start_process(7);
     wait_until("every source has answered", async || !center.get_status(4).await.has_incomplete_epoch()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deny_nothing_that_an_unreachable_holder_of_a_branch_may_have() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    roll_back_commands(&mut center, &gateway).await;
+    center.wait_until_ready(NUMBERS).await;
+    center.kill_process(7);
+    let client = center.create_client(FleetSpec::AUDITOR, NUMBERS);
+    client.get_session().accept_head(center.head.clone()).unwrap();
+    let entry_error = client.get_entry(EntryLocation { log: LOG, index: 0 }, Some(Hash::default())).await.unwrap_err();
+    let command_error = client.get_command_report(CENTER, Hash::default()).await.unwrap_err();
+    assert!(
+        matches!(entry_error, ClientError::Orphaned(_)) && command_error.is_retryable(),
+        "{entry_error}; {command_error}"
+    );
 }

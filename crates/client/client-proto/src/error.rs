@@ -42,7 +42,7 @@ pub enum ClientError {
     /// The root has closed the center's last epoch, and no fork is known.
     #[error("{}", describe_closed_log(*log, *is_retired))]
     LogClosed { log: LogId, is_retired: bool },
-    #[error("the root has closed {} below index {}, so that entry is orphaned", .0.log, .0.index)]
+    #[error("the root has finalized {} without that entry at index {}, so that entry is orphaned", .0.log, .0.index)]
     Orphaned(EntryLocation),
     #[error("{log} has no entry at index {index}", log = .0.log, index = .0.index)]
     EntryNotFound(EntryLocation),

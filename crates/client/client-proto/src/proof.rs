@@ -36,7 +36,8 @@ impl Client {
     /// Fails with [`ClientError::EntryNotFound`] if a quorum has no such index, and with [`Refusal::Unavailable`] if
     /// the root has anchored the index and no center has its data. The proof that an entry lost needs the
     /// winner's data too. If the root has closed the epoch below the index and no validator can prove the entry, it
-    /// fails with [`ClientError::Orphaned`], which follows from the verified head alone.
+    /// fails with [`ClientError::Orphaned`], which follows from the verified head alone. So it does if a forked log has
+    /// another root-final entry than that of `leaf_hash`, and no reachable validator has the latter.
     pub async fn get_entry(
         &self,
         location: EntryLocation,
@@ -106,7 +107,10 @@ impl Client {
                     if hash_leaf(&winner.proof.leaf_bytes) == leaf_hash {
                         return Ok(winner);
                     }
-                    ClientError::EntryNotFound(location)
+                    match self.get_session().has_forked(log) {
+                        true => ClientError::Orphaned(location),
+                        false => ClientError::EntryNotFound(location),
+                    }
                 }
                 _ => ClientError::EntryNotFound(location),
             }),

@@ -186,6 +186,8 @@ struct Lookup<'a> {
     partial_centers: Vec<NodeId>,
     /// The centers with a forked log whose branches could not be read.
     partial_branch_centers: Vec<NodeId>,
+    /// The centers with a forked log and a validator that has not answered, which may be the last holder of a branch.
+    unread_holder_centers: Vec<NodeId>,
     catalog: CommandCatalog,
     home_error: Option<ClientError>,
     /// The logs that have been checked for branches.
@@ -201,6 +203,7 @@ impl<'a> Lookup<'a> {
             centers: client.list_centers(),
             partial_centers: Vec::new(),
             partial_branch_centers: Vec::new(),
+            unread_holder_centers: Vec::new(),
             catalog: Default::default(),
             home_error: None,
             visited_logs: BTreeSet::new(),
@@ -208,7 +211,9 @@ impl<'a> Lookup<'a> {
     }
 
     fn explain_absence(&self, command: CommandId) -> ClientError {
-        let unread_centers = self.list_unread_centers();
+        let mut unread_centers = [self.list_unread_centers(), self.unread_holder_centers.clone()].concat();
+        unread_centers.sort();
+        unread_centers.dedup();
         match &self.home_error {
             Some(error) => error.clone(),
             None if self.partial_centers.contains(&self.home) => Refusal::Unavailable.into(),
@@ -358,6 +363,10 @@ impl<'a> Lookup<'a> {
         for (log, result) in join_all(logs.into_iter().map(read_orders)).await {
             let result = result.and_then(|(orders, certified)| {
                 orders.into_iter().for_each(|order| self.catalog.add_branch_order(order));
+                let is_retired = client.get_session().get_head().state.registry.is_center_retired(log.center);
+                if !certified.unread_validators.is_empty() && !is_retired {
+                    self.unread_holder_centers.push(log.center);
+                }
                 certified.check_holders_read()
             });
             if let Err(error) = result {
