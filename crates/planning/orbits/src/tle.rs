@@ -6,13 +6,18 @@ use crate::ElementSet;
 use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type, check_range};
 use jiff::SignedDuration;
 use jiff::tz::Offset;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 const LINE_LENGTH: usize = 69;
 /// A longer line that starts like an element line is one, and no name.
 const MAX_NAME_LENGTH: usize = 24;
-/// A line with this many digits is an element line, however damaged, and no text of a bulletin.
+/// An element line has at least this many digits, even if its columns are damaged.
 const MIN_ELEMENT_DIGIT_COUNT: usize = 30;
+/// The decimal places of the epoch in line 1, and of the mean motion in line 2.
+const FRACTION_DIGIT_COUNT: usize = 8;
+/// What a catalog returns instead of an element set.
+const MISSING_ELEMENTS_TEXT: &str = "No GP data found";
 const END_MARKERS: [&str; 2] = ["NNNN", "END"];
 const CATALOG_NUMBER: Range<usize> = 2..7;
 /// The indexes of the spaces between the fields of each line.
@@ -57,14 +62,32 @@ fn remove_bulletin_text<'a, 'b>(lines: &'a [Line<'b>]) -> &'a [Line<'b>] {
         !has_element_data(line) && (is_end_marker || line.len() > MAX_NAME_LENGTH && !line.starts_with("0 "))
     };
     let start_index = first_index - usize::from(has_first_name(lines, first_index));
-    &lines[start_index..lines.len() - lines.iter().rev().take_while(is_trailer).count()]
+    let end_index = lines.len() - lines.iter().rev().take_while(is_trailer).count();
+    let name_index = find_name_without_elements(&lines[..start_index], &lines[start_index..end_index]);
+    &lines[name_index.unwrap_or(start_index)..end_index]
 }
 
 /// Also true for a damaged element line, whose omission would renumber the satellites. False for a bulletin's legend.
 fn has_element_data(line: &str) -> bool {
     let has_line_number = line.starts_with("1 ") || line.starts_with("2 ");
+    let has_many_digits = line.bytes().filter(u8::is_ascii_digit).count() >= MIN_ELEMENT_DIGIT_COUNT;
+    let has_long_fraction =
+        line.split('.').skip(1).any(|text| text.bytes().take_while(u8::is_ascii_digit).count() >= FRACTION_DIGIT_COUNT);
+    let has_time_of_day = line.matches(':').count() >= 2;
     (has_line_number && parse_catalog_number(line).is_some())
-        || line.bytes().filter(u8::is_ascii_digit).count() >= MIN_ELEMENT_DIGIT_COUNT
+        || (has_many_digits && has_long_fraction && !has_time_of_day)
+}
+
+/// Returns the index of a line of `header` that stands for a satellite without elements, such as a name that differs from one
+/// in `body` only by its digits.
+fn find_name_without_elements(header: &[Line<'_>], body: &[Line<'_>]) -> Option<usize> {
+    let remove_digits = |text: &str| text.replace(|letter: char| letter.is_ascii_digit(), "");
+    let names = BTreeSet::from_iter(
+        body.iter().filter(|(text, _)| !has_element_data(text)).map(|(text, _)| remove_digits(text)),
+    );
+    header.iter().position(|(text, _)| {
+        text.starts_with("0 ") || *text == MISSING_ELEMENTS_TEXT || names.contains(&remove_digits(text))
+    })
 }
 
 /// Returns whether the line before the element line at `first_index` is a name, and not the end of a header.

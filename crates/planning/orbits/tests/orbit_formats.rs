@@ -329,6 +329,27 @@ fn read_bulletin_with_legend_or_short_trailer() {
 }
 
 #[test]
+fn read_bulletin_with_many_digits_in_its_text() {
+    let elements = format!("SAT\n{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
+    for text in [
+        "Valid from 2030-01-01T00:00:00.000Z to 2030-01-08T00:00:00.000000000Z",
+        "Objects 90001, 90002, 90003, 90004, 90005, 90006",
+        "sha256 9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08",
+    ] {
+        assert_eq!(parse_elements(&format!("{text}\n{elements}{text}\n")), parse_elements(&elements));
+    }
+}
+
+#[test]
+fn take_no_name_without_elements_for_header() {
+    let elements = format!("SAT-2\n{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
+    for text in ["SAT-1\n", "Weekly elements\nSAT-1\n", "0 OTHER\n", "OTHER\nNo GP data found\n"] {
+        let result = parse_elements(&format!("{text}{elements}"));
+        assert!(result.is_err_and(|error| error.contains("expected line 1")), "{text}");
+    }
+}
+
+#[test]
 fn read_station_headers_with_units_and_hemispheres() {
     let parse_table =
         |header: &str| parse_stations(&format!("{header}\nSvalbard,78.2,15.4,450,5\n"), &NodeNames::default());
