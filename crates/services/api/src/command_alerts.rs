@@ -125,8 +125,9 @@ fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
     let needs_operator =
         matches!(report.stage, CommandStage::Reported(OutcomeKind::Held | OutcomeKind::Missed | OutcomeKind::Expired));
     let is_on_forked_log = matches!(report.stage, CommandStage::Contested | CommandStage::Orphaned);
+    let has_expired_unanswered = report.stage == CommandStage::WindowEnded && report.is_authorized;
     report.get_class_at(now) == CommandClass::Hazardous
-        && (needs_operator || is_on_forked_log || report.stage.is_under_way())
+        && (needs_operator || has_expired_unanswered || is_on_forked_log || report.stage.is_under_way())
         && now.get_ms_since(last_time) < REPORTED_PERIOD_MS
         && order.compute_target_id().is_none()
 }
@@ -203,22 +204,36 @@ mod tests {
             entries.push(Entry::Command(Box::new(fleet.sign_command(order, &operators))));
             entries.push(Entry::Outcome(Box::new(outcome.sign(&fleet.context, &*signer))));
         }
+        classify_entries(&fleet, entries, burn.compute_id(), MissionTime::ZERO)
+    }
+
+    fn classify_entries(fleet: &TestFleet, entries: Vec<Entry>, id: CommandId, now: MissionTime) -> Option<AlertKind> {
         let mut catalog = CommandCatalog::default();
         for (entry, index) in entries.into_iter().zip(0..) {
             let location = EntryLocation { log: TestFleet::LOG, index };
-            let leaf = TestFleet::create_leaf(MissionTime::ZERO, entry);
+            let time = if let Entry::Delivery(delivery) = &entry { delivery.time } else { MissionTime::ZERO };
+            let leaf = TestFleet::create_leaf(time, entry);
             catalog.add_entry(LoggedEntry { location, status: EntryStatus::RootFinal, leaf });
         }
         let registry = fleet.genesis.create_snapshot().state.registry;
         let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &registry, []);
         let keys = FleetKeys { verifier: &fleet.create_verifier(), registries: &registries };
-        let report = catalog.create_report(keys, burn.compute_id()).unwrap();
-        classify_command(
-            &report,
-            &CommandProgress::default(),
-            &fleet.genesis.create_snapshot().state,
-            MissionTime::ZERO,
-        )
+        let report = catalog.create_report(keys, id).unwrap();
+        let kind = classify_command(&report, &CommandProgress::default(), &fleet.genesis.create_snapshot().state, now);
+        if is_watched(&report, now) { kind } else { None }
+    }
+
+    #[test]
+    fn keep_overdue_alert_for_one_day_after_gateway_logs_expiry() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let burn = TestFleet::create_order(NodeId(1), BURN_APID, 0);
+        let command = burn.compute_id();
+        let delivery = Delivery { command, event: DeliveryEvent::Expired, time: burn.not_after };
+        let signed = fleet.sign_command(burn.clone(), &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+        let entries = vec![Entry::Command(Box::new(signed)), Entry::Delivery(Box::new(delivery))];
+        for (delay_ms, expected) in [(3_600_000, Some(AlertKind::Overdue)), (REPORTED_PERIOD_MS, None)] {
+            assert_eq!(classify_entries(&fleet, entries.clone(), command, burn.not_after.add_ms(delay_ms)), expected);
+        }
     }
 
     #[test]
