@@ -59,6 +59,9 @@ fn format_ports(config: &GateConfig) -> String {
 
 fn format_event(event: &GateEvent) -> String {
     match event {
+        GateEvent::CommandLogged { id, satellite, is_signed: false, class: CommandClass::Routine, .. } => format!(
+            "command for satellite {satellite} is held, since a pending hazard table makes it hazardous; this gate's operator must run: orbital command approve {id}"
+        ),
         GateEvent::CommandLogged { id, satellite, is_signed: false, .. } => format!(
             "hazardous command for satellite {satellite} is held; this gate's operator and then a second operator must run: orbital command approve {id}"
         ),

@@ -2,6 +2,7 @@
 
 use super::{ALL_NODES, TestCluster, create_command, get_error, get_stdout};
 use orbital_cluster::{ChildProcess, wait_until};
+use orbital_config::{ClientProfile, ConfigFile};
 use orbital_mission_gate::{Endpoint, GateConfig};
 use orbital_protocol::{BURN_APID, HOUSEKEEPING_APID, Hash, create_telecommand_packet};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -130,6 +131,10 @@ fn list_logged_events(cluster: &TestCluster) -> Vec<Value> {
 
 /// Submits a governance operation at `center`, and waits until it is in effect.
 fn apply_action(cluster: &TestCluster, action: &str, center: u16) {
+    submit_action(cluster, action, center, " --wait");
+}
+
+fn submit_action(cluster: &TestCluster, action: &str, center: u16, options: &str) {
     get_stdout(
         cluster.run_client(&format!("governance draft --center {center} --void-commands operation.json {action}")),
     );
@@ -138,7 +143,7 @@ fn apply_action(cluster: &TestCluster, action: &str, center: u16) {
         get_stdout(cluster.run_orbital(&format!("governance sign operation.json --void-commands {options}")));
     }
     get_stdout(
-        cluster.run_client(&format!("governance submit operation.json --center {center} --void-commands --wait")),
+        cluster.run_client(&format!("governance submit operation.json --center {center} --void-commands{options}")),
     );
 }
 
@@ -523,4 +528,44 @@ fn report_telecommands_as_failed_after_key_of_gate_is_replaced() {
     assert!(wait_until(TIMEOUT, || list_logged_values(&cluster, "/digest").contains(&digest)));
     let events = gate.end_gate(Signal::TERM);
     assert!(events.iter().all(|event| event["event"] != "command-logged"), "{events:?}");
+}
+
+/// Returns the action that makes the packets of [`create_packet`] hazardous.
+fn write_stricter_hazard_table(cluster: &TestCluster) -> &'static str {
+    cluster.write_file("hazards.toml", "[[routine]]\napid = 17\noffset = 0\npattern_hex = ''");
+    "set-hazard-table hazards.toml"
+}
+
+#[test]
+fn sign_no_packet_that_is_hazardous_under_pending_table() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_command(0);
+    gate.wait_for_event("command-logged");
+    submit_action(&cluster, write_stricter_hazard_table(&cluster), 1001, "");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let profile = ClientProfile::read_file(&cluster.directory.path().join("cluster/clients/auditor/profile.toml"));
+    let client = runtime.block_on(async { orbital_client::Client::from_profile(&profile.unwrap()).unwrap() });
+    let head = client.get_session().get_head();
+    assert!(wait_until(TIMEOUT, || runtime.block_on(client.get_pending_state(None)).registry != head.state.registry));
+    gate.send_command(1);
+    let list_flags =
+        || Vec::from_iter(read_events(&gate.output_path).iter().filter_map(|event| event["is_signed"].as_bool()));
+    assert!(wait_until(TIMEOUT, || list_flags().len() == 2));
+    assert_eq!(list_flags(), [true, false]);
+}
+
+/// No order shows that a gate has signed it; see `journal/bug-gate-signs-under-pending-hazard-table.md`.
+#[test]
+#[should_panic(expected = "one person has released a hazardous packet")]
+fn refuse_single_approval_of_packet_that_gate_signed_before_it_became_hazardous() {
+    let cluster = TestCluster::start_cluster("validator,gateway,emulator,satellite-2,satellite-3,satellite-4");
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_command(0);
+    gate.wait_for_event("command-logged");
+    let events = gate.end_gate(Signal::KILL);
+    let id = events.iter().find_map(|event| event["id"].as_str()).unwrap();
+    apply_action(&cluster, write_stricter_hazard_table(&cluster), 1001);
+    let output = cluster.run_client(&format!("command approve {id} --as operator-2"));
+    assert!(!output.status.success(), "one person has released a hazardous packet");
 }

@@ -17,14 +17,19 @@ impl Client {
     /// Returns the state that the session's head would have after the operations that any responding gateway holds,
     /// other than `excluded`.
     pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> RootState {
-        let operations = self.fetch_gateway_operations().await.into_values().flatten().collect();
+        self.fetch_pending_state(excluded, PENDING_STATE_TIMEOUT).await
+    }
+
+    /// Like [`Self::get_pending_state`], and waits `timeout` for each gateway.
+    pub async fn fetch_pending_state(&self, excluded: Option<&GovernanceOperation>, timeout: Duration) -> RootState {
+        let operations = self.fetch_gateway_operations(timeout).await.into_values().flatten().collect();
         self.apply_pending_operations(operations, excluded)
     }
 
     /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer. Also
     /// returns those of them that could not be read.
     pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> (RootState, Vec<LogId>) {
-        let answers = self.fetch_gateway_operations().await;
+        let answers = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
         let state = &self.get_session().get_head().state;
         let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
         logs.retain(|log| state.get_active_validators(*log).is_some() && !answers.contains_key(&log.center));
@@ -40,12 +45,9 @@ impl Client {
     }
 
     /// Returns the pending operations of each gateway that answers.
-    async fn fetch_gateway_operations(&self) -> BTreeMap<NodeId, Vec<SignedGovernance>> {
+    async fn fetch_gateway_operations(&self, timeout: Duration) -> BTreeMap<NodeId, Vec<SignedGovernance>> {
         let fetch_operations = |center| async move {
-            match self
-                .limit_time(PENDING_STATE_TIMEOUT, self.query_gateway(center, &GatewayRequest::GetPendingOperations))
-                .await
-            {
+            match self.limit_time(timeout, self.query_gateway(center, &GatewayRequest::GetPendingOperations)).await {
                 Some(Ok(GatewayResponse::PendingOperations(operations))) => Some((center, operations)),
                 _ => None,
             }

@@ -6,6 +6,7 @@
 use crate::GateEvent;
 use crate::command_finality::LoggedCommand;
 use crate::failures::FailureCounter;
+use crate::pending_table::PendingHazardTable;
 use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
 use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
@@ -39,6 +40,7 @@ impl CommandIssuer<'_> {
         // Commands are submitted one at a time, and a failure is synced first. So none follows one that is not in the log,
         // unless the disk has lost a removal.
         let mut may_be_submitted = recovered_count > 0;
+        let mut pending_table = PendingHazardTable::default();
         loop {
             self.queue.wait_until(|state| state.is_closed || !state.commands.is_empty()).await;
             let oldest = self.queue.read_state(|state| {
@@ -46,9 +48,10 @@ impl CommandIssuer<'_> {
             });
             let Some((number, command)) = oldest else { return Ok(()) };
             may_be_submitted &= command.log.epoch != UNSUBMITTED_EPOCH || self.queue.is_damaged;
+            let pending_class = pending_table.classify_action(self.client, self.queue, &command.order.action).await;
             let attempt = tokio::select! {
                 biased;
-                result = self.issue_command(number, command.clone(), may_be_submitted) => Ok(result?),
+                result = self.issue_command(number, command.clone(), may_be_submitted, pending_class) => Ok(result?),
                 refusal = self.wait_for_key_refusal(command.log.center) => Err(refusal),
             };
             let command = self.queue.read_state(|state| state.commands.get(&number).cloned()).unwrap_or(command);
@@ -71,6 +74,7 @@ impl CommandIssuer<'_> {
         number: u64,
         mut command: QueuedCommand,
         may_be_submitted: bool,
+        pending_class: CommandClass,
     ) -> Result<(IssueResult, bool), OutboxError> {
         let mut route = self.submitter.lock_route().await;
         if !may_be_submitted {
@@ -79,7 +83,7 @@ impl CommandIssuer<'_> {
             let was_logged = result.is_ok();
             return Ok((result, was_logged));
         }
-        Ok((self.submit_command(&mut route, number, command).await?, false))
+        Ok((self.submit_command(&mut route, number, command, pending_class).await?, false))
     }
 
     /// Completes once the gate's key is revoked or replaced, which the route would treat as an outage without an end. The
@@ -140,6 +144,7 @@ impl CommandIssuer<'_> {
         route: &mut SubmissionRoute,
         number: u64,
         mut command: QueuedCommand,
+        pending_class: CommandClass,
     ) -> Result<IssueResult, OutboxError> {
         loop {
             // A hazardous command has one attempt, so it waits for a center that answers now.
@@ -151,7 +156,8 @@ impl CommandIssuer<'_> {
             self.queue.wait_until_commands_durable().await?;
             let submitter = route.get_submitter();
             // The sender of a packet may be an approver, so the gate's key must not count as one of two people.
-            let is_signed = self.sign_hazardous_commands || self.classify_command(&command) == CommandClass::Routine;
+            let is_signed = self.sign_hazardous_commands
+                || [self.classify_command(&command), pending_class] == [CommandClass::Routine; 2];
             let submit_order = async {
                 match is_signed {
                     true => submitter.issue_command(command.order.clone()).await,

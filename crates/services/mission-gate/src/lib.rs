@@ -20,6 +20,7 @@ mod gate;
 mod input;
 mod issuer;
 mod migration;
+mod pending_table;
 mod port_losses;
 mod queue;
 mod queue_selection;
