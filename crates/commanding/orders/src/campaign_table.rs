@@ -104,6 +104,7 @@ impl RowArguments {
             let (name, text) = match (find_definition(&cell.name), suffixed) {
                 (Some(definition), _) => {
                     cell.check_unit(definition)?;
+                    cell.check_last_word(definition)?;
                     (&definition.name, cell.get_text(definition))
                 }
                 (None, Some(definition)) => {
@@ -111,7 +112,7 @@ impl RowArguments {
                     if definition.unit.is_some() {
                         cell.check_unit(definition)?;
                     } else {
-                        cell.check_suffix(&definition.name)?;
+                        check_scale(cell.unit.as_deref().unwrap_or_default(), definition)?;
                     }
                     (&definition.name, cell.get_text(definition))
                 }
@@ -145,20 +146,31 @@ impl ArgumentCell {
         Ok(())
     }
 
-    /// Fails if the unit and the suffix of `name` differ in a letter whose case is a scale: milli or mega, bit or byte.
-    fn check_suffix(&self, name: &str) -> Result<(), String> {
-        let select_scale_letters = |text: &str| String::from_iter(text.matches(['m', 'M', 'b', 'B']));
-        match &self.unit {
-            Some(unit) if !select_scale_letters(name).ends_with(&select_scale_letters(unit)) => Err(format!(
-                "the dictionary has no unit for {name}, which may not be in {unit:?}; if it is, name the column {name}"
-            )),
-            _ => Ok(()),
-        }
+    /// Checks a unit without brackets, as in `rate_MBps`. A column in one case, as in `RATE_MBPS`, states no scale.
+    fn check_last_word(&self, definition: &ArgumentSummary) -> Result<(), String> {
+        let word = self.name.rsplit([' ', '_', '-']).next().unwrap_or_default();
+        let is_unit = match &definition.unit {
+            Some(unit) => normalize_name(unit) == normalize_name(word),
+            None => definition.is_number && word != self.name && word.chars().skip(1).any(char::is_uppercase),
+        };
+        let has_mixed_case = self.name.contains(char::is_uppercase) && self.name.contains(char::is_lowercase);
+        if is_unit && has_mixed_case && self.name != definition.name { check_scale(word, definition) } else { Ok(()) }
     }
 
     fn get_text(&self, definition: &ArgumentSummary) -> &str {
         if definition.is_number { &self.number_text } else { &self.text }
     }
+}
+
+/// Fails if `unit` differs from the argument's, or else from the end of its name, in a letter whose case is a scale:
+/// milli or mega, bit or byte.
+fn check_scale(unit: &str, definition: &ArgumentSummary) -> Result<(), String> {
+    let name = &definition.name;
+    let select_letters = |text: &str| String::from_iter(text.matches(['m', 'M', 'b', 'B']));
+    if select_letters(definition.unit.as_ref().unwrap_or(name)).ends_with(&select_letters(unit)) {
+        return Ok(());
+    }
+    Err(format!("the header gives {name} in {unit:?}, which may not be its unit; if it is, name the column {name}"))
 }
 
 /// Case is significant, as in mW and MW.

@@ -201,15 +201,25 @@ fn match_unit_of_a_column_to_the_suffix_of_an_argument() {
 
 #[test]
 fn reject_unit_of_a_column_if_the_case_of_a_suffix_leaves_its_scale_open() {
-    let dictionary = DICTIONARY.replace("<UnitSet><Unit>m/s</Unit></UnitSet>", "");
-    for (suffix, unit, is_accepted) in
-        [("mbps", "MBps", false), ("MW", "mW", false), ("kbps", "kBps", false), ("mw", "mW", true), ("hz", "Hz", true)]
-    {
+    for (name, unit, column, is_accepted) in [
+        ("limit_mbps", None, "Limit (MBps)", false),
+        ("limit_MW", None, "Limit (mW)", false),
+        ("limit_kbps", None, "limit_kBps", false),
+        ("limit_Mbps", Some("Mbps"), "Limit MBps", false),
+        ("limit_mw", Some("mW"), "limit_MW", false),
+        ("limit_mbps", Some("Mbps"), "Limit Mbps", true),
+        ("limit_mbps", Some("Mbps"), "LIMIT_MBPS", true),
+        ("limit_mw", None, "Limit (mW)", true),
+        ("limit_hz", None, "Limit (Hz)", true),
+        ("limit_max", None, "Limit Max", true),
+    ] {
         let mut fixture = Fixture::new();
-        fixture.set_dictionary(&dictionary.replace("delta_v", &format!("limit_{suffix}")));
-        let table = format!("satellite,command,Limit ({unit}),direction\n1,burn,0.5,PROGRADE");
-        let result = fixture.draft_file("a.csv", &table);
-        assert_eq!(result.is_ok(), is_accepted, "{unit}: {result:?}");
+        let units = unit.map_or(String::new(), |unit| format!("<UnitSet><Unit>{unit}</Unit></UnitSet>"));
+        fixture.set_dictionary(
+            &DICTIONARY.replace("<UnitSet><Unit>m/s</Unit></UnitSet>", &units).replace("delta_v", name),
+        );
+        let result = fixture.draft_file("a.csv", &format!("satellite,command,{column},direction\n1,burn,0.5,PROGRADE"));
+        assert_eq!(result.is_ok(), is_accepted, "{column}: {result:?}");
     }
 }
 
