@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
-from conftest import BINARY, CENTER, wait_until
+from conftest import BINARY, CENTER, HOUSEKEEPING, wait_until
 
 from orbital_ledger import ApiError, create_operator_action, create_telemetry
 from orbital_ledger.entries import Position
@@ -139,3 +139,20 @@ def test_report_center_that_commits_nothing_as_stopped(private_deployment):
 
     wait_until(is_stopped_with_ready_validators)
     assert http.get("/health").status_code == 503
+
+
+def test_deny_no_run_of_successor_after_start_time_of_predecessor(private_deployment):
+    operator = private_deployment.create_client("operator-1")
+    http = private_deployment.open_http("auditor")
+    start_ms = http.get("/v1/head").json()["time_ms"] + 3 * 3_600_000
+    predecessor = operator.issue_command(1, HOUSEKEEPING, execute_at_ms=start_ms, tolerance_ms=36_000_000)
+    successor = operator.issue_command(1, HOUSEKEEPING, predecessor=predecessor)
+
+    def check_report():
+        has_started = http.get("/v1/head").json()["time_ms"] >= start_ms
+        report = http.get(f"{PATH}/commands/{successor}").json()
+        if has_started and report["stage"] == "accepted":
+            assert report["explanation"]["is_run_unknown"]
+        return report["is_terminal"]
+
+    wait_until(check_report)

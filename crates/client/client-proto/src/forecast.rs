@@ -31,6 +31,9 @@ pub struct CommandProgress {
     // [`Client::explain_command`] reports the remaining fields.
     #[serde(skip)]
     pub evidence: RunEvidence,
+    /// From this time on, the command may have the prerequisite that `evidence` denies.
+    #[serde(skip)]
+    pub evidence_expiry: Option<MissionTime>,
     #[serde(skip)]
     pub is_image_missing: bool,
     #[serde(skip)]
@@ -260,6 +263,7 @@ impl Client {
         }
         let forecasts = compute_forecasts(&inputs);
         let downlinks = health.find_next_downlinks(now, plan);
+        let change_times = gateways.find_next_changes(&reports);
         let create_progress = |subject: &ForecastSubject| {
             let index = indexes.get(&subject.id).copied();
             let forecast = index.map(|index| forecasts[index]);
@@ -277,6 +281,11 @@ impl Client {
                 miss_probability: forecast.is_some().then_some(health.miss_probability),
                 image_sent_bytes: image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
                 evidence: subject.evidence,
+                evidence_expiry: subject
+                    .evidence
+                    .lacks_prerequisite
+                    .then(|| change_times.get(&subject.order.satellite).copied())
+                    .flatten(),
                 is_image_missing: gateways.is_image_missing(&subject.order),
                 stall_cause,
                 is_voiding_pending: false,

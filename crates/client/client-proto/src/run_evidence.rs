@@ -116,6 +116,19 @@ impl GatewayView<'_> {
         if has_crosslink { contacts.iter().any(may_lag) } else { into_target.into_iter().any(may_lag) }
     }
 
+    /// Returns, by satellite, the first time from `now` on at which it can receive data or one of `reports` becomes due.
+    pub fn find_next_changes(&self, reports: &[&CommandReport]) -> BTreeMap<NodeId, MissionTime> {
+        let contacts = self.plan.get_contacts().iter().filter(|contact| contact.end > self.now);
+        let orders = reports.iter().map(|report| &report.command.order);
+        let starts = orders.map(|order| (order.satellite, order.get_start_time())).filter(|(_, time)| *time > self.now);
+        let mut times = BTreeMap::new();
+        for (satellite, time) in contacts.map(|contact| (contact.receiver, contact.start.max(self.now))).chain(starts) {
+            let first_time = times.entry(satellite).or_insert(time);
+            *first_time = time.min(*first_time);
+        }
+        times
+    }
+
     fn list_contacts_since(&self, time: MissionTime) -> impl Iterator<Item = &Contact> {
         let started = self.plan.get_contacts().iter().take_while(|contact| contact.start <= self.now);
         started.filter(move |contact| contact.end > time)

@@ -158,7 +158,13 @@ async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTre
     let plan = state.compute_plan_version();
     for (index, report) in reports.iter().enumerate() {
         let key = ForecastKey { command: report.id, location: report.location, stage: report.stage, plan };
-        let forecast = state.forecasts.get_forecast(key, async { Some(group.clone().await?[index]) });
+        let compute_progress = || group.clone().map(move |results| Some(results?[index]));
+        let forecast = async {
+            let cached = state.forecasts.get_forecast(key, compute_progress()).await?;
+            let now = state.clock.get_time();
+            let is_stale = cached.evidence_expiry.is_some_and(|time| time <= now) && report.may_have_run(now);
+            if is_stale { compute_progress().await } else { Some(cached) }
+        };
         if let Ok(Some(mut progress)) = timeout_at(deadline, forecast).await {
             progress.restrict_forecast(report, &state.client.get_session().get_head().state, state.clock.get_time());
             results.insert(report.id, progress);
