@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Self
 
 from . import _native
+from .text_files import read_text_file
 
 KEY_FILE_TAG = "orbital-secret-key-v1"
 
@@ -16,7 +17,7 @@ class SecretKey:
 
     @classmethod
     def read_file(cls, path: str | os.PathLike[str]) -> Self:
-        match Path(path).read_text(encoding="utf-8-sig").split():
+        match read_text_file(Path(path)).split():
             case [tag, digits] if tag == KEY_FILE_TAG:
                 return cls(bytes.fromhex(digits))
         raise ValueError(f"{path}: expected `{KEY_FILE_TAG}` and 64 hexadecimal digits")

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from . import _native
 from .errors import ApiError
+from .text_files import read_text_file
 from .transport import Json, Transport
 
 
@@ -68,7 +69,7 @@ class OrderCodec:
             return images[-1]
 
         self._native.load_dictionaries("[]", self._download_dictionary)
-        text = file.read_text(encoding="utf-8-sig")
+        text = read_text_file(file)
         return json.loads(self._native.draft_campaign(file.name, text, owner, now_ms, read_image)), images
 
     def _download_dictionary(self, digest: str) -> str | None:
