@@ -1,12 +1,14 @@
 """Commands by name, campaigns and UTC, through Python and plain HTTP."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
 import httpx
 import pytest
-from conftest import BURN, CAMPAIGN_PATH, CENTER, wait_until
+from conftest import BURN, CAMPAIGN_PATH, CENTER, run_deployment, wait_until
 
-from orbital_ledger import ApiError, ProofError, create_operator_action
+from orbital_ledger import ApiError, ProofError, SecretKey, create_operator_action
 
 ARGUMENTS = {"delta_v": 0.25, "direction": "PROGRADE"}
 BURN_TEXT = "/fleet/burn(delta_v = 0.25 m/s, direction = PROGRADE)"
@@ -105,3 +107,38 @@ def test_repeat_own_campaign_cancellation_once_at_each_center(two_center_deploym
     assert is_cancellable_at_some_center()
     assert second.cancel_campaign(campaign_id) == 12
     wait_until(lambda: not is_cancellable_at_some_center())
+
+
+def test_read_campaign_and_key_in_utf_16(deployment, operator, tmp_path):
+    def convert_file(path):
+        (tmp_path / path.name).write_text(path.read_text(), encoding="utf-16")
+        return tmp_path / path.name
+
+    assert len(operator.preview_campaign(convert_file(CAMPAIGN_PATH))) == 12
+    key = SecretKey.read_file(convert_file(deployment.directory / "cluster/clients/operator-1/secret.key"))
+    assert key.public_key == operator._key.get_public_key()
+
+
+@pytest.fixture
+def three_center_deployment(tmp_path):
+    yield from run_deployment(tmp_path, center_count=3, speed=60)
+
+
+def test_cancel_campaign_with_busy_key_while_other_centers_are_down(three_center_deployment):
+    deployment = three_center_deployment
+    operator = deployment.create_client("operator-1", timeout_s=60)
+    campaign_id = operator.issue_campaign(CAMPAIGN_PATH)
+    deployment.kill_nodes("validator-100[23]")
+    is_finished = threading.Event()
+
+    def submit_until_finished():
+        client = deployment.create_client("operator-1")
+        while not is_finished.wait(0.2):
+            client.submit_entries([create_operator_action("busy")])
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(submit_until_finished)
+        try:
+            assert operator.cancel_campaign(campaign_id) == 12
+        finally:
+            is_finished.set()

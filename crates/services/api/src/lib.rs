@@ -17,6 +17,7 @@ mod freshness;
 mod indexer;
 mod metrics;
 mod overview;
+mod passed_checks;
 mod position;
 mod routes;
 mod server;

@@ -118,6 +118,7 @@ impl Server {
             plan: Default::default(),
             command_alerts: Default::default(),
             history_quota: PrincipalQuota::new(MAX_CONCURRENT_HISTORY_COUNT),
+            passed_checks: Default::default(),
             request_quota: PrincipalQuota::new(MAX_CONCURRENT_REQUEST_COUNT),
             subscription_quota: PrincipalQuota::new(MAX_SUBSCRIPTION_COUNT),
         };

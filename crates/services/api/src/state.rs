@@ -50,6 +50,7 @@ pub(crate) struct ServerState {
     pub opportunity_path: OnceLock<PathBuf>,
     pub expediting_gains: ForecastCache<ExpeditingGain>,
     pub expediting_permits: Semaphore,
+    pub passed_checks: crate::passed_checks::PassedChecks,
     pub request_quota: PrincipalQuota,
     pub subscription_quota: PrincipalQuota,
 }

@@ -10,7 +10,7 @@ use axum::{
     body::Bytes,
     extract::{FromRequest, Request, State, rejection::BytesRejection},
 };
-use orbital_client::SubmissionLookup;
+use orbital_client::{ClientError, Refusal, SubmissionLookup};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -81,12 +81,20 @@ impl SubmissionRequest {
     pub async fn relay_submission(&self, check: impl Future<Output = ApiResult<()>>) -> SubmissionResponse {
         let client = &self.state.client;
         let submission = &self.signed.submission;
-        if let Err(error) = check.await
+        let check_time = match self.state.passed_checks.take_check_time(submission) {
+            Some(time) => Ok(time),
+            None => check.await.map(|()| tokio::time::Instant::now()),
+        };
+        if let Err(error) = &check_time
             && !matches!(client.look_up_submission(submission).await?, SubmissionLookup::Logged(_))
         {
-            return Err(error);
+            return Err(error.clone());
         }
-        Ok(Json(ProvenEntryBody::new(client.relay_and_prove_submission(&self.signed).await?)))
+        let result = client.relay_and_prove_submission(&self.signed).await;
+        if let (Ok(time), Err(ClientError::Refused(Refusal::SequenceConflict))) = (check_time, &result) {
+            self.state.passed_checks.insert_check(submission, time);
+        }
+        Ok(Json(ProvenEntryBody::new(result?)))
     }
 }
 
