@@ -204,7 +204,7 @@ groups:
         expr: orbital_validator_incomplete == 1
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} lacks entries of a closed log." }
+        annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} lacks entries of an earlier epoch or a mirrored log." }
       - alert: OrbitalDiskLow
         # One day at 20,000 entries/s.
         expr: orbital_validator_available_disk_bytes < 100e9

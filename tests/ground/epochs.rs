@@ -425,18 +425,31 @@ async fn list_no_branches_at_a_new_validator_that_lacks_the_closing_head() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fetch_the_log_of_a_removed_center_from_replaced_mirrors() {
+    check_fetch_from_replaced_mirrors(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_moved_mirror_as_incomplete_until_it_holds_the_open_log_of_a_dead_center() {
+    check_fetch_from_replaced_mirrors(false).await;
+}
+
+async fn check_fetch_from_replaced_mirrors(is_closed: bool) {
     let mut center = TestCenter::start_with_mirror_center().await;
     let mut gateway = TestGateway::start(&center);
     let mirrors = [1, 2, 3].map(|number| ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(number) });
     commit_records(&center, 3, 100).await;
-    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
-    let validators = center.fleet.fleet.create_validator_set(LogId { epoch: 1, ..LOG }, 7);
-    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
-    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    if is_closed {
+        gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+        let validators = center.fleet.fleet.create_validator_set(LogId { epoch: 1, ..LOG }, 7);
+        gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+        gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    } else {
+        gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 300).await;
+    }
     let read_mirror = |data_directory: &std::path::Path| {
         let mirror_directory = orbital_validator::get_mirror_directory(data_directory, CENTER);
         read_log_records(&orbital_validator::get_log_directory(&mirror_directory, LOG))
-            .filter(|records| records.len() == 4)
+            .filter(|records| records.len() == 3 + usize::from(is_closed))
     };
     let gateway = TestGateway::start_at(&center, MIRROR_CENTER);
     for mirror in mirrors {

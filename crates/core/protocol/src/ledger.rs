@@ -220,7 +220,7 @@ pub struct ValidatorStatus {
 }
 
 impl ValidatorStatus {
-    /// Returns whether it lacks root-final entries of an epoch of its center before `log`, or of a closed log that it mirrors.
+    /// Returns whether it lacks root-final entries of an epoch of its center before `log`, or of a log that it mirrors.
     pub fn has_incomplete_epoch(&self) -> bool {
         let is_stored = |log: LogId| {
             log.center == self.log.center || self.mirrors.iter().any(|copy| copy.log == log && copy.is_full_copy())

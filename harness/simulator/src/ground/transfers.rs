@@ -64,7 +64,8 @@ impl Transfers {
         if matches!(request, LogRequest::Proofs(_)) && source.center == requester.log.center {
             *request_count = 0;
         }
-        let idle_count = request_count.checked_sub(PUNCTUAL_REQUEST_COUNT);
+        let is_poll = !matches!(request, LogRequest::Records(_));
+        let idle_count = request_count.checked_sub(PUNCTUAL_REQUEST_COUNT).filter(|_| is_poll);
         *request_count += 1;
         let delay_ms = idle_count.map_or(0, |count| 8u64.saturating_pow(count + 3).min(MAX_IDLE_DELAY_MS));
         let reply_time = compute_reply_time(context, id).add_ms(delay_ms);

@@ -269,6 +269,11 @@ fn keep_log_of_retired_center_after_two_other_centers_are_destroyed() {
 }
 
 #[test]
+fn fetch_log_of_destroyed_center_from_its_replaced_mirror() {
+    assert_seeds_pass_in_mode([7_000_517], FinalityMode::TwoPhase);
+}
+
+#[test]
 fn keep_two_copies_on_random_center_changes() {
     assert_seeds_pass_in_mode(3_000_003..3_000_004, FinalityMode::TwoPhase);
 }

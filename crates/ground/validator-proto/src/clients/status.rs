@@ -28,8 +28,11 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
         false => !other.get_root_log().status.is_active(),
     };
     let incomplete_epochs = (view.copies.values())
-        .filter(|other| has_ended(other))
-        .filter(|other| other.is_incomplete() || other.has_uncopied_source)
+        .filter(|other| match has_ended(other) {
+            true => other.is_incomplete() || other.has_uncopied_source,
+            // The log of a destroyed center stays open until governance closes it.
+            false => other.is_incomplete() && other.log.center != view.config.center,
+        })
         .map(|other| MirrorStatus { log: other.log, size: other.get_matching_size(), lag_ms: None });
     ValidatorStatus {
         log: epoch.log,
