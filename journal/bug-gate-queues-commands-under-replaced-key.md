@@ -6,7 +6,10 @@
 
 **Cause.** The route retries every error, which is right for digests, so a refused key was an outage without an end. The issuer waited for that route.
 
-**Fix.** While a command waits, the issuer asks whether a center still accepts its key. If the first center that answers refuses it, the command is `command-failed`. Digests stay queued for the new key.
+**Fix.** While a command waits, the issuer asks whether a center still accepts its key. If the command's center refuses it and no other one accepts it, the command is `command-failed`. Digests stay queued for the new key.
+
+**A regression,** found by another independent tester (a model). The first version believed the first center that answered. During an outage of the gate's own center, one that did not know a new key yet
+failed valid commands. `keep_telecommand_while_only_a_center_with_an_old_head_answers` covers it.
 
 **Test.** `report_telecommands_as_failed_after_key_of_gate_is_replaced`.
 

@@ -504,19 +504,37 @@ fn release_burn_after_one_approval_if_gate_signs_hazardous_commands() {
     assert_eq!(status["stage"], "awaiting-root");
 }
 
-#[test]
-fn report_telecommands_as_failed_after_key_of_gate_is_replaced() {
-    let cluster = TestCluster::start_cluster(ALL_NODES);
-    let gate = TestGate::start_gate(&cluster);
+fn replace_operator_key(cluster: &TestCluster) {
     get_stdout(cluster.run_orbital("key generate new.key"));
-    // The running gate keeps its key, and the operation is submitted with another one.
+    // A running gate keeps its key, and the operation is submitted with another one.
     let replace_key = |source: &str| {
         let directory = cluster.directory.path();
         std::fs::copy(directory.join(source), directory.join("cluster/clients/operator-1/secret.key")).unwrap();
     };
     replace_key("cluster/clients/operator-2/secret.key");
-    apply_action(&cluster, "set-principal 1 new.key.pub --name operator-1 --roles operator,approver", 1001);
+    apply_action(cluster, "set-principal 1 new.key.pub --name operator-1 --roles operator,approver", 1001);
     replace_key("new.key");
+}
+
+#[test]
+fn keep_telecommand_while_only_a_center_with_an_old_head_answers() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator-1001,gateway-1001,satellite,emulator"));
+    replace_operator_key(&cluster);
+    assert!(wait_until(TIMEOUT, || cluster.run_client("submit action replaced").status.success()));
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital("cluster up --only validator-1002"));
+    let gate = TestGate::start_gate_with(&cluster, "", "1s");
+    gate.send_command(0);
+    let has_failure = || read_events(&gate.output_path).iter().any(|event| event["event"] == "command-failed");
+    assert!(!wait_until(Duration::from_secs(8), has_failure));
+}
+
+#[test]
+fn report_telecommands_as_failed_after_key_of_gate_is_replaced() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let gate = TestGate::start_gate(&cluster);
+    replace_operator_key(&cluster);
     let digest = gate.exchange_telemetry(0);
     (1..=2).for_each(|tag| gate.send_command(tag));
     let count_failures =

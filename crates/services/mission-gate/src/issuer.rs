@@ -8,6 +8,7 @@ use crate::command_finality::LoggedCommand;
 use crate::failures::FailureCounter;
 use crate::pending_table::PendingHazardTable;
 use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
+use futures::future::join_all;
 use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
 };
@@ -86,19 +87,21 @@ impl CommandIssuer<'_> {
         Ok((self.submit_command(&mut route, number, command, pending_class).await?, false))
     }
 
-    /// Completes once the gate's key is revoked or replaced, which the route would treat as an outage without an end. The
-    /// first center that answers decides, starting with `first_center`.
-    async fn wait_for_key_refusal(&self, first_center: NodeId) -> ClientError {
+    /// Completes once the gate's key is revoked or replaced, which the route would treat as an outage without an end. A
+    /// center with an old head refuses a new key too, so it takes a refusal by `center`, and no other one that accepts it.
+    async fn wait_for_key_refusal(&self, center: NodeId) -> ClientError {
         loop {
             tokio::time::sleep(RETRY_DELAY).await;
-            let other_centers = list_mirror_centers(&self.client.get_session().get_head().state.registry, first_center);
-            for center in std::iter::once(first_center).chain(other_centers) {
-                match self.client.refresh_head_from(center).await.and_then(|()| self.client.get_principal()) {
-                    Ok(_) => break,
-                    Err(error @ (ClientError::Refused(Refusal::Invalid(_)) | ClientError::UnknownKey(_))) => {
-                        return error;
-                    }
-                    Err(_) => {}
+            if let Err(error) = self.client.get_principal() {
+                return error;
+            }
+            if let Err(error @ ClientError::Refused(Refusal::Invalid(_))) = self.client.refresh_head_from(center).await
+            {
+                let other_centers = list_mirror_centers(&self.client.get_session().get_head().state.registry, center);
+                let results =
+                    join_all(other_centers.into_iter().map(|other| self.client.refresh_head_from(other))).await;
+                if results.iter().all(Result::is_err) {
+                    return error;
                 }
             }
         }
