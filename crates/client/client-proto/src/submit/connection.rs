@@ -280,18 +280,6 @@ impl<'a> SubmitConnection<'a> {
         run.proof
             .verify(leaf_hashes.iter().copied(), checkpoint.size, checkpoint.root)
             .map_err(ClientError::from_invalid_answer)?;
-        let (last, _) = &submissions[submissions.len() - 1];
-        if !self.shared.is_relay && last.stream.id != 0 {
-            let index = run.proof.get_first_index() + (leaf_hashes.len() - last.entries.len()) as u64;
-            let signature =
-                self.shared.client.get_submission_signature(crate::EntryLocation { log: self.log, index }).await?;
-            if signature != self.shared.sign_submission((**last).clone()).signature {
-                return Err(ConnectionEnd::Refused {
-                    sequence: first_submission.sequence,
-                    refusal: Refusal::SequenceConflict,
-                });
-            }
-        }
         let now = self.shared.client.get_time();
         let latency = now - *send_time;
         self.timeout.record_latency(latency);
