@@ -383,10 +383,19 @@ forwarded digests and durable entries were among them. Each violation was at the
 
 | Result | Cause | State |
 |---|---|---|
-| `anchor-matches-log`, `center-accepts` | The driver declared the withheld log from `flood` on, but `hide` already anchors an invented tree, which stops the validators | The declaration starts with `hide`; not run again |
-| `event-stream-matches-log`, `everything-settles` | A subscription has no gap, so it stops where the anchored entries do not exist, and never reaches the next epoch | Open: the recorders must subscribe again in that epoch |
-| The audits of that center's validators fail | They correctly report a copy that ends before the anchor | Open: the driver must expect exactly that finding |
-| The step `growth` fails | A retirement is refused while another operation is pending | The driver drafts it again, as the error says; not run again |
+| `anchor-matches-log`, `center-accepts` | The driver declared the withheld log from `flood` on, but `hide` already anchors an invented tree, which stops the validators | The declaration starts with `hide` |
+| `event-stream-matches-log`, `everything-settles` | A subscription has no gap, so it stops where the anchored entries do not exist, and never reaches the next epoch | [Fixed](bug-subscription-stops-at-unreadable-epoch.md) |
+| The audits of that center's validators fail | They correctly report a copy that ends before the anchor | The checker requires exactly that finding |
+| The step `growth` fails | A retirement is refused while another operation is pending | The driver drafts it again, as the error says |
+
+None of those recurred in run 19 (333e9094, at a load average of up to 500 and with little free memory). Every step succeeded, and 58 of 61 rules held.
+
+| Result | Cause | State |
+|---|---|---|
+| `replicas-agree` for the withheld log | Checker: five validators had stopped 4 entries later than the one whose store it reads, so it could not compute their root | It compares them at the last anchor that they hold |
+| `everything-settles` for 4 commands to the retired satellite | The rule expected a terminal report, but that satellite can return. The stage was also wrong: `awaiting-approval` | The report must say that the command cannot start, as in the simulator |
+| `accepted-is-not-missed`, 3 times | Two satellites decided 7 to 9 s late, within the same 4 s. Overload is likely, and not shown | Open |
+| The recorders of the hacked and the forked center did not finish | They were still proving histories, at 20 to 40 s each | Open |
 
 ## Promises without a rule
 

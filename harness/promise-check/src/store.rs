@@ -7,7 +7,9 @@ use orbital_protocol::{Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, Val
 use orbital_storage::archive::LogArchive;
 use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader};
-use orbital_validator::{get_log_directory, get_mirror_directory, list_mirrored_centers, read_stored_head};
+use orbital_validator::{
+    get_log_directory, get_mirror_directory, list_mirrored_centers, read_matching_head, read_stored_head,
+};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -23,7 +25,7 @@ pub struct StoredLog {
     /// The telemetry digests of all satellites but [`LOAD_SATELLITE`], with their indexes.
     pub packet_digests: Vec<(u64, Hash)>,
     pub tree: Tree,
-    /// The size of the anchor in the validator's own root head.
+    /// The size of the anchor in the validator's own root head or, if the log ends before that, in its matching head.
     pub anchor_size: u64,
 }
 
@@ -126,8 +128,7 @@ impl StoredLog {
 
     fn read_log(reader: &LogReader, data_directory: &Path) -> anyhow::Result<Self> {
         let id = reader.get_log_id();
-        let head = read_stored_head(data_directory, id)?;
-        let anchor_size = head.and_then(|head| Some(head.state.chain.logs.get(&id)?.get_size())).unwrap_or(0);
+        let heads = [read_stored_head(data_directory, id)?, read_matching_head(data_directory, id)?];
         let mut submissions = Vec::new();
         let mut control_entries = Vec::new();
         let mut tree = Tree::default();
@@ -135,6 +136,8 @@ impl StoredLog {
         loop {
             let records = reader.read_records(tree.get_size(), READ_BYTES)?;
             if records.is_empty() {
+                let mut anchor_sizes = heads.iter().flatten().map(|head| head.state.get_log_size(id));
+                let anchor_size = anchor_sizes.find(|size| *size <= tree.get_size()).unwrap_or(tree.get_size());
                 return Ok(Self { id, submissions, control_entries, packet_digests, tree, anchor_size });
             }
             for record in records {

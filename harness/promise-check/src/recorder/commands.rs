@@ -208,7 +208,8 @@ impl Operator {
                 let has_ended = report.is_terminal || (report.stage == CommandStage::Orphaned && report.is_settled());
                 write_report(Some(report.stage), has_ended && !may_have_run);
                 let is_retired = head.state.registry.committee.get_index(report.command.order.satellite).is_none();
-                if is_retired && has_ended {
+                // A retired satellite can return with its last key, so the report is not terminal before its window ends.
+                if is_retired && report.find_start_obstacle(&head.state, self.recorder.clock.get_time()).is_some() {
                     self.recorder.write_event(Event::EndedByRetirement(command));
                 }
                 is_retired || outcome.is_some() || report.stage == CommandStage::Orphaned
