@@ -116,12 +116,18 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An archive that had lost objects kept a hole in silence](bug-archive-hole.md)
 - [Starting, submitting, anchoring, repairing and stopping waited for the archive](bug-archive-on-critical-path.md)
 - [A backup overwrote the only copy of acknowledged entries](bug-archive-overwrites-certified-tail.md)
+- [A backlog that was due within 12 hours preceded an urgent command](bug-backlog-precedes-urgent-command.md)
 - [A backup lost the proof of entries that witness votes had made root-final](bug-backup-drops-witnessed-anchor.md)
 - [Three faults of backup and restore with ordinary locations](bug-backup-locations.md)
+- [A backup to a location with the other tail of a fork lost entries](bug-backup-skips-other-tail.md)
 - [The successor of a cancelled command read as waiting](bug-blocked-successor-reads-waiting.md)
 - [An operator's request was taken as met, or never made](bug-booking-requests.md)
 - [A pass that was added after a key rotation was cancelled](bug-booking-without-heartbeat.md)
+- [The text of a bulletin was confused with its elements](bug-bulletin-boundaries.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
+- [The HTTP API denied a successor's run for up to a minute](bug-cached-evidence-denies-run.md)
+- [Over HTTP, an operator could not repeat its campaign cancellation at another center](bug-campaign-cancellation-not-repeated-over-http.md)
+- [Over HTTP, a campaign cancellation always lost its sequence number during an outage](bug-campaign-cancellation-starves.md)
 - [Late steps of a campaign kept its first steps out of the gateways](bug-campaign-exceeds-gateway-quota.md)
 - [`cancel --wait` printed `not-cancelled` for a cancelled burn](bug-cancel-wait-denies-cancellation.md)
 - [A quota separated a command from its cancellation](bug-cancellation-beyond-quota.md)
@@ -131,19 +137,24 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
 - [A current client logs nothing at a center of 10e8ad4](bug-client-before-center.md)
 - [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)
+- [`close-epoch` of a dead center reported its log as unread](bug-close-epoch-leaves-dead-center-unread.md)
 - [Commands that ran after their epoch had closed were uplinked again](bug-closed-epoch-reopens-commands.md)
 - [Acknowledged entries of an epoch that closed during a crash were denied](bug-closed-epoch-write-ahead-log.md)
 - [A closed output turned a failure into exit code 0](bug-closed-output-hides-failure.md)
 - [A validator with an empty disk voted before it held a closing epoch](bug-closing-epoch-on-empty-disk.md)
 - [Adding a removed node replaced its configuration](bug-cluster-add-drops-settings.md)
 - [Adding a removed satellite again emptied its counter](bug-cluster-add-empties-counter.md)
+- [`cluster add` provisioned a wiped satellite again](bug-cluster-add-provisions-wiped-satellite.md)
+- [A campaign table took MBps for Mbps](bug-column-suffix-ignores-case.md)
 - [Over 8 MiB of open commands put validators into a redial loop](bug-command-backlog-redial-loop.md)
+- [The command line misstated a confirmation and an unsigned packet](bug-command-line-misstates-requests.md)
 - [The list of commands skipped entries and called itself complete](bug-command-list-gaps.md)
 - [A command of an unread center read as "not logged"](bug-command-of-unread-center.md)
 - [A command overtook a cancellation that its validator had deferred](bug-command-overtakes-deferred-cancellation.md)
 - [One approver could give both signatures through a mission gate](bug-command-port-has-no-sender.md)
 - [Two commands expired although a pass could have delivered them](bug-commands-expire-under-load.md)
 - [A load with a complete image read "57% sent", and as not run after its run](bug-complete-image-reads-unsent.md)
+- [Connection resets were reported as an outdated center](bug-connection-resets-blame-release.md)
 - [The console misstated what would become of commands](bug-console-misstates-commands.md)
 - [The console misstated passes, forks and lags](bug-console-misstates-fleet.md)
 - [Pages of the manual contradicted each other](bug-contradicting-pages.md)
@@ -151,6 +162,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A damaged page of the command index stayed until a restart](bug-damaged-command-index.md)
 - [Only a command's own center delivered it](bug-dead-center-commands.md)
 - [A node that lacked the newest head dropped cancellations](bug-deferred-cancellation-is-dropped.md)
+- [The test of a delaying leader measured the machine's speed](bug-delaying-leader-test-measures-speed.md)
 - [A deleted search directory was never rebuilt](bug-deleted-search-directory.md)
 - [Long names in a dictionary exhausted memory](bug-dictionary-long-names.md)
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
@@ -169,10 +181,13 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [What the bug fixes cost](bug-fix-costs.md)
 - [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
+- [A full outcome chain kept out a recovery command](bug-full-chain-blocks-recovery-command.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
 - [A satellite's full store starved an urgent burn, and showed in no status](bug-full-satellite-store.md)
 - [The mission gate kept too little state per telecommand](bug-gate-forgets-telecommand-state.md)
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
+- [A mission gate with a replaced key queued telecommands without a report](bug-gate-queues-commands-under-replaced-key.md)
+- [A mission gate signed a packet that a pending table made hazardous](bug-gate-signs-under-pending-hazard-table.md)
 - [Valid operations could end governance for good](bug-governance-lockout.md)
 - [The server's root head went back at a restart](bug-head-goes-back-after-restart.md)
 - [A client accused an honest validator of withholding a head](bug-head-replaces-witnessed-anchor.md)
@@ -181,29 +196,36 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Heartbeats evicted confirmed plan changes](bug-heartbeats-evict-plan-changes.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
+- [An idle outbox refused a batch as full](bug-idle-outbox-refuses-batch.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
 - [A cancellation within the lead time never reached its station](bug-imminent-cancellation-not-sent.md)
+- [An intact disk was reported as an old one](bug-intact-disk-reported-as-old.md)
 - [A complete history proof omitted an interrupted command](bug-interrupted-command-in-history.md)
 - [A second stop during the replay lost entries and stopped the center](bug-interrupted-replay.md)
 - [An honest validator continued its log with the other branch's blocks](bug-jump-to-other-branch.md)
 - [New governance keys dropped a pending revocation](bug-key-replacement-drops-revocation.md)
+- [A late approval reopened a terminal `window-ended`](bug-late-approval-reopens-stage.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
 - [The planner flew one pass above its limit](bug-late-cancellation-exceeds-budget.md)
 - [A center on old disks kept acknowledging below a known anchor](bug-late-certificate.md)
 - [A validator answered from before a pause that had stopped its clocks](bug-lease-outlasts-pause.md)
 - [`log` printed only the largest contested branch](bug-log-omits-contested-branch.md)
 - [`log` omitted the contested entries of a center that was down](bug-log-omits-contested-entries-of-mirror.md)
+- [A logged command was reported as refused](bug-logged-command-reported-as-refused.md)
 - [A longer second branch hid a fork from its mirror](bug-longer-branch-hides-fork.md)
 - [A lookup could miss a cancellation on a losing branch](bug-lookup-skips-losing-branch.md)
 - [A losing branch lived only on the disks that had been on it](bug-losing-branch-has-no-copy.md)
 - [After a rollback, the commands of the losing branch read as never logged](bug-losing-commands-never-logged.md)
+- [A losing entry was denied while its holders were down](bug-losing-entry-denied-without-holders.md)
 - [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
+- [Many planners ended the service's lease](bug-many-planners-end-lease.md)
 - [A mirror proved nothing while a fork's winner was only witnessed](bug-mirror-ignores-witnessed-winner.md)
 - [A killed mirror kept a branch that it could not prove](bug-mirror-keeps-branch-without-receipt.md)
 - [Root-final entries read as absent or lost while a mirror held them](bug-mirror-not-asked.md)
 - [The mission gate acted on its saved root head](bug-mission-gate-stale-head.md)
 - [The mission gate lost digests, telecommands and telemetry without a count](bug-mission-gate-uncounted-losses.md)
 - [Validators on new machines could not fetch from the old ones](bug-moved-center-loses-epochs.md)
+- [A moved mirror read as complete without a dead center's log](bug-moved-mirror-lacks-open-log.md)
 - [Moving both mirrors of a retired center lost its log](bug-moved-mirrors-lose-retired-log.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
 - [Seed 701482 reported a broken P5](bug-observer-phase-count.md)
@@ -215,18 +237,24 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
+- [The alert of an untimed burn ended minutes after its window](bug-overdue-alert-ends-early.md)
 - [The planner left whole days without passes](bug-plan-gaps-not-renewed.md)
 - [Plan changes restated passes that nobody had edited](bug-plan-restatement.md)
 - [The runbook's upload did not restore a lost plan](bug-plan-upload-encoding.md)
 - [A planner instance that could book nothing kept the lease](bug-planner-lease.md)
+- [A running planner missed an added station's endpoint](bug-planner-misses-added-endpoint.md)
+- [A new planner key ended the plan without a warning](bug-planner-rotation-ends-plan.md)
 - [Incomplete elements were accepted, and ordinary files refused](bug-planning-inputs.md)
 - [A predecessor started a cancelled burn before its cancellation arrived](bug-predecessor-overtakes-cancellation.md)
 - [Python issued a burn that had no time to start](bug-python-draft-leaves-no-tolerance.md)
 - [Python could neither read nor cancel a command of a losing branch](bug-python-misses-orphaned-command.md)
+- [Python could not read UTF-16 files](bug-python-refuses-utf-16.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
 - [During a fork, a range read ended at the anchor](bug-range-ends-at-contested-entries.md)
+- [One unreadable outcome hid the others of a request](bug-read-error-drops-requested-outcomes.md)
 - [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
 - [A rebuilt center denied entries that its mirror held](bug-rebuilt-center-denies-tail.md)
+- [A rebuilt center hid its commands while it fetched their epoch](bug-rebuilt-center-hides-commands.md)
 - [A stored recovery command ran at any restart](bug-recovery-command-after-restart.md)
 - [A corrected hazard table kept the recovery rule of a pending one](bug-recovery-rule-kept.md)
 - [A refusal was final although the submission could still commit](bug-refusal-after-role-change.md)
@@ -237,25 +265,35 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [`relog` skipped orphaned entries and exited with 0](bug-relog-skips-entries.md)
 - [`relog` took validators that had not fetched the epoch for holders without a tail](bug-relog-trusts-unfetched-copy.md)
 - [The copies of a removed center failed the audit](bug-removed-center-audit.md)
+- [The complete log of a removed center had no end](bug-removed-center-has-no-end.md)
+- [Two reads failed for a removed center](bug-removed-center-reads.md)
 - [Validator keys in another order stopped the center](bug-reordered-validator-keys.md)
 - [A second `campaign cancel` logged nothing, and the burn ran](bug-repeated-campaign-cancellation.md)
 - [A repeated edit reverted another planner's concurrent change](bug-repeated-edit-reverts-concurrent-change.md)
+- [A repeated `governance submit` of an applied operation failed](bug-repeated-submit-fails.md)
 - [Replaced validators that still ran repeated executed commands](bug-replaced-validators-repeat-commands.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
+- [A replay revived plan changes of a key that an earlier release had restored](bug-replay-revives-plan-change-of-earlier-release.md)
+- [Requests of `plan update` were refused or silently omitted](bug-requests-exhaust-notices.md)
+- [Requeued digests follow later ones](bug-requeued-digests-out-of-order.md)
 - [A restarted server dropped a proven culprit](bug-restart-drops-culprit.md)
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
 - [A validator's restart revived a voided plan change](bug-restart-revives-voided-plan-change.md)
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
+- [A restarted gateway sent a burn ahead of another center's cancellation](bug-restarted-gateway-sends-cancelled-burn.md)
 - [A restore without an epoch, and an audit without the mirrors, exited with 0](bug-restore-and-audit-omissions.md)
 - [The first start after a restore took an empty mount point for the archive](bug-restore-marks-mount-point.md)
 - [A losing branch made a restore fail, or was silently left out](bug-restore-of-losing-branches.md)
 - [Lookups left out retired centers, and subscriptions to them failed](bug-retired-center-left-out.md)
+- [After a retirement, every new burn read "may have run"](bug-retired-center-stays-unread.md)
+- [Losing two centers lost a retired center's log](bug-retired-log-has-two-copies.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
 - [A key rotation voided a cancellation](bug-rotation-voids-cancellation.md)
 - [A run was dated before the full disk that delayed it](bug-run-dated-before-full-disk.md)
+- [A burn that had run read as awaiting the root](bug-run-hidden-by-isolated-center.md)
 - [A command that had run awaited `capacity` or its uplink](bug-run-reads-as-unsent.md)
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
@@ -266,10 +304,13 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The send window stuck if the unloaded latency was near the target](bug-send-window.md)
 - [The sequencer stalled after lost disks, and in term 65,536](bug-sequencer-stalls.md)
 - [`orbital serve` aborted when its profile changed during a search](bug-serve-aborts-at-reload.md)
+- [`orbital serve` exited at a reload if a file was unreadable](bug-serve-exits-at-reload.md)
 - [A mission gate kept its operator from cancelling a burn](bug-shared-key-starves-cancellation.md)
 - [A command overtook an earlier one in a pass](bug-shared-proof-reorders-commands.md)
+- [A silent gateway hid a pending operation from a retirement](bug-silent-gateway-hides-operation.md)
 - [A log had one mirror, so root-final entries could have one copy](bug-single-mirror.md)
 - [Backup, restore and audit skipped epochs, and exited with 0](bug-skipped-epochs.md)
+- [A cancellation was void on a node that had never seen its key](bug-skipped-key-voids-cancellation.md)
 - [Staged images kept an urgent software load from its satellite](bug-staged-images-block-urgent-load.md)
 - [A rebuilt mirror reported the end of a retired center's log](bug-stale-complete-mirror.md)
 - [Reads and checkpoints took a log's size from validators that were behind](bug-stale-log-size.md)
@@ -277,13 +318,18 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
 - [The plan and the stations disagreed](bug-station-answers.md)
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
+- [A restore refused a mount point, and an audit a reference with released segments](bug-store-tools-refuse-valid-directories.md)
 - [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
 - [`governance submit` reported the opposite of what happened](bug-submit-misreports-operation.md)
+- [A subscription never leaves a partly lost or withheld epoch](bug-subscription-stops-at-unreadable-epoch.md)
 - [After a takeover, a pass read `booked` that its station had cancelled](bug-takeover-omits-imminent-passes.md)
 - [A planner instance that took over got a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
+- [A terminal `orphaned` changed to `cancelled`](bug-terminal-stage-of-orphaned-command.md)
 - [A terminal `withdrawn` changed to `cancelled`](bug-terminal-stage-of-unapproved-command.md)
+- [A pending hazard table reopened a terminal `window-ended`](bug-terminal-stage-under-pending-hazard-table.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
+- [Without a WAN, two retirements left one open log](bug-two-closings-leave-one-center.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
 - [A wrong but plausible clock, and a counter that is restored with its disk](bug-undetectable-start-faults.md)
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
@@ -294,6 +340,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An archive outage at the first start after an upgrade stopped anchors and commands](bug-upgrade-without-archive.md)
 - [A lost dictionary of several files could not be uploaded again](bug-upload-takes-one-dictionary-file.md)
 - [Three limits of a validator that needed an operator or let one party take everything](bug-validator-limits.md)
+- [A validator without the log of an outcome repeated an executed command](bug-validator-without-later-log-repeats-commands.md)
+- [A new planner key or base plan renewed the allowance of urgent passes](bug-voiding-renews-urgent-allowance.md)
 - [A burn at the end of its window was accepted, and always missed](bug-window-cuts-tolerance.md)
 - [A gateway on an empty disk rejected a pending revocation for good](bug-wiped-gateway-drops-revocation.md)
 - [A wiped satellite did not report the recovery command that it ran](bug-wiped-satellite-reports-nothing.md)
