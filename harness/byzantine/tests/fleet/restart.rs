@@ -482,3 +482,27 @@ fn never_repeat_burn_after_counter_is_restored_with_disk() {
     fleet.run_for(2 * HOUR_MS);
     assert!(fleet.count_executions(burn) < 2, "the burn ran twice");
 }
+
+#[test]
+fn execute_confirmed_and_new_commands_across_the_rejoin_from_an_old_disk() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
+    let confirmed = submit_until_accepted(&mut fleet, &order);
+    let old_disk = fleet.disks[&TARGET].clone();
+    let burn = fleet.submit_burn(TARGET);
+    fleet.stop_node(NodeId(1));
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.start_node(TARGET);
+    let boot = fleet.get_last_boot();
+    fleet.wait_for_outcome(TARGET, confirmed, Held);
+    fleet.submit_order(&order.create_confirmation([1; 16], boot, CommandClass::Hazardous));
+    let execute_at = Some(fleet.now.add_ms(2 * HOUR_MS));
+    let order = CommandOrder { execute_at, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
+    let commands = [confirmed, fleet.submit_order(&order), fleet.submit_burn(TARGET), burn];
+    fleet.run_for(3 * HOUR_MS);
+    fleet.start_node(NodeId(1));
+    fleet.run_until(24, |fleet| fleet.ground.head.state.get_incarnation(TARGET) == 1);
+    run_to_time(&mut fleet, 41 * HOUR_MS);
+    assert_eq!(commands.map(|command| fleet.count_executions(command)), [1; 4]);
+}

@@ -183,6 +183,8 @@ impl Gate {
         }
     }
 
+    pub fn handle_pause(&mut self, _undispatched: Option<CommandId>) {}
+
     /// `is_fresh`: the message cannot be a recording from before this boot.
     pub fn handle_briefing(&mut self, peer: NodeId, mut briefing: Briefing, is_fresh: bool) {
         tracing::debug!(satellite = %self.config.satellite, now = %self.get_time(), %peer, ?briefing, is_fresh);

@@ -323,3 +323,16 @@ fn await_peer_time_after_restart_with_clock_that_was_known_to_be_wrong() {
         }
     }
 }
+
+#[test]
+fn execute_no_burn_late_after_a_step_that_one_gateway_confirms() {
+    let mut satellite = TestSatellite::new();
+    let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(3), None));
+    satellite.receive_briefing(OTHER_GATEWAY, satellite.create_briefing(), true);
+    satellite.run_gate_until(from_hours(1));
+    // The uptime omits one hour, so the clock is right and `now` is behind.
+    satellite.clock_offset_ms = HOUR_MS;
+    satellite.receive_briefing(GATEWAY, Briefing { time: from_hours(2), ..satellite.create_briefing() }, true);
+    satellite.run_gate_until(from_hours(4));
+    assert_eq!(satellite.list_outcomes(burn), [Accepted, Missed]);
+}

@@ -293,3 +293,47 @@ fn store_command_although_recovery_commands_of_another_target_fill_the_share() {
     let timed = CommandOrder { satellite: NodeId(2), execute_at: Some(from_hours(2)), ..create_order(0) };
     assert_eq!(insert_order(timed), Ok(()));
 }
+
+fn create_load(number: u8, size: u32, hour: Option<u64>, predecessor: Option<&CommandOrder>) -> CommandOrder {
+    CommandOrder {
+        action: CommandAction::SoftwareLoad { image: BlobId { digest: Hash([number; 32]), size } },
+        execute_at: hour.map(from_hours),
+        not_after: from_hours(100),
+        predecessor: predecessor.map(CommandOrder::compute_id),
+        ..create_burn(0)
+    }
+}
+
+/// Lists the numbers of the images that the target requests. Each load has its operator.
+fn list_requested_images(loads: &[(CommandOrder, PrincipalId)]) -> Vec<u8> {
+    let mut ledger = Ledger::new();
+    ledger.add_third_operator();
+    let mut target = create_filled_courier(&ledger, TARGET, &[]);
+    for (order, operator) in loads {
+        let bundle = ledger.log_order(order, &[*operator, BOTH_OPERATORS[1]]);
+        target.insert_bundle(MissionTime::ZERO, Source::Local, ledger.finalize_bundle(&bundle)).unwrap();
+    }
+    target.list_missing_blobs().iter().map(|image| image.digest.0[0]).collect()
+}
+
+#[test]
+fn collect_image_of_a_load_before_those_of_its_successors() {
+    for [first_hour, last_hour] in [[Some(20), None], [None, Some(2)]] {
+        let first = create_load(0, 6 << 20, first_hour, None);
+        let second = create_load(1, 6 << 20, None, Some(&first));
+        let third = create_load(2, 6 << 20, last_hour, Some(&second));
+        assert_eq!(list_requested_images(&[third, second, first].map(|order| (order, OWNER))), [0, 1]);
+    }
+}
+
+#[test]
+fn collect_image_of_timed_load_before_that_of_an_earlier_untimed_one() {
+    let loads = [create_load(0, 7 << 20, None, None), create_load(1, 40_000, Some(2), None)];
+    assert_eq!(list_requested_images(&loads.map(|order| (order, OWNER))), [1, 0]);
+}
+
+#[test]
+fn keep_images_against_a_load_of_other_signers_that_is_due_days_later() {
+    let [first, second] = [0, 1].map(|number| (create_load(number, MAX_BLOB_BYTES, Some(3), None), OWNER));
+    assert_eq!(list_requested_images(&[first, second, (create_load(2, 1000, Some(80), None), THIRD_OPERATOR)]), [0, 1]);
+}

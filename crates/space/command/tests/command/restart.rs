@@ -533,3 +533,29 @@ fn start_no_recovery_command_from_old_disk_while_any_gateway_announces_its_cance
 fn start_no_cancelled_recovery_command_from_old_disk_after_pass_with_only_a_new_gateway() {
     assert_cancelled_recovery_command_waits(false);
 }
+
+#[test]
+fn start_burn_that_fell_due_in_a_pause_only_after_a_later_briefing() {
+    for is_start_written in [false, true] {
+        for is_cancelled in [true, false] {
+            let mut satellite = TestSatellite::new();
+            let order = CommandOrder { not_before: from_hours(2), ..create_burn(1) };
+            let burn = satellite.uplink_order(&order);
+            satellite.run_gate_until(from_hours(1));
+            satellite.open_ground_pass();
+            let queued_briefing = satellite.create_briefing();
+            satellite.now = from_hours(2);
+            assert!(!is_start_written || satellite.poll_request().is_some());
+            satellite.now = from_hours(3);
+            satellite.gate.handle_time(satellite.now, satellite.now.0);
+            satellite.gate.handle_pause(is_start_written.then_some(burn));
+            satellite.receive_briefing(OTHER_GATEWAY, queued_briefing, false);
+            if is_cancelled {
+                satellite.uplink_order(&order.create_cancellation([0; 16]));
+            }
+            satellite.open_ground_pass();
+            let expected = [Accepted, if is_cancelled { Cancelled } else { Executed }];
+            assert_eq!(satellite.list_outcomes(burn), expected, "is_start_written {is_start_written}");
+        }
+    }
+}
