@@ -237,7 +237,7 @@ impl CommandReport {
     /// Returns whether the target refuses the order because it has lost its disk since. A recovery command is exempt.
     pub fn is_for_earlier_incarnation(&self, state: &RootState) -> bool {
         let order = &self.command.order;
-        order.incarnation < state.get_incarnation(order.satellite) && !state.registry.is_recovery_order(order)
+        state.is_incarnation_obsolete(order.satellite, order.incarnation) && !state.registry.is_recovery_order(order)
     }
 
     /// Returns whether the command is under way and waits for more than the next pass.

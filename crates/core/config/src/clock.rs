@@ -4,7 +4,7 @@ use crate::{ConfigFile, FormatVersion};
 use orbital_protocol::MissionTime;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// `clock.toml`, which all processes of a cluster share.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,12 +100,12 @@ impl MissionClock {
 pub struct UptimeClock {
     clock: MissionClock,
     start_unix_time: Duration,
-    start_instant: Instant,
+    start_host_uptime: Duration,
 }
 
 impl UptimeClock {
     pub fn start(clock: MissionClock) -> Self {
-        Self { clock, start_unix_time: get_unix_time(), start_instant: Instant::now() }
+        Self { clock, start_unix_time: get_unix_time(), start_host_uptime: get_host_uptime() }
     }
 
     pub fn get_start_time(&self) -> MissionTime {
@@ -114,12 +114,22 @@ impl UptimeClock {
 
     /// Like mission time, it does not advance before the mission starts.
     pub fn get_uptime_ms(&self) -> u64 {
-        self.get_time_after(self.start_instant.elapsed()).get_ms_since(self.get_start_time())
+        self.get_time_after(get_host_uptime().saturating_sub(self.start_host_uptime))
+            .get_ms_since(self.get_start_time())
     }
 
     fn get_time_after(&self, wall_duration: Duration) -> MissionTime {
         MissionTime(self.clock.get_elapsed_ms(self.start_unix_time + wall_duration).max(0.0) as u64)
     }
+}
+
+/// Unlike [`std::time::Instant`], it includes the time for which a Linux host was suspended.
+fn get_host_uptime() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = rustix::time::ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = rustix::time::ClockId::Monotonic;
+    rustix::time::clock_gettime(clock).try_into().expect("the host's uptime is not negative")
 }
 
 /// Returns the wall time since the Unix epoch.

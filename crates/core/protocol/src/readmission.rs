@@ -2,8 +2,10 @@
 
 use crate::{derive::*, *};
 
-/// The leading bytes of a rejoin nonce are a big-endian counter, and the others are random.
+/// The leading bytes of a rejoin nonce are a big-endian counter, and the others are random, apart from [`OLD_DISK_MARKER`].
 const NONCE_COUNTER_SIZE: usize = 4;
+/// Ends the nonce of a satellite whose disk is old, but not lost. Earlier releases take it for random bytes.
+const OLD_DISK_MARKER: [u8; 4] = *b"kept";
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,4 +78,21 @@ pub fn set_rejoin_counter(mut nonce: [u8; 16], previous: Option<[u8; 16]>) -> [u
     let counter = previous.map_or(0, |previous| read_counter(previous).saturating_add(1));
     nonce[..NONCE_COUNTER_SIZE].copy_from_slice(&counter.to_be_bytes());
     nonce
+}
+
+/// Returns `nonce` with the marker that [`RootState::is_incarnation_obsolete`] reads.
+pub fn set_old_disk_marker(mut nonce: [u8; 16]) -> [u8; 16] {
+    *nonce.last_chunk_mut().expect("the marker is shorter than a nonce") = OLD_DISK_MARKER;
+    nonce
+}
+
+impl RootState {
+    /// Returns whether `satellite` refuses the orders for `incarnation`. After a rejoin from an old disk it takes those for
+    /// the previous one: its gate holds each command that a lost record could concern, as after any old disk.
+    pub fn is_incarnation_obsolete(&self, satellite: NodeId, incarnation: u32) -> bool {
+        self.chain.rejoins.get(&satellite).is_some_and(|request| {
+            incarnation < request.previous_incarnation
+                || (incarnation == request.previous_incarnation && !request.nonce.ends_with(&OLD_DISK_MARKER))
+        })
+    }
 }

@@ -43,6 +43,14 @@ pub trait SatelliteMachine: RadioNode {
     /// Passes the result of [`crate::FlightSoftware::list_past_executions`]. Call it before the first poll.
     fn set_past_executions(&mut self, _executions: Vec<(CommandId, MissionTime)>) {}
 
+    /// Reports that the driver has read no input for a long time, up to `now` and the last [`Self::handle_uptime`].
+    /// `undispatched` is the command of a [`SatelliteEffects::request`] that the driver has therefore dropped.
+    fn handle_pause(&mut self, now: MissionTime, undispatched: Option<CommandId>) {
+        if let Some(command) = undispatched {
+            self.handle_execution_result(now, command, ExecutionResult::Missed);
+        }
+    }
+
     /// Runs the timers that are due and returns the effects of all input so far.
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects;
 
@@ -263,6 +271,11 @@ impl SatelliteMachine for SatelliteNode {
 
     fn set_past_executions(&mut self, executions: Vec<(CommandId, MissionTime)>) {
         self.past_executions = executions.into_iter().collect();
+    }
+
+    fn handle_pause(&mut self, now: MissionTime, undispatched: Option<CommandId>) {
+        self.update_gate_clock(now);
+        self.gate.handle_pause(undispatched);
     }
 
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {

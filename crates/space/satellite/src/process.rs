@@ -14,6 +14,10 @@ use std::time::{Duration, Instant};
 /// The write of a command's start may always take this long, which on a test clock exceeds any tolerance.
 const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// An interval without a poll is a pause if it exceeds both of these. An idle node polls once per second of wall time.
+const MIN_PAUSE_MISSION_TIME: Duration = Duration::from_secs(60);
+const MIN_PAUSE_WALL_TIME: Duration = Duration::from_secs(3);
+
 /// Runs a satellite until its disk fails.
 pub fn run_satellite(config: &SatelliteConfig, flight_software: impl FlightSoftware) -> anyhow::Result<()> {
     let directory = Directory::open(&config.node.data_directory)?;
@@ -26,6 +30,8 @@ pub fn run_satellite(config: &SatelliteConfig, flight_software: impl FlightSoftw
 pub struct SatelliteProcess<Node, Software> {
     host: Host<FromModem>,
     uptime: UptimeClock,
+    /// The uptime at the last poll, plus the time in the flight software since.
+    active_uptime_ms: u64,
     node: Node,
     flight_software: Software,
     /// Absent if the flight software has its own counter, or no counter is readable.
@@ -63,7 +69,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         host.records.open_successors(node.list_unreadable_records())?;
         node.set_past_executions(flight_software.list_past_executions());
         tracing::info!(satellite = %config.satellite, "started");
-        Ok(Self { host, uptime, node, flight_software, counter_device })
+        Ok(Self { host, uptime, active_uptime_ms: 0, node, flight_software, counter_device })
     }
 
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
@@ -72,6 +78,10 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         let poll_uptime_ms = self.uptime.get_uptime_ms();
         let poll_time = self.host.clock.get_time();
         self.node.handle_uptime(poll_uptime_ms);
+        if self.has_paused(poll_uptime_ms) {
+            self.node.handle_pause(poll_time, None);
+        }
+        self.active_uptime_ms = poll_uptime_ms;
         let SatelliteEffects { is_counter_increment_due, mut writes, transmits, request, events } =
             self.node.poll_effects(poll_time);
         if is_counter_increment_due {
@@ -86,28 +96,46 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
             }
         }
         if let Some(request) = request {
-            // A full or slow disk can delay the write for hours.
-            let mut delay_ms = self.uptime.get_uptime_ms().saturating_sub(poll_uptime_ms);
-            let (command, result) = match request {
-                ExecutionRequest::Run(execution) if self.is_late(poll_instant.elapsed(), execution.max_delay_ms) => {
-                    (execution.command, ExecutionResult::Missed)
-                }
-                ExecutionRequest::Run(mut execution) => {
-                    // A write within MIN_WRITE_TIMEOUT counts as on time.
-                    delay_ms = delay_ms.min(execution.max_delay_ms);
-                    execution.time = execution.time.add_ms(delay_ms);
-                    execution.max_delay_ms -= delay_ms;
-                    ExecutionRequest::Run(execution).dispatch_request(&mut self.flight_software)
-                }
-                request => request.dispatch_request(&mut self.flight_software),
-            };
-            self.node.handle_uptime(poll_uptime_ms + delay_ms);
-            self.node.handle_execution_result(poll_time.add_ms(delay_ms), command, result);
+            self.dispatch_request(request, poll_time, poll_instant);
         }
         for packet in self.host.wait_for_inputs(self.node.get_deadline()) {
             dispatch_packet(&mut self.node, self.host.clock.get_time(), packet);
         }
         Ok(())
+    }
+
+    fn dispatch_request(&mut self, request: ExecutionRequest, poll_time: MissionTime, poll_instant: Instant) {
+        let poll_uptime_ms = self.active_uptime_ms;
+        let uptime_ms = self.uptime.get_uptime_ms();
+        // A full or slow disk can delay the write for hours.
+        let mut delay_ms = uptime_ms.saturating_sub(poll_uptime_ms);
+        let (command, result) = match request {
+            ExecutionRequest::Run(execution) if self.is_late(poll_instant.elapsed(), execution.max_delay_ms) => {
+                (execution.command, ExecutionResult::Missed)
+            }
+            // A cancellation may have arrived meanwhile.
+            ExecutionRequest::Run(execution) if self.has_paused(uptime_ms) => {
+                self.node.handle_uptime(uptime_ms);
+                return self.node.handle_pause(poll_time.add_ms(delay_ms), Some(execution.command));
+            }
+            ExecutionRequest::Run(mut execution) => {
+                // A write within MIN_WRITE_TIMEOUT counts as on time.
+                delay_ms = delay_ms.min(execution.max_delay_ms);
+                execution.time = execution.time.add_ms(delay_ms);
+                execution.max_delay_ms -= delay_ms;
+                ExecutionRequest::Run(execution).dispatch_request(&mut self.flight_software)
+            }
+            request => request.dispatch_request(&mut self.flight_software),
+        };
+        self.node.handle_uptime(poll_uptime_ms + delay_ms);
+        self.node.handle_execution_result(poll_time.add_ms(delay_ms), command, result);
+        // The successor of a slow command must not need a pass.
+        self.active_uptime_ms += self.uptime.get_uptime_ms().saturating_sub(uptime_ms);
+    }
+
+    fn has_paused(&self, uptime_ms: u64) -> bool {
+        let interval = Duration::from_millis(uptime_ms.saturating_sub(self.active_uptime_ms));
+        interval > MIN_PAUSE_MISSION_TIME && self.host.clock.convert_to_wall_duration(interval) > MIN_PAUSE_WALL_TIME
     }
 
     fn increment_counter(&mut self) -> std::io::Result<()> {

@@ -229,7 +229,6 @@ fn repeat_no_command_from_a_validator_that_has_not_fetched_the_later_log() {
 
 /// No log of which the mirror has a full copy gets the outcome.
 #[test]
-#[should_panic(expected = "left: 1")]
 fn repeat_no_command_from_the_mirror_of_a_retired_center_in_a_fleet_of_six() {
     let outage =
         create_fault(FaultKind::GatewayDown { nodes: [1001, 1003, 1006].map(NodeId).into() }, 11.9, Some(28.42));

@@ -1,12 +1,12 @@
 //! The stage that runs one [`Finality`] machine, whose BLS operations and disk reads take milliseconds.
 
 use crate::{
-    BranchReader, Clocks, NodeConfig, ReadResult,
+    BranchReader, Clocks, ControlStore, NodeConfig, ReadResult,
     clients::{IndexQuery, ReadOutcome, describe_storage_failure},
     job::Stage,
 };
 use orbital_finality::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, Prover, RootKnowledge};
-use orbital_merkle::MerkleError;
+use orbital_merkle::{MerkleError, SourceError};
 use orbital_protocol::{
     ledger::{MAX_LOCATION_COUNT, Refusal},
     *,
@@ -45,6 +45,8 @@ pub(crate) struct FinalityContext<Reader> {
     pub durable_size: u64,
     /// The logs that take the outcomes of this log's commands once it is closed.
     pub later_logs: Vec<(LogId, Reader)>,
+    /// Those of them of which this validator has only the control entries.
+    pub later_stores: Vec<(LogId, Arc<dyn ControlStore>)>,
 }
 
 /// The changes to the log that the stage has not seen yet. Its size is bounded.
@@ -281,13 +283,28 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     }
 
     /// After a read error, a command is delivered again, and its target does not run it twice.
-    fn follow_later_logs(&mut self, now: MissionTime, later_logs: &[(LogId, Reader)]) {
-        for (later_log, reader) in later_logs {
+    fn follow_later_logs(
+        &mut self,
+        now: MissionTime,
+        logs: &[(LogId, Reader)],
+        stores: &[(LogId, Arc<dyn ControlStore>)],
+    ) {
+        let mut results = Vec::new();
+        for (later_log, reader) in logs {
             if [self.log.center, self.config.center].contains(&later_log.center) {
                 self.machine.set_later_log_size(*later_log, reader.get_size());
             }
             let read_leaves = |from_index| Ok(reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?);
-            if let Err(error) = self.machine.follow_later_log(now, *later_log, read_leaves) {
+            results.push((later_log, self.machine.follow_later_log(now, *later_log, read_leaves)));
+        }
+        for (later_log, store) in stores {
+            let read_leaves = |from_index| {
+                Ok(read_stored_leaves(&**store, from_index).map_err(|error| SourceError(error.to_string()))?)
+            };
+            results.push((later_log, self.machine.follow_later_log(now, *later_log, read_leaves)));
+        }
+        for (later_log, result) in results {
+            if let Err(error) = result {
                 tracing::warn!(log = %self.log, %later_log, %error, "cannot read the outcomes of a closed log's commands");
             }
         }
@@ -335,6 +352,16 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     }
 }
 
+fn read_stored_leaves(store: &dyn ControlStore, from_index: u64) -> std::io::Result<Vec<(u64, Leaf)>> {
+    let mut leaves = Vec::new();
+    for index in store.read_control_indexes(from_index, CONTROL_PAGE_LEAF_COUNT)? {
+        if let Some(proof) = store.read_proof(index)? {
+            leaves.push((index, codec::decode(&proof.leaf_bytes).map_err(std::io::Error::other)?));
+        }
+    }
+    Ok(leaves)
+}
+
 /// An earlier entry can cancel a command, or withdraw a plan change.
 fn depends_on_earlier_entries(message: &ToGateway) -> bool {
     match message {
@@ -355,7 +382,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        FinalityContext { head, witnessed_anchors, progress, anchor_limit, durable_size, later_logs }: Self::Context,
+        FinalityContext { head, witnessed_anchors, progress, anchor_limit, durable_size, later_logs, later_stores }: Self::Context,
         inputs: Vec<FinalityInput>,
     ) -> FinalityOutput {
         let now = clocks.mission_time;
@@ -371,7 +398,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
         if let Some(anchor) = witnessed_anchors.get_anchor(self.log) {
             results.push(self.machine.handle_witnessed_anchor(&self.reader, now, anchor.clone()));
         }
-        self.follow_later_logs(now, &later_logs);
+        self.follow_later_logs(now, &later_logs, &later_stores);
         results.push(self.machine.release_withheld_commands(&self.reader, now));
         if self.machine.awaits_later_log() {
             self.output.retry_at = Some(clocks.monotonic_time + REREAD_INTERVAL);

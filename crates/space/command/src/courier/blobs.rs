@@ -3,12 +3,14 @@
 use super::{Limits, RETENTION_MS, Share, ShareUsage};
 use crate::{Blob, Chunk, ChunkError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, MissionTime, PrincipalId, codec};
+use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, MissionTime, NodeId, PrincipalId, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// A small upload is charged as much as keeps their number below this.
 pub const MAX_UPLOAD_COUNT: usize = 1024;
+/// The share of the uploads whose commands have ended. No satellite has this number, and earlier releases can decode it.
+const ENDED_SHARE: Share = Share::Satellite(NodeId(0));
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Upload {
@@ -65,7 +67,10 @@ impl BlobStore {
     /// Lists the complete uploads of which other gateways should have a copy.
     pub fn list_offers(&self, now: MissionTime) -> impl Iterator<Item = BlobId> {
         let recent = self.uploads.iter().filter(move |(_, upload)| now.0.abs_diff(upload.time.0) <= RETENTION_MS);
-        recent.map(|(id, _)| *id).filter(|id| self.is_complete_upload(*id))
+        recent
+            .filter(|(_, upload)| upload.share != ENDED_SHARE)
+            .map(|(id, _)| *id)
+            .filter(|id| self.is_complete_upload(*id))
     }
 
     pub fn has_unsaved_upload(&self) -> bool {
@@ -83,7 +88,11 @@ impl BlobStore {
 
     /// Deletes every blob that is neither in `registered`, nor among the first `images` that fit, nor an upload.
     /// `registered` is not charged, so that a satellite always has space for the largest images of two sets of signers.
-    pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, images: impl IntoIterator<Item = BlobId>) {
+    pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, images: Vec<BlobId>) {
+        let named = BTreeSet::from_iter(registered.iter().chain(&images));
+        for id in self.needed.iter().filter(|id| !named.contains(id)) {
+            self.uploads.entry(*id).and_modify(|upload| upload.share = ENDED_SHARE);
+        }
         self.needed = registered;
         let mut free_bytes = self.max_bytes;
         for id in images {
@@ -135,10 +144,15 @@ impl BlobStore {
         is_new
     }
 
-    /// Old uploads are deleted only to make space, because a clock that is ahead must not lose an image.
+    /// Old uploads and those of ended commands are deleted only to make space, because a clock that is ahead must not lose an image.
     fn reserve_upload(&mut self, now: MissionTime, id: BlobId, share: Share) -> bool {
         if !self.has_upload_capacity(id, share) {
             self.uploads.retain(|_, upload| now.0.abs_diff(upload.time.0) <= RETENTION_MS);
+            while !self.has_upload_capacity(id, share)
+                && let Some(ended_id) = self.find_oldest_ended_upload()
+            {
+                self.uploads.remove(&ended_id);
+            }
             self.delete_obsolete_blobs();
         }
         if !self.needed.contains(&id) && !self.has_upload_capacity(id, share) {
@@ -146,6 +160,11 @@ impl BlobStore {
         }
         self.uploads.insert(id, Upload { time: now, share });
         true
+    }
+
+    fn find_oldest_ended_upload(&self) -> Option<BlobId> {
+        let ended = self.uploads.iter().filter(|(id, upload)| upload.share == ENDED_SHARE && !self.needed.contains(id));
+        ended.min_by_key(|(_, upload)| upload.time).map(|(id, _)| *id)
     }
 
     fn has_upload_capacity(&self, id: BlobId, share: Share) -> bool {

@@ -15,6 +15,7 @@ mod copies;
 mod earlier_images;
 mod eviction;
 mod exchange;
+mod image_order;
 mod intake;
 mod key_operations;
 mod message;

@@ -1,10 +1,9 @@
 //! Decides which bundles, reports and blobs a node keeps, and drops the others.
 
-use super::bundles::HeldBundle;
 use super::report::get_required_center_count;
 use super::report_store::ReportStore;
 use super::reports::StoreId;
-use super::{Courier, Event, interleave_shares, is_overdue};
+use super::{Courier, Event};
 use crate::EXPIRY_GRACE_MS;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -170,35 +169,6 @@ impl Courier {
             held.received_at = now;
             self.is_dirty = true;
         }
-    }
-
-    /// Selects images round-robin by set of signers, and within a set by start time. By operator, two signers would get two shares by swapping roles.
-    pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
-        let node = self.config.node;
-        let mut loads: Vec<_> = (self.bundles.list_entries())
-            .filter(|(_, held)| held.get_image().is_some())
-            .filter(|(_, held)| held.get_order().satellite == node || now <= held.get_order().not_after)
-            .filter(|(_, held)| node.is_center() || held.get_order().satellite == node || is_overdue(now, held))
-            .collect();
-        loads.sort_by_key(|(_, held)| (held.get_order().get_start_time(), held.bundle.leaf.time, held.bundle.index));
-        self.load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
-        for (command, held) in &loads {
-            self.load_signers.entry(**command).or_insert_with(|| {
-                let signed = held.bundle.get_command().expect("a held bundle holds a command");
-                let signers = signed.list_valid_signers(self.config.verifier.get_context(), &self.root.registry);
-                signers.map(|(principal, _)| principal).collect()
-            });
-        }
-        let (own, carried): (Vec<_>, _) = loads.into_iter().partition(|(_, held)| held.get_order().satellite == node);
-        let loads = [own, carried].into_iter().flat_map(|loads| {
-            interleave_shares(loads.into_iter().map(|(command, held)| (&self.load_signers[command], held)))
-        });
-        let plan = Some(self.root.registry.contact_plan);
-        let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
-        let dictionaries = self.root.registry.extensions.dictionaries.iter().copied();
-        let dictionaries = dictionaries.filter(|dictionary| node.is_center() && dictionary.size <= MAX_BLOB_BYTES);
-        self.blobs
-            .set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), loads.filter_map(HeldBundle::get_image));
     }
 }
 

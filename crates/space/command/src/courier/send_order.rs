@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A command that starts on arrival follows the timed ones that are due within this time, which may have no later pass.
-const MAX_UNTIMED_DELAY_MS: u64 = 12 * HOUR_MS;
+pub(super) const MAX_UNTIMED_DELAY_MS: u64 = 12 * HOUR_MS;
 /// After this many two-way passes with its target, an overdue command without a time no longer exceeds a pass's limit.
 const MAX_URGENT_PASS_COUNT: usize = 2;
 

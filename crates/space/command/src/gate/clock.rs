@@ -45,8 +45,9 @@ pub struct GateClock {
     peer_boot_time_ms: Option<i128>,
     /// At the boot, the clock agreed with the last write of a current disk.
     is_plausible: bool,
-    /// The last uptime without [`Self::has_valid_bounds`].
+    /// The last uptime without [`Self::has_valid_bounds`], or in a pause.
     resume_uptime_ms: u64,
+    pause_end_uptime_ms: Option<u64>,
 }
 
 impl GateClock {
@@ -61,6 +62,7 @@ impl GateClock {
             reports: BTreeMap::new(),
             peer_boot_time_ms: None,
             resume_uptime_ms: 0,
+            pause_end_uptime_ms: None,
             is_plausible: downtime_ms.is_some_and(|downtime_ms| downtime_ms <= MAX_PLAUSIBLE_DOWNTIME_MS),
         }
     }
@@ -99,6 +101,16 @@ impl GateClock {
         self.handle_reading(self.reading, self.uptime_ms);
     }
 
+    pub fn record_pause(&mut self) {
+        self.resume_uptime_ms = self.uptime_ms;
+        self.pause_end_uptime_ms = Some(self.uptime_ms);
+    }
+
+    /// Returns whether a peer's message from `time` may have been queued in the last pause.
+    pub fn precedes_pause_end(&self, time: MissionTime) -> bool {
+        self.pause_end_uptime_ms.is_some_and(|end_ms| time.add_ms(self.margin_ms) < self.get_bounds_at(end_ms).earliest)
+    }
+
     pub fn get_time(&self) -> MissionTime {
         convert_to_time(self.boot_time_ms + i128::from(self.uptime_ms))
     }
@@ -111,7 +123,7 @@ impl GateClock {
         self.get_bounds_at(0).latest
     }
 
-    /// Returns the time until which the satellite was off or did not know the time.
+    /// Returns the time until which the satellite was off or paused, or did not know the time.
     pub fn get_resume_time(&self) -> MissionTime {
         self.get_bounds_at(self.resume_uptime_ms).latest
     }
@@ -152,8 +164,20 @@ impl GateClock {
     fn get_bounds_at(&self, uptime_ms: u64) -> TimeBounds {
         let own_ms = self.boot_time_ms;
         let peer_ms = self.peer_boot_time_ms.filter(|peer_ms| !self.is_within_margin(*peer_ms, own_ms));
-        let [own, peer] = [own_ms, peer_ms.unwrap_or(own_ms)].map(|ms| convert_to_time(ms + i128::from(uptime_ms)));
-        TimeBounds { earliest: own.min(peer), latest: own.max(peer) }
+        let [own, peer, stepped] = [None, peer_ms, self.find_confirmed_step_ms()]
+            .map(|ms| convert_to_time(ms.unwrap_or(own_ms) + i128::from(uptime_ms)));
+        TimeBounds { earliest: own.min(peer).min(stepped), latest: own.max(peer).max(stepped) }
+    }
+
+    /// Returns the boot time by a step that the gate does not follow, but that a live gateway confirms. The uptime may have
+    /// stood still, which makes all earlier reports wrong.
+    fn find_confirmed_step_ms(&self) -> Option<i128> {
+        let stepped_ms = self.compute_boot_time_ms(self.reading);
+        let confirms_step = |(peer, report): (&NodeId, &ClockReport)| {
+            peer.is_center() && report.is_fresh && self.is_within_margin(report.boot_time_ms, stepped_ms)
+        };
+        let is_forward_step = stepped_ms - self.boot_time_ms > 2 * i128::from(self.margin_ms);
+        (is_forward_step && self.reports.iter().any(confirms_step)).then_some(stepped_ms)
     }
 
     /// Satellites can share a faulty time source, so they decide only if as many gateways confirm the step as

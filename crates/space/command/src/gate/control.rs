@@ -105,7 +105,7 @@ impl Gate {
 
     fn cancel_target(&mut self, root: &RootState, cancellation: &CommandOrder, target: CommandId) {
         // The target is blocked in any incarnation, because a recovery command would run in any.
-        let is_obsolete = cancellation.incarnation < root.get_incarnation(self.config.satellite);
+        let is_obsolete = root.is_incarnation_obsolete(self.config.satellite, cancellation.incarnation);
         let kind = if is_obsolete { OutcomeKind::WrongIncarnation } else { OutcomeKind::Cancelled };
         // Only the target itself can show that no boot whose records are lost could have run it. It may never arrive.
         let needs_target = !is_obsolete && self.may_lack_records_at(cancellation.not_before.add_ms(1));

@@ -144,7 +144,10 @@ impl Gate {
         // In a one-way pass no peer can return outcomes.
         let expects_outcomes = !inputs.has_returned_outcomes && self.briefings.values().all(|(_, is_fresh)| *is_fresh);
         let awaits_outcomes = (is_overdue || needs_confirmation) && expects_outcomes;
-        let refusal = if order.incarnation != inputs.root.get_incarnation(self.config.satellite) {
+        let satellite = self.config.satellite;
+        let refusal = if order.incarnation > inputs.root.get_incarnation(satellite)
+            || inputs.root.is_incarnation_obsolete(satellite, order.incarnation)
+        {
             Some(OutcomeKind::WrongIncarnation)
         } else if self.clock.has_valid_bounds() && bounds.earliest > order.get_start_deadline() {
             Some(if order.execute_at.is_some() { OutcomeKind::Missed } else { OutcomeKind::Expired })
@@ -154,8 +157,10 @@ impl Gate {
         if let Some(kind) = refusal {
             return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
         }
-        let may_hold = needs_confirmation && inputs.is_rejoining_with_chain;
-        if (inputs.is_suspended && !may_hold && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes) {
+        // The head on an old disk may have revoked keys.
+        let may_proceed = inputs.is_rejoining_with_chain && (needs_confirmation || self.has_caught_up(inputs, command));
+        if (inputs.is_suspended && !may_proceed && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes)
+        {
             return Some(Decision::Defer);
         }
         if needs_confirmation {
@@ -171,7 +176,10 @@ impl Gate {
     /// Returns whether a quorum of peers has neither a root head nor a valid cancellation of `command` to deliver.
     fn has_caught_up(&self, inputs: &GateInputs, command: CommandId) -> bool {
         let peers = self.list_peers_without_cancellation(inputs, command).into_iter();
-        is_peer_quorum(peers.filter(|peer| self.briefings[peer].0.head_position <= inputs.head_position))
+        is_peer_quorum(peers.filter(|peer| {
+            let (briefing, _) = &self.briefings[peer];
+            briefing.head_position <= inputs.head_position && !self.clock.precedes_pause_end(briefing.time)
+        }))
     }
 
     /// Lists the peers whose briefings exclude a valid cancellation of `command`.

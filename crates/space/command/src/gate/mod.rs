@@ -1,6 +1,7 @@
 //! The on-board gate: the only path from a command to the flight software.
 //!
-//! A command has at most one record, which moves from pending through started to finished and never back. A record
+//! A command has at most one record, which moves from pending through started to finished. Only a start that was
+//! never dispatched moves back; see [`Gate::handle_pause`]. A record
 //! is created only from a bundle that verifies, so a forged or incomplete bundle leaves no trace that could block
 //! the genuine one. A command whose record may have been pruned is rejected, whatever the clock shows.
 //!
@@ -69,7 +70,7 @@ pub struct GateInputs<'a> {
     pub witnessed_state: &'a RootState,
     /// The satellite is rejoining or lacks its registered key. Only accepted and recovery commands start.
     pub is_suspended: bool,
-    /// The satellite is rejoining, and its disk has an outcome chain. Unlike a wiped one, it can report a hold.
+    /// The satellite is rejoining, and its disk has an outcome chain. Unlike a wiped one, it holds and accepts commands.
     pub is_rejoining_with_chain: bool,
     /// A live peer has returned this satellite's own outcomes since the boot.
     pub has_returned_outcomes: bool,
@@ -115,6 +116,8 @@ pub struct Gate {
     poll_time: MissionTime,
     /// The command that an earlier boot left started, until the gate has asked for its result.
     interrupted_command: Option<CommandId>,
+    /// The command that this boot has started last, with its record from before that.
+    last_started: Option<(CommandId, Record)>,
     /// The registry under which all pending commands were last authorized.
     registry_hash: Option<Hash>,
     new_outcomes: Vec<Outcome>,
@@ -144,6 +147,7 @@ impl Gate {
             restored_commands: state.list_pending_routine_commands().collect(),
             state,
             poll_time: MissionTime::ZERO,
+            last_started: None,
             registry_hash: None,
             new_outcomes: Vec::new(),
         };
@@ -183,7 +187,17 @@ impl Gate {
         }
     }
 
-    pub fn handle_pause(&mut self, _undispatched: Option<CommandId>) {}
+    /// Reports that the node has read no input for a long time, up to the last [`Self::handle_time`]. Commands that have
+    /// fallen due then wait as after a start. `undispatched` was returned as [`ExecutionRequest::Run`], and waits again.
+    pub fn handle_pause(&mut self, undispatched: Option<CommandId>) {
+        self.clock.record_pause();
+        self.poll_time = MissionTime::ZERO;
+        if let Some((command, record)) = self.last_started.take_if(|(command, _)| Some(*command) == undispatched)
+            && self.state.get_stage(&command) == Some(&Stage::Started)
+        {
+            self.insert_record(command, record);
+        }
+    }
 
     /// `is_fresh`: the message cannot be a recording from before this boot.
     pub fn handle_briefing(&mut self, peer: NodeId, mut briefing: Briefing, is_fresh: bool) {
@@ -191,7 +205,9 @@ impl Gate {
         self.clock.handle_report(peer, briefing.time, is_fresh);
         if is_fresh || briefing.time >= self.clock.get_latest_boot_time() {
             // Any head that the peer has had since the boot shows the revocations that it knew of during the outage.
-            if let Some((previous, _)) = self.briefings.get(&peer) {
+            if let Some((previous, _)) = self.briefings.get(&peer)
+                && !self.clock.precedes_pause_end(previous.time)
+            {
                 briefing.head_position = briefing.head_position.min(previous.head_position);
             }
             self.briefings.insert(peer, (briefing, is_fresh));
@@ -306,6 +322,7 @@ impl Gate {
                 };
                 match decision {
                     Decision::Start(execution) if is_idle && request.is_none() => {
+                        self.last_started = Some((command, self.state.records[&command].clone()));
                         self.insert_record(command, Record { stage: Stage::Started, ..self.state.records[&command] });
                         request = Some(ExecutionRequest::Run(execution));
                     }

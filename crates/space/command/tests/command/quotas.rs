@@ -1,7 +1,7 @@
 //! What a full gate or store still takes.
 
 use crate::cancellation_delivery::{create_current_boot, create_filled_courier, open_session, report_acceptances};
-use crate::courier::{create_courier, list_sent_indexes, run_pass};
+use crate::courier::{create_courier, list_sent_indexes, run_pass, sign_outcome};
 use crate::{ledger::*, satellite::*};
 use orbital_command::courier::{CourierMessage, Event, SessionKind, Source, Tag};
 use orbital_command::{GateError, GateLimits};
@@ -336,4 +336,20 @@ fn collect_image_of_timed_load_before_that_of_an_earlier_untimed_one() {
 fn keep_images_against_a_load_of_other_signers_that_is_due_days_later() {
     let [first, second] = [0, 1].map(|number| (create_load(number, MAX_BLOB_BYTES, Some(3), None), OWNER));
     assert_eq!(list_requested_images(&[first, second, (create_load(2, 1000, Some(80), None), THIRD_OPERATOR)]), [0, 1]);
+}
+
+#[test]
+fn accept_upload_although_images_of_ended_loads_exceed_the_store() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+    let unnamed = gateway.upload_blob(MissionTime::ZERO, OWNER, b"unnamed").unwrap();
+    for number in 0..1100u32 {
+        let image = gateway.upload_blob(MissionTime::ZERO, OWNER, &number.to_le_bytes());
+        let action =
+            CommandAction::SoftwareLoad { image: image.unwrap_or_else(|error| panic!("upload {number}: {error}")) };
+        let order = CommandOrder { action, ..create_burn(0) };
+        gateway.insert_bundle(MissionTime::ZERO, Source::Local, ledger.finalize_order(&order)).unwrap();
+        gateway.insert_report(MissionTime::ZERO, sign_outcome(&ledger, TARGET, TARGET, order.compute_id())).unwrap();
+    }
+    assert!(gateway.read_blob(unnamed).is_some());
 }

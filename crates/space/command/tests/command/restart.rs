@@ -148,9 +148,9 @@ fn hold_and_release_burn_that_is_delivered_again_during_rejoin_from_old_disk() {
     assert_eq!(satellite.list_outcomes(burn), [Accepted, Held]);
     satellite.uplink_order(&order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous));
     satellite.run_gate_until(from_minutes(150));
-    satellite.uplink_order(&satellite.issue_order(create_burn(2)));
+    let new_burn = satellite.uplink_order(&satellite.issue_order(create_burn(2)));
     satellite.run_gate_until(from_hours(4));
-    assert_eq!(satellite.executed, [burn]);
+    assert_eq!(satellite.executed, [new_burn, burn]);
 }
 
 #[test]

@@ -77,6 +77,15 @@ impl Replica {
         self.needs_sync = true;
     }
 
+    fn begin_rejoin_from_old_disk(&mut self) {
+        // A readmitted satellite is still rejoining, possibly from an empty disk.
+        let was_rejoining = self.vote_state.is_rejoining;
+        self.begin_rejoin();
+        if !was_rejoining {
+            self.rejoin_nonce = set_old_disk_marker(self.rejoin_nonce);
+        }
+    }
+
     fn draw_rejoin_nonce(&mut self) {
         let nonce = codec::hash_value("orbital/1/rejoin-nonce", &(self.config.entropy, self.now, self.rejoin_nonce));
         self.rejoin_nonce = set_rejoin_counter(std::array::from_fn(|index| nonce.0[index]), None);
@@ -153,7 +162,7 @@ impl Replica {
         let Some(group) = certificate.groups.iter().find(|group| group.signers.contains_index(index)) else { return };
         let block = BlockId { height: certificate.height + u64::from(group.offset), ..certificate.compute_block_id() };
         if self.vote_state.is_beyond_last_vote(VoteStatement { phase: certificate.phase, block }) {
-            self.begin_rejoin();
+            self.begin_rejoin_from_old_disk();
         }
     }
 
@@ -170,7 +179,7 @@ impl Replica {
         if !self.config.signers.iter().any(is_signer) {
             return Err(CertificateError::InvalidSignature);
         }
-        self.begin_rejoin();
+        self.begin_rejoin_from_old_disk();
         Ok(())
     }
 }
