@@ -11,7 +11,7 @@
 
 **Rejected.** Waiting for every later log: a closed one, or that of a dead center, may never arrive. Waiting whenever the copy is behind: a mirror often is, and each time it would send everything again.
 
-The second case needs those outages, since every gateway logs every outcome.
+The second case needs those outages, since every gateway logs every outcome. My first fix for it still failed its test: a restart can lose those copies. After a start, the mirror now waits up to 60 s for them.
 
 **Cost.** Such a validator sends the closed log's commands only after its fetch, and checks for that every 2 s. A retired center's mirror reads all control entries again per start, until that center's commands have ended.
 

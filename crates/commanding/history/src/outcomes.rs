@@ -47,7 +47,7 @@ struct BootOutcomes<'a> {
     incarnation: u32,
     /// The signed time of that entry. It is capped at the time of logging, since the satellite's clock may be ahead.
     time: MissionTime,
-    /// In order of sequence number.
+    /// In order of incarnation and sequence number.
     entries: Vec<(&'a Outcome, &'a LoggedEntry)>,
 }
 
@@ -89,7 +89,9 @@ impl<'a> OutcomeSequence<'a> {
             }
         }
         for boot in &mut boots {
-            boot.entries.sort_by_key(|(_, entry)| entry.leaf.entry.get_link().map(|signed| signed.link.sequence));
+            boot.entries.sort_by_key(|(_, entry)| {
+                entry.leaf.entry.get_link().map(|signed| (signed.link.incarnation, signed.link.sequence))
+            });
         }
         boots.sort_by_key(BootOutcomes::get_sort_key);
         Self(boots)

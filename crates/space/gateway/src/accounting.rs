@@ -63,6 +63,10 @@ impl Accounting {
                 }
             }
         }
+        messages.extend(relay.take_returned_certificates().into_iter().map(|certificate| ValidatorMessage {
+            center: Some(certificate.statement.checkpoint.log.center),
+            message: FromGateway::Certificate(CheckpointCertificate::Anchor(certificate)),
+        }));
         messages
     }
 

@@ -15,6 +15,7 @@ mod message;
 mod node;
 mod plan_chunks;
 mod plans;
+mod pruned_anchors;
 mod radio;
 mod record;
 mod relay;

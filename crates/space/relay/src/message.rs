@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier;
-use orbital_protocol::NodeId;
 use orbital_protocol::codec::{self, DecodeError};
+use orbital_protocol::{AnchorCertificate, NodeId};
 
 pub const MESSAGE_FORMAT_VERSION: u8 = 2;
 
@@ -17,6 +17,8 @@ pub enum PassMessage {
     /// Ignored. A gateway of release 10e8ad4 sends it over the WAN, and discriminant 4 is the answer.
     Obsolete(NodeId) = 3,
     Plan(crate::PlanMessage) = 5,
+    /// From a satellite to a gateway; see [`orbital_root::Replica::take_pruned_certificates`]. Earlier releases drop it.
+    PrunedAnchors(Vec<AnchorCertificate>) = 6,
 }
 
 impl PassMessage {

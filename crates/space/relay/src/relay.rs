@@ -1,5 +1,6 @@
 //! The composition of radio, root replica and courier.
 
+use crate::pruned_anchors::PrunedAnchors;
 use crate::traffic::Traffic;
 use crate::{
     Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PassMessage, Plans, Radio, RecordName, RecordValue,
@@ -24,6 +25,7 @@ struct Protocols {
     courier: Courier,
     briefings: Briefings,
     plans: Plans,
+    pruned_anchors: PrunedAnchors,
     /// The peers of the open sessions.
     peers: BTreeSet<NodeId>,
     /// Of each peer that has had a session.
@@ -89,6 +91,7 @@ impl Relay {
                 courier,
                 briefings: Briefings::default(),
                 plans,
+                pruned_anchors: PrunedAnchors::default(),
                 peers: BTreeSet::new(),
                 traffic: BTreeMap::new(),
             },
@@ -145,6 +148,11 @@ impl Relay {
         std::mem::take(&mut self.heard_satellites)
     }
 
+    /// On a gateway: returns the unverified certificates that satellites have sent since the last call.
+    pub fn take_returned_certificates(&mut self) -> Vec<AnchorCertificate> {
+        std::mem::take(&mut self.protocols.pruned_anchors.received)
+    }
+
     pub fn get_briefings(&self) -> &Briefings {
         &self.protocols.briefings
     }
@@ -197,6 +205,7 @@ impl Relay {
         if self.protocols.peers.remove(&peer) {
             self.protocols.replica.close_session(peer);
             self.protocols.courier.close_session(peer);
+            self.protocols.pruned_anchors.close_session(peer);
             self.schedule_courier_write();
         }
     }
@@ -206,10 +215,16 @@ impl Relay {
         if is_fresh && peer.is_satellite() && matches!(message, PassMessage::Briefing(_)) {
             self.heard_satellites.insert(peer);
         }
+        if is_fresh {
+            self.protocols.pruned_anchors.record_answer(peer);
+        }
         match message {
             PassMessage::Root(message) => self.protocols.replica.handle_message(now, peer, message),
             PassMessage::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),
-            PassMessage::Obsolete(_) => {}
+            PassMessage::PrunedAnchors(certificates) if self.setup.node.is_center() => {
+                self.protocols.pruned_anchors.handle_certificates(peer, certificates);
+            }
+            PassMessage::Obsolete(_) | PassMessage::PrunedAnchors(_) => {}
             PassMessage::Plan(message) => {
                 self.protocols.plans.follow_registry(&self.protocols.replica);
                 self.protocols.plans.handle_message(now, peer, message);
@@ -248,6 +263,13 @@ impl Relay {
         self.last_time = now;
         self.protocols.courier.handle_timeout(now);
         self.follow_head(now);
+        let certificates = self.protocols.replica.take_pruned_certificates();
+        // A gateway shows each pending anchor to the validators.
+        if self.setup.node.is_satellite() {
+            certificates
+                .into_iter()
+                .for_each(|certificate| self.protocols.pruned_anchors.insert_certificate(certificate));
+        }
         self.follow_base_plan();
         self.update_plan(now);
         let view = self.protocols.replica.get_view();
@@ -402,7 +424,7 @@ impl Relay {
 
 impl Protocols {
     /// The priority order: the briefing, the courier's inventory and cancellations, root traffic,
-    /// the courier's other data, then plan changes.
+    /// the courier's other data, plan changes, then pruned anchors.
     fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PassMessage> {
         if !self.peers.contains(&peer) {
             return None;
@@ -422,9 +444,15 @@ impl Protocols {
         let message = (self.courier.poll_message(now, peer, urgency).map(PassMessage::Courier))
             .or_else(|| self.replica.poll_message(now, peer).map(PassMessage::Root))
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(PassMessage::Courier))
-            .or_else(|| if is_at_limit { None } else { self.plans.poll_message(now, peer).map(PassMessage::Plan) })?;
-        traffic.record_message(&message);
+            .or_else(|| if is_at_limit { None } else { self.poll_background_message(now, peer) })?;
+        self.traffic.get_mut(&peer)?.record_message(&message);
         Some(message)
+    }
+
+    fn poll_background_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PassMessage> {
+        let has_wan = self.replica.get_final_state().registry.parameters.has_wan;
+        (self.plans.poll_message(now, peer).map(PassMessage::Plan))
+            .or_else(|| self.pruned_anchors.poll_certificates(peer, has_wan).map(PassMessage::PrunedAnchors))
     }
 }
 

@@ -2,7 +2,10 @@
 
 use orbital_merkle::CompactRange;
 use orbital_protocol::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Beyond this many anchors of one log, the least useful one is dropped or the newest two are merged.
 const MAX_ANCHORS_PER_LOG: usize = 256;
@@ -118,9 +121,15 @@ impl AnchorGraph {
         }
     }
 
-    /// Drops the anchors that start below `final_size`.
-    pub fn prune_anchors(&mut self, final_size: u64) {
-        self.anchors.retain(|(start, _), _| start.0 >= final_size);
+    /// Drops the anchors that start below `final_boundary`. Returns the certificates of those that neither end there nor
+    /// have a successor, and so may be of another branch.
+    pub fn prune_anchors(&mut self, final_boundary: Boundary) -> Vec<AnchorCertificate> {
+        let continued = BTreeSet::from_iter(self.anchors.keys().map(|(start, _)| *start).chain([final_boundary]));
+        let pruned = self.anchors.extract_if(.., |(start, _), _| start.0 < final_boundary.0);
+        pruned
+            .filter(|((_, end), _)| !continued.contains(end))
+            .map(|(_, pending)| pending.anchor.certificate.clone())
+            .collect()
     }
 
     pub fn clamp_times(&mut self, now: MissionTime) {

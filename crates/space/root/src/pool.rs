@@ -19,6 +19,7 @@ const MAX_URGENT_GOVERNANCE_COUNT: usize = 64;
 /// A satellite can replace its pending rejoin request this often at once, and then once per interval.
 const REJOIN_REPLACEMENT_BURST: u64 = 4;
 const REJOIN_REPLACEMENT_INTERVAL_MS: u64 = 10 * crate::MINUTE_MS;
+const MAX_PRUNED_CERTIFICATE_COUNT: usize = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct Pool {
@@ -32,6 +33,8 @@ pub(crate) struct Pool {
     withheld_logs: Vec<LogId>,
     /// How often each satellite has replaced its pending rejoin request.
     replacement_counts: BTreeMap<NodeId, u64>,
+    /// See [`crate::Replica::take_pruned_certificates`].
+    pub pruned_certificates: Vec<AnchorCertificate>,
 }
 
 impl Pool {
@@ -70,9 +73,10 @@ impl Pool {
     pub fn prune_items(&mut self, context: &CryptoContext, state: &RootState) {
         self.logs.retain(|log, graph| {
             let Some(anchored) = state.chain.logs.get(log).filter(|log| log.status.is_active()) else { return false };
-            graph.prune_anchors(anchored.get_size());
+            self.pruned_certificates.extend(graph.prune_anchors(get_boundary(&anchored.get_checkpoint(*log))));
             graph.list_anchors().len() > 0
         });
+        self.pruned_certificates.truncate(MAX_PRUNED_CERTIFICATE_COUNT);
         // A rotation of keys invalidates pending signatures.
         self.items.retain(|key, (item, _)| !key.is_superseded(state) && is_item_valid(context, state, item));
     }

@@ -18,6 +18,8 @@ pub struct Ground {
     pub gateway_entries: Vec<(NodeId, Entry)>,
     /// The root-final leaves other than commands, with their center.
     pub final_entries: Vec<(NodeId, Leaf)>,
+    /// What gateways have asked the validators to compare with their logs.
+    pub certificates: Vec<CheckpointCertificate>,
     /// These gateways are compromised, and submit nothing.
     pub discarding_gateways: BTreeSet<NodeId>,
     /// These centers give receipts to gateways, and never anchor those entries.
@@ -34,6 +36,7 @@ impl Ground {
             messages: Vec::new(),
             gateway_entries: Vec::new(),
             final_entries: Vec::new(),
+            certificates: Vec::new(),
             discarding_gateways: BTreeSet::new(),
             unanchored_centers: BTreeSet::new(),
         }
@@ -63,6 +66,7 @@ impl Ground {
         let update = match message {
             FromGateway::Head(update) => update,
             FromGateway::FindOutcomes(commands) => return self.repeat_outcomes(&commands),
+            FromGateway::Certificate(certificate) => return self.certificates.push(certificate),
             _ => return,
         };
         let snapshot = update.into_snapshot(&self.head);

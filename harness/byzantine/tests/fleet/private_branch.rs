@@ -115,3 +115,31 @@ fn send_receipt_to_connecting_validator_although_a_satellite_forges_receipts() {
         assert!(validator.take_evidence().is_some(), "forgery_count {forgery_count}");
     }
 }
+
+#[test]
+fn report_anchor_of_other_branch_that_only_a_satellite_without_contact_has_held() {
+    let outage = MissionTime(12 * 60_000)..MissionTime(20 * HOUR_MS);
+    let is_kept = |contact: &orbital_contact_plan::Contact| match [contact.sender, contact.receiver].contains(&TARGET) {
+        true => !outage.contains(&contact.start),
+        false => contact.start >= outage.start,
+    };
+    let mut fleet = VirtualFleet::start_with(create_plan(120, is_kept), |_| {});
+    let mut branch = FillerLog::default();
+    branch.append_leaf(TestFleet::create_leaf(fleet.now, Entry::OperatorAction { bytes: "first".into() }));
+    let anchor = fleet.keys.sign_anchor(&branch, LOG, 0, 1..=5);
+    fleet.ground.messages.push((LOG, ToGateway::Anchor(anchor.clone())));
+    fleet.ground.discarding_gateways.extend(CENTERS);
+    fleet.run_for(outage.start.0 - 1000);
+    fleet.ground = crate::ground::Ground::new(&fleet.keys);
+    for center in CENTERS {
+        fleet.stop_node(center);
+        fleet.disks.remove(&center);
+    }
+    CENTERS.into_iter().for_each(|center| fleet.start_node(center));
+    fleet.ground.log_entry(fleet.now, LOG.center, Entry::OperatorAction { bytes: "second".into() });
+    let expected = CheckpointCertificate::Anchor(anchor.certificate);
+    fleet.run_until(19, |fleet| fleet.ground.head.state.get_log_size(LOG) > 1);
+    assert!(!fleet.ground.certificates.contains(&expected));
+    fleet.run_for(outage.end.get_ms_since(fleet.now) + 3 * HOUR_MS);
+    assert!(fleet.ground.certificates.contains(&expected), "no validator got the certificate");
+}

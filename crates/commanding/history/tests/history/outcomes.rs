@@ -211,3 +211,16 @@ fn take_software_version_from_chain_head_while_burn_has_no_outcome() {
         assert_eq!(report.cancellations[0].is_authorized, is_authorized, "{version:?}");
     }
 }
+
+#[test]
+fn release_hold_that_the_same_boot_accepts_in_its_next_incarnation() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    ledger.chain.link_count = 50;
+    ledger.log_outcome(&burn, Held);
+    ledger.chain.incarnation = 1;
+    ledger.chain.link_count = 1;
+    ledger.log_outcome(&burn, Accepted);
+    let report = ledger.create_report(&burn);
+    assert_eq!((report.stage, report.held_boot), (Reported(Accepted), None));
+}

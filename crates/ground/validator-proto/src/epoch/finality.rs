@@ -21,6 +21,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const REREAD_INTERVAL: Duration = Duration::from_secs(2);
 /// The least time between two rebuilds of the command indexes, since a bad disk may damage each new one.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
+/// A retired center's commands wait this long for the copies of third centers' logs, which may be down.
+const THIRD_CENTER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) enum FinalityInput {
     Peer(ValidatorId, orbital_finality::PeerMessage),
@@ -114,6 +116,8 @@ pub(crate) struct FinalityStage<Reader> {
     receipt: Option<Arc<Receipt>>,
     skipped: Option<SkippedEntries>,
     rebuild_allowed_at: Duration,
+    /// The end of [`THIRD_CENTER_TIMEOUT`].
+    third_center_deadline: Option<Duration>,
     output: FinalityOutput,
 }
 
@@ -137,6 +141,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             receipt: None,
             skipped: None,
             rebuild_allowed_at: Duration::ZERO,
+            third_center_deadline: None,
             output: FinalityOutput::default(),
         }
     }
@@ -285,15 +290,20 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     /// After a read error, a command is delivered again, and its target does not run it twice.
     fn follow_later_logs(
         &mut self,
-        now: MissionTime,
+        clocks: Clocks,
         logs: &[(LogId, Reader)],
         stores: &[(LogId, Arc<dyn ControlStore>)],
     ) {
+        let now = clocks.mission_time;
+        let deadline = *self.third_center_deadline.get_or_insert(clocks.monotonic_time + THIRD_CENTER_TIMEOUT);
+        let log_sizes = logs.iter().map(|(log, reader)| (*log, reader.get_size()));
+        for (log, size) in log_sizes.chain(stores.iter().map(|(log, store)| (*log, store.get_complete_size()))) {
+            let is_awaited =
+                clocks.monotonic_time < deadline || [self.log.center, self.config.center].contains(&log.center);
+            self.machine.set_later_log_size(log, if is_awaited { size } else { u64::MAX });
+        }
         let mut results = Vec::new();
         for (later_log, reader) in logs {
-            if [self.log.center, self.config.center].contains(&later_log.center) {
-                self.machine.set_later_log_size(*later_log, reader.get_size());
-            }
             let read_leaves = |from_index| Ok(reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?);
             results.push((later_log, self.machine.follow_later_log(now, *later_log, read_leaves)));
         }
@@ -398,7 +408,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
         if let Some(anchor) = witnessed_anchors.get_anchor(self.log) {
             results.push(self.machine.handle_witnessed_anchor(&self.reader, now, anchor.clone()));
         }
-        self.follow_later_logs(now, &later_logs, &later_stores);
+        self.follow_later_logs(clocks, &later_logs, &later_stores);
         results.push(self.machine.release_withheld_commands(&self.reader, now));
         if self.machine.awaits_later_log() {
             self.output.retry_at = Some(clocks.monotonic_time + REREAD_INTERVAL);

@@ -77,3 +77,19 @@ fn send_fewer_cancellations_before_the_root_head_than_a_peer_may_reject() {
     });
     assert_eq!(counts, [16, 24]);
 }
+
+#[test]
+fn leave_records_of_earlier_image_free_although_cancelled_commands_are_held() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+    report_acceptances(&ledger, &mut gateway, EARLIER_BOOT, &[]);
+    for order in (0..1100).map(create_routine).chain([create_burn(0)]) {
+        gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
+        gateway.insert_bundle(START, Source::Local, log_cancellation(&mut ledger, &order, OWNER)).unwrap();
+    }
+    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, vec![Tag::from_order(&create_routine(1099))]);
+    let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Normal)));
+    let indexes = list_sent_indexes(&messages).concat();
+    assert_eq!(indexes.len(), 768 + 2);
+    assert!(indexes.contains(&2199) && indexes.contains(&2201), "a listed command and a burn are always cancelled");
+}

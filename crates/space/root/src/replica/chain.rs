@@ -11,6 +11,12 @@ const PROTECTED_PEER_COUNT: usize = 4;
 const SPARE_BLOCK_COUNT: u64 = 64;
 
 impl Replica {
+    /// Returns the certificates of pending anchors that final heads have overtaken, and that are not known to be of the
+    /// final branch. Only a holder of the log can tell.
+    pub fn take_pruned_certificates(&mut self) -> Vec<AnchorCertificate> {
+        std::mem::take(&mut self.pool.pruned_certificates)
+    }
+
     pub(super) fn insert_block(&mut self, signed: Arc<SignedBlock>, header: BlockHeader, state: RootState) {
         let node = Arc::new(Node { id: header.compute_id(), header, state, signed, arrival: self.now });
         self.detect_equivocation(&node);

@@ -1,0 +1,15 @@
+# A satellite dropped the only anchor of a fork's first branch
+
+**Found by** an independent tester (a model), on real processes.
+
+**Symptom.** A center forked through restored disks. Its first branch's anchor had reached one satellite, whose next pass came after the second branch was final. No evidence appeared.
+
+**Cause.** A final head pruned every pending anchor below its size. A satellite cannot compare such an anchor with the final tree, and nobody else was asked.
+
+**Fix.** A satellite keeps the certificate of each pruned anchor that has no successor and is not the final one. It sends it to two gateways, or without a WAN to its center's, which pass it to the validators.
+
+**Limit.** The certificates are in memory, like pending anchors, and are not acknowledged. One is lost if the satellite restarts, or if neither gateway gets it to a validator. Earlier images send none.
+
+**Cost.** A new pass message, after all other traffic, with about one certificate per log for each head that overtakes the satellite's anchors. Its bytes were not measured.
+
+**Test.** `report_anchor_of_other_branch_that_only_a_satellite_without_contact_has_held` in `orbital-byzantine`.
