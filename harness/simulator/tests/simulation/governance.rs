@@ -210,10 +210,12 @@ fn repeat_no_command_of_a_closed_log_whose_outcome_is_in_another() {
 }
 
 /// Returns the number of commands that the gateway of a mirror holds after all gateways have lost their disks.
-fn count_repeated_commands(mut simulation: Simulation, center_count: u16, validator_disk: DiskState) -> usize {
+fn count_repeated_commands(mut simulation: Simulation, center_count: u16, validator_disk: Option<DiskState>) -> usize {
     simulation.run_to_hour(28.41);
     (1001..1001 + center_count).for_each(|center| simulation.restart_node(NodeId(center), DiskState::Empty));
-    simulation.restart_validators(CENTERS[2], &list_validators([1]), validator_disk).unwrap();
+    if let Some(disk_state) = validator_disk {
+        simulation.restart_validators(CENTERS[2], &list_validators([1]), disk_state).unwrap();
+    }
     simulation.run_to_hour(28.56);
     assert_eq!(list_statuses(&simulation.create_report()), [Executed]);
     simulation.get_relay(CENTERS[2]).unwrap().get_courier().get_status().bundle_count
@@ -223,17 +225,26 @@ fn count_repeated_commands(mut simulation: Simulation, center_count: u16, valida
 fn repeat_no_command_from_a_validator_that_has_not_fetched_the_later_log() {
     for is_retired in [false, true] {
         let simulation = execute_command_of_closed_log(is_retired, 3, Vec::new());
-        assert_eq!(count_repeated_commands(simulation, 3, DiskState::Empty), 0, "is_retired {is_retired}");
+        assert_eq!(count_repeated_commands(simulation, 3, Some(DiskState::Empty)), 0, "is_retired {is_retired}");
     }
 }
 
 /// No log of which the mirror has a full copy gets the outcome.
-#[test]
-fn repeat_no_command_from_the_mirror_of_a_retired_center_in_a_fleet_of_six() {
+fn count_commands_repeated_by_mirror(validator_disk: Option<DiskState>) -> usize {
     let outage =
         create_fault(FaultKind::GatewayDown { nodes: [1001, 1003, 1006].map(NodeId).into() }, 11.9, Some(28.42));
     let simulation = execute_command_of_closed_log(true, 6, vec![outage]);
-    assert_eq!(count_repeated_commands(simulation, 6, DiskState::Intact), 0);
+    count_repeated_commands(simulation, 6, validator_disk)
+}
+
+#[test]
+fn repeat_no_command_from_the_mirror_of_a_retired_center_in_a_fleet_of_six() {
+    assert_eq!(count_commands_repeated_by_mirror(None), 0);
+}
+
+#[test]
+fn repeat_no_command_from_the_restarted_mirror_of_a_retired_center() {
+    assert_eq!(count_commands_repeated_by_mirror(Some(DiskState::Intact)), 0, "the restarted mirror repeats a command");
 }
 
 /// They hold no log with the outcome.
