@@ -452,8 +452,6 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             let has_open_epoch = state.registry.get_current_log(log.center).is_some_and(|current| is_active(&current));
             let is_later = |other: &LogId| if other.center == log.center { other > log } else { !has_open_epoch };
             epoch.later_logs = readers.iter().filter(|(other, _)| is_later(other)).cloned().collect();
-            let stores = self.control_stores.iter().filter(|(other, _)| other.center != log.center && is_later(other));
-            epoch.later_stores = stores.map(|(other, store)| (*other, store.clone())).collect();
         }
     }
 

@@ -1,12 +1,12 @@
 //! The stage that runs one [`Finality`] machine, whose BLS operations and disk reads take milliseconds.
 
 use crate::{
-    BranchReader, Clocks, ControlStore, NodeConfig, ReadResult,
+    BranchReader, Clocks, NodeConfig, ReadResult,
     clients::{IndexQuery, ReadOutcome, describe_storage_failure},
     job::Stage,
 };
 use orbital_finality::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, Prover, RootKnowledge};
-use orbital_merkle::{MerkleError, SourceError};
+use orbital_merkle::MerkleError;
 use orbital_protocol::{
     ledger::{MAX_LOCATION_COUNT, Refusal},
     *,
@@ -21,8 +21,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const REREAD_INTERVAL: Duration = Duration::from_secs(2);
 /// The least time between two rebuilds of the command indexes, since a bad disk may damage each new one.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
-/// A retired center's commands wait this long for the copies of third centers' logs, which may be down.
-const THIRD_CENTER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) enum FinalityInput {
     Peer(ValidatorId, orbital_finality::PeerMessage),
@@ -47,8 +45,6 @@ pub(crate) struct FinalityContext<Reader> {
     pub durable_size: u64,
     /// The logs that take the outcomes of this log's commands once it is closed.
     pub later_logs: Vec<(LogId, Reader)>,
-    /// Those of them of which this validator has only the control entries.
-    pub later_stores: Vec<(LogId, Arc<dyn ControlStore>)>,
 }
 
 /// The changes to the log that the stage has not seen yet. Its size is bounded.
@@ -116,8 +112,6 @@ pub(crate) struct FinalityStage<Reader> {
     receipt: Option<Arc<Receipt>>,
     skipped: Option<SkippedEntries>,
     rebuild_allowed_at: Duration,
-    /// The end of [`THIRD_CENTER_TIMEOUT`].
-    third_center_deadline: Option<Duration>,
     output: FinalityOutput,
 }
 
@@ -141,7 +135,6 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             receipt: None,
             skipped: None,
             rebuild_allowed_at: Duration::ZERO,
-            third_center_deadline: None,
             output: FinalityOutput::default(),
         }
     }
@@ -288,33 +281,13 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     }
 
     /// After a read error, a command is delivered again, and its target does not run it twice.
-    fn follow_later_logs(
-        &mut self,
-        clocks: Clocks,
-        logs: &[(LogId, Reader)],
-        stores: &[(LogId, Arc<dyn ControlStore>)],
-    ) {
-        let now = clocks.mission_time;
-        let deadline = *self.third_center_deadline.get_or_insert(clocks.monotonic_time + THIRD_CENTER_TIMEOUT);
-        let log_sizes = logs.iter().map(|(log, reader)| (*log, reader.get_size()));
-        for (log, size) in log_sizes.chain(stores.iter().map(|(log, store)| (*log, store.get_complete_size()))) {
-            let is_awaited =
-                clocks.monotonic_time < deadline || [self.log.center, self.config.center].contains(&log.center);
-            self.machine.set_later_log_size(log, if is_awaited { size } else { u64::MAX });
-        }
-        let mut results = Vec::new();
-        for (later_log, reader) in logs {
+    fn follow_later_logs(&mut self, now: MissionTime, later_logs: &[(LogId, Reader)]) {
+        for (later_log, reader) in later_logs {
+            if [self.log.center, self.config.center].contains(&later_log.center) {
+                self.machine.set_later_log_size(*later_log, reader.get_size());
+            }
             let read_leaves = |from_index| Ok(reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?);
-            results.push((later_log, self.machine.follow_later_log(now, *later_log, read_leaves)));
-        }
-        for (later_log, store) in stores {
-            let read_leaves = |from_index| {
-                Ok(read_stored_leaves(&**store, from_index).map_err(|error| SourceError(error.to_string()))?)
-            };
-            results.push((later_log, self.machine.follow_later_log(now, *later_log, read_leaves)));
-        }
-        for (later_log, result) in results {
-            if let Err(error) = result {
+            if let Err(error) = self.machine.follow_later_log(now, *later_log, read_leaves) {
                 tracing::warn!(log = %self.log, %later_log, %error, "cannot read the outcomes of a closed log's commands");
             }
         }
@@ -362,16 +335,6 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     }
 }
 
-fn read_stored_leaves(store: &dyn ControlStore, from_index: u64) -> std::io::Result<Vec<(u64, Leaf)>> {
-    let mut leaves = Vec::new();
-    for index in store.read_control_indexes(from_index, CONTROL_PAGE_LEAF_COUNT)? {
-        if let Some(proof) = store.read_proof(index)? {
-            leaves.push((index, codec::decode(&proof.leaf_bytes).map_err(std::io::Error::other)?));
-        }
-    }
-    Ok(leaves)
-}
-
 /// An earlier entry can cancel a command, or withdraw a plan change.
 fn depends_on_earlier_entries(message: &ToGateway) -> bool {
     match message {
@@ -392,7 +355,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
     fn process_inputs(
         &mut self,
         clocks: Clocks,
-        FinalityContext { head, witnessed_anchors, progress, anchor_limit, durable_size, later_logs, later_stores }: Self::Context,
+        FinalityContext { head, witnessed_anchors, progress, anchor_limit, durable_size, later_logs }: Self::Context,
         inputs: Vec<FinalityInput>,
     ) -> FinalityOutput {
         let now = clocks.mission_time;
@@ -408,7 +371,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
         if let Some(anchor) = witnessed_anchors.get_anchor(self.log) {
             results.push(self.machine.handle_witnessed_anchor(&self.reader, now, anchor.clone()));
         }
-        self.follow_later_logs(clocks, &later_logs, &later_stores);
+        self.follow_later_logs(now, &later_logs);
         results.push(self.machine.release_withheld_commands(&self.reader, now));
         if self.machine.awaits_later_log() {
             self.output.retry_at = Some(clocks.monotonic_time + REREAD_INTERVAL);

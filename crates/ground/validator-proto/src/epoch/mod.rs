@@ -48,7 +48,6 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     requesting_gateways: BTreeSet<NodeId>,
     /// See [`FinalityContext::later_logs`].
     pub later_logs: Vec<(LogId, Log::Reader)>,
-    pub later_stores: Vec<(LogId, Arc<dyn crate::ControlStore>)>,
     finality_deadline: Deadline,
     transfer_deadline: Option<Duration>,
     /// Whether the first finality job, which reads the log's control entries, has finished.
@@ -113,7 +112,6 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             progress: Progress { new_branch: None, end, control_leaves: None, receipt },
             requesting_gateways: BTreeSet::new(),
             later_logs: Vec::new(),
-            later_stores: Vec::new(),
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
             is_indexed: false,
@@ -436,7 +434,6 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                 anchor_limit: self.anchor_limit,
                 durable_size: self.durable_size,
                 later_logs: self.later_logs.clone(),
-                later_stores: self.later_stores.clone(),
             };
             let job = self.finality.start_job(clocks, context);
             effects.jobs.push(Job(Work::Finality(log, job)));
