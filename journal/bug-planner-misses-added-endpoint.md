@@ -6,6 +6,8 @@
 
 **Fix.** A change of the endpoints also starts the service anew.
 
+**A regression.** A second tester (a model) saved an invalid URL, and the running service exited. Invalid endpoints now replace nothing.
+
 **Cost.** The instance then claims the lease again, as after a restart.
 
 **Test.** `send_schedule_to_endpoint_that_is_added_while_the_service_runs`.

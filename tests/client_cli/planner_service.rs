@@ -392,9 +392,14 @@ fn send_schedule_to_endpoint_that_is_added_while_the_service_runs() {
     let mut partial = complete.clone();
     partial.endpoints.remove(&ScheduleId::Station(NodeId(1001)));
     partial.write_file(&path).unwrap();
-    let command = create_command(cluster.directory.path(), "planner --config cluster/planner-1/node.toml");
+    let mut command = create_command(cluster.directory.path(), "planner --config cluster/planner-1/node.toml");
+    let log_path = path.with_file_name("output.log");
+    command.stderr(std::fs::File::create(&log_path).unwrap());
     let _planner = ChildProcess::spawn_command(command).unwrap();
     cluster.wait_for_plan_status(|status| has_instances(status, 1));
+    partial.endpoints.values_mut().for_each(|endpoint| endpoint.url = "invalid".into());
+    partial.write_file(&path).unwrap();
+    assert!(wait_until(TIMEOUT, || std::fs::read_to_string(&log_path).unwrap().contains("url is `invalid`")));
     complete.write_file(&path).unwrap();
     cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
     cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 80..88));

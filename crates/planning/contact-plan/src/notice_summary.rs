@@ -1,7 +1,9 @@
 //! What the notices in force amount to: outages, operators' requests and the state of the planner service.
 
 use crate::marked_edits::list_marked_requests;
-use crate::{ContactPlan, Heartbeat, MissionTime, NodeId, NodePeriod, Notice, Pass, PassBooking};
+use crate::{
+    ContactPlan, Heartbeat, MAX_NOTICE_PASS_COUNT, MissionTime, NodeId, NodePeriod, Notice, Pass, PassBooking,
+};
 use orbital_protocol::{PlanChangeSet, PrincipalId, Registry, Role};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -157,6 +159,21 @@ impl NoticeSummary {
 
     pub fn list_requests(&self) -> impl Iterator<Item = &BookingRequest> {
         self.requests.values().flatten()
+    }
+
+    /// Returns notices for the marked requests that `target` does not meet, which would otherwise end without a refusal.
+    pub fn restate_unmet_requests(&self, target: &ContactPlan) -> Vec<Notice> {
+        let passes = target.list_passes();
+        let split_unmet = |is_cancellation: bool| {
+            let unmet = self.list_requests().filter(|request| {
+                !request.has_notice
+                    && request.is_cancellation == is_cancellation
+                    && passes.iter().any(|pass| request.concerns_pass(pass)) == is_cancellation
+            });
+            let bookings = Vec::from_iter(unmet.map(|request| request.booking));
+            Vec::from_iter(bookings.chunks(MAX_NOTICE_PASS_COUNT).map(<[_]>::to_vec)).into_iter()
+        };
+        split_unmet(true).map(Notice::Cancel).chain(split_unmet(false).map(Notice::Book)).collect()
     }
 
     /// Returns the newest request that overlaps `pass`.

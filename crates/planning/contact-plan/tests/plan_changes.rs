@@ -679,3 +679,17 @@ fn end_marked_request_with_the_edit_that_reverts_it() {
     fixture.update_plan(&ContactPlan::new(create_pass(601, 2)), PLANNERS[1], MissionTime::ZERO).unwrap();
     assert_eq!(NoticeSummary::from_changes(&fixture.changes, MissionTime::ZERO).list_requests().count(), 0);
 }
+
+#[test]
+fn keep_marked_requests_that_the_service_reverts() {
+    let mut fixture = Fixture::new(create_plan(1, 600, 0), 2);
+    let [cancelled, booked, accepted] = [0, 600, 1200].map(|start_s| create_plan(1, 600, start_s));
+    let requested = booked.merge_plan(&accepted);
+    log_marked_changes(&mut fixture, &requested, &requested.merge_plan(&cancelled));
+    let target = cancelled.merge_plan(&accepted);
+    for notice in NoticeSummary::from_changes(&fixture.changes, MissionTime::ZERO).restate_unmet_requests(&target) {
+        insert_notice(&mut fixture, notice, 1);
+    }
+    fixture.update_plan(&target, PLANNERS[1], MissionTime::ZERO).unwrap();
+    assert_eq!([list_requests(&fixture, true), list_requests(&fixture, false)], [cancelled, requested]);
+}

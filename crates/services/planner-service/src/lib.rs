@@ -16,6 +16,7 @@ mod unlisted_changes;
 mod urgent_bookings;
 
 pub use service::run_service;
+pub use stations::parse_endpoint_urls;
 
 /// Bounds each text in a heartbeat, which every satellite receives.
 const MAX_REPORT_TEXT_BYTES: usize = 240;

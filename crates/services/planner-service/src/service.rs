@@ -189,6 +189,11 @@ impl Service {
         let planner = self.ledger.client.get_principal()?;
         // The notices go first, so that an interruption leaves no urgent pass uncounted.
         let mut changes = self.draft_urgent_notices(&edit, &decision, planner, newest.get_base_digest());
+        let unmet = NoticeSummary::from_changes(&newest.changes, now).restate_unmet_requests(&edit.target);
+        // The plan must follow the stations even at the limit of notices. `now` is the time of their refusals.
+        if newest.check_notice_count(planner, changes.len() + unmet.len()).is_ok() {
+            changes.extend(unmet.iter().map(|notice| notice.create_change(planner, newest.get_base_digest(), now)));
+        }
         changes.extend(newest.draft_changes(&edit.target, planner, now)?);
         self.ledger.log_changes(&changes).await?;
         self.log_edit(&edit, &decision);

@@ -56,13 +56,17 @@ struct Objections {
     retained: BTreeMap<PassBooking, String>,
 }
 
+/// Fails for the `endpoints` with which the service does not start.
+pub fn parse_endpoint_urls(endpoints: &BTreeMap<ScheduleId, BookingEndpoint>) -> anyhow::Result<Vec<reqwest::Url>> {
+    let parse_endpoint = |(schedule, endpoint): (_, &BookingEndpoint)| {
+        parse_url(endpoint).with_context(|| format!("endpoints.{schedule}.url is `{}`", endpoint.url))
+    };
+    endpoints.iter().map(parse_endpoint).collect()
+}
+
 impl Stations {
     pub fn new(endpoints: BTreeMap<ScheduleId, BookingEndpoint>, utc: UtcScale) -> anyhow::Result<Self> {
-        let mut needs_certificates = false;
-        for (schedule, endpoint) in &endpoints {
-            let url = parse_url(endpoint).with_context(|| format!("endpoints.{schedule}.url is `{}`", endpoint.url))?;
-            needs_certificates |= url.scheme() == "https";
-        }
+        let needs_certificates = parse_endpoint_urls(&endpoints)?.iter().any(|url| url.scheme() == "https");
         let mut builder =
             reqwest::Client::builder().timeout(REQUEST_TIMEOUT).redirect(reqwest::redirect::Policy::none());
         if !needs_certificates {
