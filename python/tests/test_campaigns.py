@@ -105,6 +105,11 @@ def test_repeat_own_campaign_cancellation_once_at_each_center(two_center_deploym
     wait_until(lambda: not first.get_campaign(campaign_id).actions["cancel"]["is_allowed"])
     assert first.cancel_campaign(campaign_id) == 0
     assert is_cancellable_at_some_center()
+    # The package of release 59c83e23 names no center.
+    first._http.event_hooks["request"].append(
+        lambda request: setattr(request, "url", request.url.copy_remove_param("center"))
+    )
+    assert first.cancel_campaign(campaign_id) == 12
     assert second.cancel_campaign(campaign_id) == 12
     wait_until(lambda: not is_cancellable_at_some_center())
 
