@@ -7,6 +7,7 @@
 **Cause.** Both took a quorum's answer for an absence, although a branch can be on a single validator.
 
 **Fix.** In a log with a known fork, another root-final entry at the index makes the requested one orphaned. A command that is not found names a forked center as unread while one of its validators is.
+The first attempt failed the tester's case, in which only the client's own receipt showed the fork, so the client now compares its certificates first.
 Reports of known commands keep the quorum rule, or one dead validator would keep them from becoming terminal.
 
 **Cost.** After a fork, the lookup of an unknown command is retryable whenever a validator of that center is down. A mistyped leaf hash reads as orphaned there.

@@ -6,8 +6,12 @@
 
 **Cause.** A mirror never proves an absence. The client did not use the root head, which does once it anchors the closing entry.
 
-**Fix.** At a retired center, the end of the mirrors beyond such an anchor, or in the retirement's own epoch, is an absence. `log --follow` exits once no ruling can extend any epoch.
+**Fix.** At a retired center, the end of the mirrors beyond such an anchor is an absence. `log --follow` exits once no ruling can extend any epoch.
 A log that was cut off still has an unknown end.
+
+**Open: the retirement's own epoch,** which is the default of `get` and `log`. The first fix took a retired center's last epoch for it if its anchor was empty. An independent tester (a model) showed that this
+hid the orphaned entries of an epoch that was closed before its first anchor, so that part was undone (`look_for_orphaned_entries_in_the_unanchored_last_epoch_of_a_retired_center`).
+The head does not tell the two apart. `report_no_entry_in_the_epoch_that_a_retirement_opens_and_closes` is expected to fail.
 
 **Cost.** None.
 

@@ -341,7 +341,7 @@ impl CenterCopy {
         // The head of an earlier epoch need not show that a later one has entries, so an empty epoch has objects too.
         let Some(center) = self.find_center() else { return Ok(()) };
         for epoch in absent_epochs.into_iter().filter(|epoch| *epoch <= last_epoch) {
-            if !self.heads.iter().any(|head| head.state.is_retirement_epoch(LogId { center, epoch })) {
+            if !self.heads.iter().any(|head| is_retirement_epoch(head, LogId { center, epoch })) {
                 self.omissions.push(format!("epoch-{epoch} is absent: it was deleted or is not uploaded yet"));
             }
         }
@@ -379,6 +379,14 @@ impl CenterCopy {
         self.witnessed_anchors.extend(witnessed_anchor);
         Ok(epoch_count.saturating_sub(1).try_into()?)
     }
+}
+
+/// Returns whether `log` is the epoch that a retirement opens and closes at once, which cannot have entries.
+fn is_retirement_epoch(head: &RootSnapshot, log: LogId) -> bool {
+    let registry = &head.state.registry;
+    registry.is_center_retired(log.center)
+        && registry.get_current_log(log.center) == Some(log)
+        && head.state.chain.logs.get(&log).is_some_and(|state| state.get_size() == 0)
 }
 
 /// A store finds its operations through the index of control entries, which stay local when a segment is released.

@@ -72,11 +72,9 @@ impl GrowingFleet {
                 self.create_command(&format!("{arguments} --center {center} --timeout 120s")).output().unwrap();
             (output.status.success(), String::from_utf8(output.stderr).unwrap())
         };
-        for (epoch, index) in [(0, size), (1, 0)] {
-            let (_, error) = run_client(format!("get {index} --epoch {epoch}"));
-            assert!(error.contains("has no entry"), "{error}");
-            assert_eq!(run_client(format!("log --epoch {epoch}")), (true, String::new()));
-        }
+        let (_, error) = run_client(format!("get {size} --epoch 0"));
+        assert!(error.contains("has no entry"), "{error}");
+        assert_eq!(run_client("log --epoch 0".into()), (true, String::new()));
         let (is_success, note) = run_client("log --epoch 0 --follow".into());
         assert!(is_success && note.contains("is retired") && !note.contains("epoch 2"), "{note}");
     }

@@ -429,3 +429,22 @@ async fn back_up_the_epochs_after_a_damaged_one() {
     stored.run_store(1, "backup").unwrap_err();
     assert_eq!(stored.audit_epochs(&stored.backup), json!([false, [0, 2, 3]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_a_backup_whose_location_has_a_longer_anchor_of_another_branch() {
+    let stored = StoredCenter::create(2);
+    stored.copy_epochs(2, 2);
+    stored.copy_epochs(3, 2);
+    stored.append_tail(1, 2, 1);
+    let log = stored.append_tail(2, 2, 3).log;
+    let data_path = get_data_path(&stored.center, 2);
+    let directory = Directory::open(get_log_directory(&data_path, log)).unwrap();
+    let winner = orbital_storage::LogReader::open_read_only(&directory).unwrap().unwrap();
+    let head = stored.center.fleet.finalize_log(&stored.center.head, &winner, log);
+    write_stored_state(&data_path, log, head, None).unwrap();
+    stored.run_store(2, "backup").unwrap();
+    // Validator 3 only lags.
+    stored.run_store(3, "backup").unwrap();
+    let error = stored.run_store(1, "backup").unwrap_err();
+    assert!(error.contains("another branch"), "{error}");
+}

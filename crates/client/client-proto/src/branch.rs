@@ -87,7 +87,7 @@ impl Session {
         let is_cut_off = self.get_head().state.chain.logs.get(&log).is_some_and(|state| {
             !state.status.is_active() && !state.certificate.as_ref().is_some_and(|anchor| anchor.statement.is_closing)
         });
-        (is_cut_off && !self.get_head().state.is_retirement_epoch(log)) || self.has_forked(log)
+        is_cut_off || self.has_forked(log)
     }
 }
 

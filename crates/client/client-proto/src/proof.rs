@@ -107,6 +107,8 @@ impl Client {
                     if hash_leaf(&winner.proof.leaf_bytes) == leaf_hash {
                         return Ok(winner);
                     }
+                    // The session's own receipt may be the only sign of the fork.
+                    Box::pin(self.audit_certificates()).await;
                     match self.get_session().has_forked(log) {
                         true => ClientError::Orphaned(location),
                         false => ClientError::EntryNotFound(location),

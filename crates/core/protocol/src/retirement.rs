@@ -28,15 +28,6 @@ impl Center {
     }
 }
 
-impl RootState {
-    /// Returns whether `log` is the epoch that a retirement opens and closes at once, which cannot have entries.
-    pub fn is_retirement_epoch(&self, log: LogId) -> bool {
-        self.registry.is_center_retired(log.center)
-            && self.registry.get_current_log(log.center) == Some(log)
-            && self.chain.logs.get(&log).is_some_and(|state| state.get_size() == 0)
-    }
-}
-
 impl Registry {
     /// Lists the centers that are not retired, in ascending order.
     pub fn list_active_centers(&self) -> impl DoubleEndedIterator<Item = NodeId> + Clone {

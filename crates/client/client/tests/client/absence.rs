@@ -235,3 +235,38 @@ async fn find_command_at_the_mirror_while_its_rebuilt_center_fetches_the_earlier
         assert_eq!((report.location, report.unread_centers), (create_location(0), vec![CENTER]));
     }
 }
+
+/// Returns a client without the addresses of `CENTER`, which `actions` close before its retirement.
+fn remove_center(fleet: &mut MockFleet, mut actions: Vec<GovernanceAction>) -> Client {
+    let genesis = FLEET.genesis.create_snapshot();
+    let mut registry = Registry::clone(&genesis.state.registry);
+    registry.centers.insert(NodeId(1003), registry.centers[&CENTER].clone());
+    actions.extend(registry.create_retirement_actions(&*FLEET.context.scheme, CENTER).unwrap());
+    let head = finalize_governance(&genesis, actions);
+    fleet.set_head(OTHER_CENTER, &head);
+    fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.mirrored_branch = Some(0));
+    fleet.addresses.retain(|address| address.center == OTHER_CENTER);
+    let client = fleet.create_client(OPERATOR);
+    client.get_session().accept_head(head).unwrap();
+    client
+}
+
+#[tokio::test]
+async fn look_for_orphaned_entries_in_the_unanchored_last_epoch_of_a_retired_center() {
+    let mut fleet = MockFleet::start_fleet();
+    let client = remove_center(&mut fleet, vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    assert!(client.get_session().may_have_branches(LOG));
+}
+
+/// A known bug: the root head does not show that this epoch was never open.
+#[tokio::test]
+#[should_panic(expected = "MirrorEnded")]
+async fn report_no_entry_in_the_epoch_that_a_retirement_opens_and_closes() {
+    let mut fleet = MockFleet::start_fleet();
+    let log = LogId { epoch: 1, ..LOG };
+    let validators = ValidatorSet::clone(FLEET.genesis.registry.get_validators(LOG).unwrap());
+    let replacement = GovernanceAction::ReplaceValidators { center: CENTER, validators };
+    let client = remove_center(&mut fleet, vec![replacement, GovernanceAction::CloseEpoch { log }]);
+    let result = client.read_entries(EntryLocation { log, index: 0 }, 1).await;
+    assert!(matches!(result, Err(ClientError::EntryNotFound(_))), "{result:?}");
+}

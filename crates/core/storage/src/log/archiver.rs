@@ -190,7 +190,7 @@ impl Archiver {
         };
         let archived = self.tail.as_ref().map(|tail| tail.receipt.checkpoint).filter(|tail| tail.size > anchor.size);
         let archived = archived.unwrap_or(anchor);
-        if receipt.checkpoint.size < archived.size && !self.contradicts_longer_tail(&receipt.checkpoint, &anchor)? {
+        if receipt.checkpoint.size < archived.size && !self.contradicts_longer_archive(&receipt.checkpoint, &anchor)? {
             return Ok(ArchiveProgress::Finished);
         }
         if !self.reader.holds_checkpoint(&receipt.checkpoint)? {
@@ -213,10 +213,18 @@ impl Archiver {
         Ok(ArchiveProgress::Finished)
     }
 
-    /// Tells a `tree` of another branch from one that merely lags behind the archive's tail.
-    fn contradicts_longer_tail(&self, tree: &Checkpoint, anchor: &Checkpoint) -> Result<bool, StorageError> {
+    /// Tells a `tree` of another branch from one that merely lags behind the archive.
+    fn contradicts_longer_archive(&self, tree: &Checkpoint, anchor: &Checkpoint) -> Result<bool, StorageError> {
+        if tree.size <= anchor.size {
+            if self.reader.holds_checkpoint(anchor)? {
+                return Ok(false);
+            }
+            // Comparing the whole log would download the archive. A record holds its index and its commit time.
+            let (start_offset, end_offset) = self.locate_last_record(tree)?;
+            return self.has_other_bytes(start_offset..end_offset);
+        }
         let (Some(head), Some(tail)) = (&self.head, &self.tail) else { return Ok(false) };
-        if tree.size <= anchor.size || self.reader.holds_checkpoint(&tail.receipt.checkpoint)? {
+        if self.reader.holds_checkpoint(&tail.receipt.checkpoint)? {
             return Ok(false);
         }
         let mut range = head.last_record_offset..self.locate_last_record(tree)?.1;
