@@ -11,11 +11,14 @@
 | Command | Deadline |
 |---|---|
 | Timed | Its start time, or a later one of its predecessors |
-| Starts on arrival | The least of its last start time, 12 hours from now, and the deadlines of its operator's later commands for that target, so that none of them overtakes it |
+| Starts on arrival | The least of its last start time, 12 hours from now, and the deadlines of all later commands for that target, so that none of them overtakes it |
 | Either, if that is before the end of the target's next planned ground pass | That end, so that no later command displaces it from its last pass |
 
 **Rejected,** by reading. Giving a timed command the least position of those that are due later: an untimed command with a short window would still follow the backlog, and 220 later packets
 that are due a minute earlier would displace a burn from its last pass. Using only the plan: after one missed pass, later untimed packets would have displaced a burn again.
+
+**Regression.** My first version took only the same operator's later commands. A second tester (a model) showed that another operator's shorter window then reversed two untimed commands
+(`send_untimed_commands_of_two_operators_in_ledger_order_whatever_their_windows`).
 
 **Cost.** A timed command that is overtaken depends on a later planned pass, which can be missed. One search of the plan per target and queue.
 

@@ -10,6 +10,8 @@
 
 **Rejected,** by reading. Exempting only what this gateway has uplinked: another may have done so.
 
+**Open.** The limit holds within one pass, which is all that the test covers. The tester's case on real processes, over many passes, still put 1,024 cancellations on board, and the burn ran. The cause is not known.
+
 **Cost.** Beyond 768 cancelled commands in 30 days, such a cancellation gets no outcome. A carrier that has the command, and meets no holder of the cancellation, can still deliver it.
 
 **Test.** `leave_records_of_earlier_image_free_although_cancelled_commands_are_held` in `orbital-command`.

@@ -16,7 +16,8 @@ One boot can now sign outcomes of a command in two incarnations, so reports orde
 | Accepted commands survive any rejoin | A new burn becomes root-final with the rejoin, and arrives after it |
 | A new field in the request | Earlier images could not execute the block |
 
-**Limit.** A restart before the rejoin is final draws an unmarked nonce, since the vote record does not say why the satellite rejoins. Its commands are then refused, as on earlier images.
+**Limit.** A restart before the rejoin is final draws an unmarked nonce, since the vote record does not say why the satellite rejoins. Its commands are then refused, as on earlier images
+(`execute_confirmed_burn_although_its_satellite_restarts_during_the_rejoin`, an expected failure).
 
 **Cost.** Such a nonce has 8 random bytes instead of 12. Against a second run, this old disk now has the same protection as one that lacks no vote.
 

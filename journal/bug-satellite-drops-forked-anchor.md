@@ -10,6 +10,8 @@
 
 **Limit.** The certificates are in memory, like pending anchors, and are not acknowledged. One is lost if the satellite restarts, or if neither gateway gets it to a validator. Earlier images send none.
 
+**Open.** The test shows that the certificate reaches a stand-in for the validators. In the tester's case on real processes, the fork still went unreported. The cause is not known.
+
 **Cost.** A new pass message, after all other traffic, with about one certificate per log for each head that overtakes the satellite's anchors. Its bytes were not measured.
 
 **Test.** `report_anchor_of_other_branch_that_only_a_satellite_without_contact_has_held` in `orbital-byzantine`.

@@ -26,6 +26,8 @@ Reports count all replaced keys again, so the test that required a warning for a
 
 My first version verified all bundles again for each stored operation, which a peer could have repeated with an evicted one. Now only a change of the keys causes that, once per poll.
 
+A second tester (a model) showed that one-way passes repeated the operations less often than their cancellation. Both now follow one rule.
+
 **Cost.** 8 to 136 bytes per inventory, and a new courier message, which two-way sessions send only to nodes that list its tag. The record `principal-keys`, which no release has, became `key-history`.
 Validators send a cancellation with an invalid signature until it expires, within its submitter's share.
 

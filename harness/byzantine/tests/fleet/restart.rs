@@ -485,6 +485,17 @@ fn never_repeat_burn_after_counter_is_restored_with_disk() {
 
 #[test]
 fn execute_confirmed_and_new_commands_across_the_rejoin_from_an_old_disk() {
+    assert_executions_across_rejoin(false);
+}
+
+/// See `journal/bug-rejoin-voids-confirmed-burn.md`.
+#[test]
+#[should_panic(expected = "the rejoin has voided a command")]
+fn execute_confirmed_burn_although_its_satellite_restarts_during_the_rejoin() {
+    assert_executions_across_rejoin(true);
+}
+
+fn assert_executions_across_rejoin(has_second_restart: bool) {
     let mut fleet = VirtualFleet::start();
     let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
     let confirmed = submit_until_accepted(&mut fleet, &order);
@@ -501,8 +512,11 @@ fn execute_confirmed_and_new_commands_across_the_rejoin_from_an_old_disk() {
     let order = CommandOrder { execute_at, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
     let commands = [confirmed, fleet.submit_order(&order), fleet.submit_burn(TARGET), burn];
     fleet.run_for(3 * HOUR_MS);
+    if has_second_restart {
+        fleet.start_node(TARGET);
+    }
     fleet.start_node(NodeId(1));
-    fleet.run_until(24, |fleet| fleet.ground.head.state.get_incarnation(TARGET) == 1);
+    fleet.run_until(24, |fleet| fleet.ground.head.state.get_incarnation(TARGET) >= 1);
     run_to_time(&mut fleet, 41 * HOUR_MS);
-    assert_eq!(commands.map(|command| fleet.count_executions(command)), [1; 4]);
+    assert_eq!(commands.map(|command| fleet.count_executions(command)), [1; 4], "the rejoin has voided a command");
 }

@@ -3,6 +3,7 @@
 //!
 //! An inventory has one tag per bucket of operations, and a node sends each bucket whose tag the peer has not listed.
 
+use super::bundles::HeldBundle;
 use super::queue::KEY_OPERATIONS_PER_ROUND;
 use super::{Courier, Priority, Source, Tag};
 use crate::gate::get_command;
@@ -83,14 +84,14 @@ impl Courier {
     }
 
     /// For a one-way pass: lists the operations that register a signer of a held cancellation for `target`, if that signer
-    /// has a replaced key. `is_due` takes the arrival time of the cancellation.
+    /// has a replaced key. `is_due` returns whether this pass sends the cancellation.
     pub(super) fn list_key_operations_of_cancellations(
         &self,
         target: NodeId,
-        is_due: impl Fn(MissionTime) -> bool,
+        is_due: impl Fn(&HeldBundle) -> bool,
     ) -> Vec<(Tag, &SignedGovernance)> {
         let cancellations = self.bundles.list_bundles().filter(|held| {
-            held.priority == Priority::Cancellation && held.get_order().satellite == target && is_due(held.received_at)
+            held.priority == Priority::Cancellation && held.get_order().satellite == target && is_due(held)
         });
         let signers = cancellations.flat_map(|held| &get_command(&held.bundle).signatures).map(|(id, _)| *id);
         let signers = BTreeSet::from_iter(signers.filter(|id| self.key_history.has_replaced_key(*id)));

@@ -35,7 +35,7 @@ impl Courier {
         items.extend(self.list_report_items(now, peer, session.kind, &session.known, is_repetition_due));
         let operations = match session.peer_inventory_time {
             Some(_) => self.list_missing_key_operations(&session.inventory),
-            None => self.list_key_operations_of_cancellations(peer, is_repetition_due),
+            None => self.list_key_operations_of_cancellations(peer, |held| self.is_bundle_due(peer, session, held)),
         };
         for (tag, signed) in operations.into_iter().filter(|(tag, _)| !session.known.contains(tag)) {
             items.push((Rank::KeyOperation, Item::KeyOperation { tag, signed: signed.clone() }));
@@ -78,11 +78,7 @@ impl Courier {
                 !self.is_withheld(**command, get_command(&held.bundle), inventory)
             })
             .filter(|(command, _)| !session.triggers.commands.contains(command))
-            .filter(|(_, held)| {
-                self.is_repetition_due(peer, session, held.received_at)
-                    || self.is_command_at_peer(peer, session, held)
-                    || session.triggers.awaits_cancellation(held.get_order())
-            })
+            .filter(|(_, held)| self.is_bundle_due(peer, session, held))
             .map(|(command, held)| (*command, held.clone()))
             .collect()
     }
@@ -125,8 +121,8 @@ impl Courier {
         for ((_, held), deadline) in candidates.iter().zip(&mut deadlines).rev() {
             let order = held.get_order();
             let target = order.satellite;
-            let min_deadline = min_deadlines.entry((target, held.operator)).or_insert(now.add_ms(MAX_UNTIMED_DELAY_MS));
-            // A command that starts on arrival precedes every later one of its operator.
+            let min_deadline = min_deadlines.entry(target).or_insert(now.add_ms(MAX_UNTIMED_DELAY_MS));
+            // A command that starts on arrival precedes every later one for its target.
             if *deadline <= now {
                 // One that can no longer start is sent only for its outcome, which is not urgent.
                 let last_start_time = order.get_start_deadline();
@@ -137,6 +133,12 @@ impl Courier {
             *deadline = pass_time.unwrap_or(now).max(*deadline);
         }
         deadlines
+    }
+
+    fn is_bundle_due(&self, peer: NodeId, session: &CourierSession, held: &HeldBundle) -> bool {
+        self.is_repetition_due(peer, session, held.received_at)
+            || self.is_command_at_peer(peer, session, held)
+            || session.triggers.awaits_cancellation(held.get_order())
     }
 
     /// Returns whether `held` is an attached cancellation whose command `peer` may have already.

@@ -1,6 +1,6 @@
 //! How a courier that has skipped a registry learns its keys.
 
-use crate::cancellation_delivery::create_filled_courier;
+use crate::cancellation_delivery::{create_current_boot, create_filled_courier, report_acceptances};
 use crate::courier::run_pass;
 use crate::ledger::*;
 use orbital_command::courier::*;
@@ -73,4 +73,14 @@ fn send_key_operations_once_and_not_to_earlier_releases() {
     target.set_root_state(START, Arc::new(ledger.head.state.clone()));
     assert_eq!([(); 2].map(|()| exchange_messages(&mut gateway, &mut target, SessionKind::TwoWayPass)), [2, 0]);
     assert_eq!(count_operations(&run_pass(&mut gateway, START, TARGET)), 0);
+}
+
+#[test]
+fn send_key_operations_in_every_one_way_pass_with_the_cancellation_of_an_accepted_command() {
+    let mut ledger = Ledger::new();
+    let [mut gateway, mut target] = create_couriers(&mut ledger);
+    let command = ledger.log_order(&create_routine(0), &BOTH_OPERATORS);
+    gateway.insert_bundle(START, Source::Local, command.clone()).unwrap();
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&command]);
+    assert_eq!([(); 5].map(|()| exchange_messages(&mut gateway, &mut target, SessionKind::OneWayPass)), [2; 5]);
 }

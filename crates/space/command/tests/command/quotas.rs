@@ -353,3 +353,13 @@ fn accept_upload_although_images_of_ended_loads_exceed_the_store() {
     }
     assert!(gateway.read_blob(unnamed).is_some());
 }
+
+#[test]
+fn send_untimed_commands_of_two_operators_in_ledger_order_whatever_their_windows() {
+    let mut ledger = Ledger::new();
+    let first = ledger.log_order(&create_routine(0), &[OWNER]);
+    let second =
+        ledger.log_order(&CommandOrder { not_after: from_hours(6), ..create_routine(1) }, &BOTH_OPERATORS[1..]);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&first, &second]);
+    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, MissionTime::ZERO, TARGET)).concat(), [0, 1]);
+}
