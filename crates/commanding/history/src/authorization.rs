@@ -142,6 +142,11 @@ impl FleetKeys<'_> {
             RegistryScope::Head if is_member => Cow::Borrowed(head_registry),
             RegistryScope::HeadWithReplacedKeys if is_member => self.resolve_head_registry(copy.command),
             _ => {
+                // A retirement is pending for hours, in which commands for that satellite are still logged.
+                let has_target =
+                    |registry: &Hashed<Registry>| registry.committee.get_keys(copy.command.order.satellite).is_some();
+                let first_distance = self.registries.list_registries_until(copy.logged_at).position(has_target);
+                let distance = distance.max(first_distance.unwrap_or(0));
                 let registry = self.registries.list_registries_around(copy.logged_at).nth(distance);
                 Cow::Borrowed(registry.expect("distance is below the version count"))
             }

@@ -510,3 +510,13 @@ fn keep_terminal_stage_of_burn_whose_approval_is_logged_after_its_last_start_tim
         assert!(ledger.create_report(&burn).is_authorized);
     }
 }
+
+#[test]
+fn keep_approval_of_burn_that_was_logged_while_retirement_of_its_target_was_pending() {
+    let mut ledger = Ledger::new();
+    ledger.apply_governance(GovernanceAction::RetireSatellite { id: SATELLITE });
+    let burn = ledger.log_burn(HOME);
+    ledger.entries.iter_mut().for_each(|entry| entry.status = EntryStatus::RootFinal);
+    assert_eq!(get_stage(&ledger, &burn), (AwaitingUplink, false));
+    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::Voided));
+}
