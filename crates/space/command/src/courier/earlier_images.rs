@@ -5,7 +5,7 @@
 //! the peer sends.
 
 use super::bundles::{BundleKey, HeldBundle, Priority};
-use super::{Courier, RETENTION_MS, Tag};
+use super::{Courier, RETENTION_MS};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::borrow::Cow;
@@ -20,29 +20,23 @@ const MAX_OUTDATED_COUNT: usize = 8;
 
 impl Courier {
     /// Lists the cancellations that would harm the satellite `peer` or their target. They still withhold their commands.
-    /// `inventory` is that of `peer`, if it has answered.
-    pub(super) fn list_harmful_cancellations(
-        &self,
-        now: MissionTime,
-        peer: NodeId,
-        inventory: Option<&BTreeSet<Tag>>,
-    ) -> BTreeSet<BundleKey> {
+    pub(super) fn list_harmful_cancellations(&self, now: MissionTime, peer: NodeId) -> BTreeSet<BundleKey> {
         let cancellations = self.bundles.list_entries().filter(|(_, held)| held.priority == Priority::Cancellation);
         let mut cancellations = Vec::from_iter(cancellations);
         cancellations.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-        let mut free_counts = BTreeMap::new();
-        let mut sent_counts = BTreeMap::<_, usize>::new();
+        let mut unattached_limits = BTreeMap::new();
+        let mut unattached_counts = BTreeMap::<_, usize>::new();
         let mut outdated_count = 0;
         let mut harmful = BTreeSet::new();
         for (command, held) in cancellations {
             let target = held.get_order().satellite;
             let mut is_harmful = false;
-            if self.has_earlier_image(target) && (!held.is_attached || self.cancels_unsent_command(held, inventory)) {
-                let free_count = *free_counts.entry(target).or_insert_with(|| self.count_free_records(now, target));
-                let limit = if held.is_attached { free_count } else { free_count.min(MAX_OPEN_UNATTACHED_COUNT) };
-                let count = sent_counts.entry((target, held.operator, held.is_attached)).or_default();
+            if !held.is_attached && self.has_earlier_image(target) {
+                let limit =
+                    unattached_limits.entry(target).or_insert_with(|| self.compute_unattached_limit(now, target));
+                let count = unattached_counts.entry((target, held.operator)).or_default();
                 *count += 1;
-                is_harmful = *count > limit;
+                is_harmful = *count > *limit;
             }
             if self.has_earlier_image(peer) && (self.has_receipt_of_ended_epoch(held) || self.has_replaced_key(held)) {
                 let is_urgent = held.is_attached && target == peer;
@@ -61,21 +55,12 @@ impl Courier {
         claim.is_some_and(|claim| claim.point.boot.get_software_version() < LASTING_CANCELLATION_SOFTWARE_VERSION)
     }
 
-    /// Returns whether `held` cancels a routine command that the peer has not listed, and that has no outcome.
-    fn cancels_unsent_command(&self, held: &HeldBundle, inventory: Option<&BTreeSet<Tag>>) -> bool {
-        let Some((command, inventory)) = held.get_order().compute_cancelled_id().zip(inventory) else { return false };
-        self.bundles
-            .find_bundle(command)
-            .is_some_and(|target| target.priority == Priority::Routine && !inventory.contains(&target.tag))
-            && !self.has_outcome(held.get_order().satellite, command)
-    }
-
-    fn count_free_records(&self, now: MissionTime, target: NodeId) -> usize {
+    fn compute_unattached_limit(&self, now: MissionTime, target: NodeId) -> usize {
         let is_recent_cancellation = |outcome: &&Outcome| {
             outcome.kind == OutcomeKind::Cancelled && now.get_ms_since(outcome.time) <= RETENTION_MS
         };
         let cancelled_count = self.list_outcomes(target).filter(is_recent_cancellation).count();
-        MAX_CANCELLED_COUNT.saturating_sub(cancelled_count)
+        MAX_CANCELLED_COUNT.saturating_sub(cancelled_count).min(MAX_OPEN_UNATTACHED_COUNT)
     }
 
     fn has_replaced_key(&self, held: &HeldBundle) -> bool {

@@ -66,9 +66,8 @@ impl Courier {
         peer: NodeId,
         session: &mut CourierSession,
     ) -> Vec<(CommandId, HeldBundle)> {
+        let harmful = if peer.is_satellite() { self.list_harmful_cancellations(now, peer) } else { BTreeSet::new() };
         let inventory = session.peer_inventory_time.map(|_| &session.inventory);
-        let harmful =
-            if peer.is_satellite() { self.list_harmful_cancellations(now, peer, inventory) } else { BTreeSet::new() };
         session.triggers = self.list_withheld_triggers(peer, &session.known, inventory);
         (self.bundles.list_entries())
             .filter(|(command, held)| !harmful.contains(&(**command, held.copy_tag)))

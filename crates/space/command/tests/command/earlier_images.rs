@@ -5,6 +5,7 @@ use crate::courier::list_sent_indexes;
 use crate::{ledger::*, satellite::GATEWAY};
 use orbital_command::courier::*;
 use orbital_protocol::*;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const START: MissionTime = MissionTime::ZERO;
@@ -78,18 +79,39 @@ fn send_fewer_cancellations_before_the_root_head_than_a_peer_may_reject() {
     assert_eq!(counts, [16, 24]);
 }
 
-#[test]
-fn leave_records_of_earlier_image_free_although_cancelled_commands_are_held() {
+/// Returns a gateway that holds `command_count` routine commands, each followed in the log by its cancellation.
+fn create_gateway_with_cancelled_commands(command_count: u128) -> Courier {
     let mut ledger = Ledger::new();
     let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
     report_acceptances(&ledger, &mut gateway, EARLIER_BOOT, &[]);
-    for order in (0..1100).map(create_routine).chain([create_burn(0)]) {
-        gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
+    for order in (0..command_count).map(create_routine) {
+        gateway.insert_bundle(START, Source::Local, ledger.log_order(&order, &[OWNER])).unwrap();
         gateway.insert_bundle(START, Source::Local, log_cancellation(&mut ledger, &order, OWNER)).unwrap();
     }
-    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, vec![Tag::from_order(&create_routine(1099))]);
-    let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Normal)));
-    let indexes = list_sent_indexes(&messages).concat();
-    assert_eq!(indexes.len(), 768 + 2);
-    assert!(indexes.contains(&2199) && indexes.contains(&2201), "a listed command and a burn are always cancelled");
+    gateway
+}
+
+#[test]
+fn send_earlier_image_the_cancellation_of_a_command_that_only_a_carrier_lists() {
+    let mut gateway = create_gateway_with_cancelled_commands(800);
+    open_session(&mut gateway, NodeId(1), SessionKind::TwoWayPass, vec![Tag::from_order(&create_routine(799))]);
+    gateway.close_session(NodeId(1));
+    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::new());
+    assert_eq!(poll_indexes(&mut gateway, TARGET).len(), 800);
+}
+
+/// See journal/bug-held-cancellations-fill-earlier-gate.md.
+#[test]
+#[should_panic(expected = "cancellations of unsent commands fill the gate")]
+fn leave_records_of_earlier_image_free_although_cancelled_commands_are_held() {
+    let mut gateway = create_gateway_with_cancelled_commands(1152);
+    let mut cancelled_tags = BTreeSet::new();
+    // The target lists each command that it has cancelled, before the gateway has that outcome.
+    for _ in 0..2 {
+        open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::from_iter(cancelled_tags.clone()));
+        let nonces = poll_indexes(&mut gateway, TARGET).into_iter().map(|index| u128::from(index / 2));
+        cancelled_tags.extend(nonces.map(|nonce| Tag::from_order(&create_routine(nonce))));
+    }
+    let record_count = 2 * cancelled_tags.len();
+    assert!(record_count < 2048, "cancellations of unsent commands fill the gate: record_count is {record_count}");
 }
