@@ -10,6 +10,9 @@
 During that rejoin the gate accepts a new command once it has its peers' head. One test had required that it waits, and now requires that it runs.
 One boot can now sign outcomes of a command in two incarnations, so reports order them by incarnation first.
 
+A review found that the first version also kept those orders if the counter had been restored with the disk, so that the gate held nothing and the rejoin no longer ended anything. The nonce is now marked
+only if the gate has found its disk old (`void_earlier_burn_if_only_a_lost_vote_shows_that_the_disk_is_old`).
+
 | Option, by reading | Why not |
 |---|---|
 | The gate remembers the incarnation by itself | Reports could not tell it from a wiped one. They would announce a refusal, and the operator would issue the burn twice |

@@ -111,6 +111,9 @@ impl SatelliteNode {
         let mut relay = Relay::new(now, setup, votes.clone(), &mut records);
         let config = GateConfig { satellite, boot: BootId::derive(&entropy), clock_speed, limits: gate_limits };
         let (mut gate, first_write) = Gate::new(now, config, gate_state, counter);
+        if !gate.create_chain_config().is_disk_current {
+            relay.get_replica_mut().enable_old_disk_marker();
+        }
         for outcome in relay.get_courier().list_own_outcomes() {
             gate.adopt_outcome(relay.get_root_state(), outcome);
         }

@@ -484,6 +484,23 @@ fn never_repeat_burn_after_counter_is_restored_with_disk() {
 }
 
 #[test]
+fn void_earlier_burn_if_only_a_lost_vote_shows_that_the_disk_is_old() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
+    let earlier_burn = submit_until_accepted(&mut fleet, &order);
+    let (old_disk, old_counter) = (fleet.disks[&TARGET].clone(), fleet.counters[&TARGET]);
+    let burn = fleet.submit_burn(TARGET);
+    fleet.stop_node(NodeId(1));
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.counters.insert(TARGET, old_counter);
+    [TARGET, NodeId(1)].into_iter().for_each(|node| fleet.start_node(node));
+    fleet.run_until(24, |fleet| fleet.ground.head.state.get_incarnation(TARGET) >= 1);
+    run_to_time(&mut fleet, 41 * HOUR_MS);
+    assert_eq!([earlier_burn, burn].map(|command| fleet.count_executions(command)), [0, 1]);
+}
+
+#[test]
 fn execute_confirmed_and_new_commands_across_the_rejoin_from_an_old_disk() {
     assert_executions_across_rejoin(false);
 }

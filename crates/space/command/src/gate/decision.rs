@@ -1,6 +1,7 @@
 //! The rules for when a command starts, waits, is held or is refused. Nothing here changes the gate.
 
 use super::clock::is_peer_quorum;
+use super::disk::DiskStatus;
 use super::state::{Stage, get_command, get_creation_time, get_issue_time, get_order};
 use super::{Gate, GateInputs, Hold};
 use crate::{Execution, courier::Tag};
@@ -157,8 +158,9 @@ impl Gate {
         if let Some(kind) = refusal {
             return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
         }
-        // The head on an old disk may have revoked keys.
-        let may_proceed = inputs.is_rejoining_with_chain && (needs_confirmation || self.has_caught_up(inputs, command));
+        // The head on an old disk may have revoked keys. If the counter did not show its age, `has_existed` can be wrong.
+        let may_accept = || self.disk_status == DiskStatus::Old && self.has_caught_up(inputs, command);
+        let may_proceed = inputs.is_rejoining_with_chain && (needs_confirmation || may_accept());
         if (inputs.is_suspended && !may_proceed && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes)
         {
             return Some(Decision::Defer);

@@ -141,6 +141,8 @@ pub struct Replica {
     needs_base_check: bool,
     has_exchanged_state: bool,
     rejoin_nonce: [u8; 16],
+    /// See [`Self::enable_old_disk_marker`].
+    is_old_disk_marker_enabled: bool,
     /// When a withheld vote is signed at the latest.
     vote_deadline: Option<MissionTime>,
     /// The final head at the last timeout, and the time of the first timeout with that head.
@@ -210,6 +212,7 @@ impl Replica {
             needs_base_check: false,
             has_exchanged_state: false,
             rejoin_nonce: [0; 16],
+            is_old_disk_marker_enabled: false,
             vote_deadline: None,
             observed_head: Default::default(),
             schedule: Schedule::new(now),

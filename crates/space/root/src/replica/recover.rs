@@ -77,11 +77,16 @@ impl Replica {
         self.needs_sync = true;
     }
 
+    /// Lets a rejoin after a lost vote keep earlier orders valid. Call it only if the gate holds them for a confirmation.
+    pub fn enable_old_disk_marker(&mut self) {
+        self.is_old_disk_marker_enabled = true;
+    }
+
     fn begin_rejoin_from_old_disk(&mut self) {
         // A readmitted satellite is still rejoining, possibly from an empty disk.
         let was_rejoining = self.vote_state.is_rejoining;
         self.begin_rejoin();
-        if !was_rejoining {
+        if self.is_old_disk_marker_enabled && !was_rejoining {
             self.rejoin_nonce = set_old_disk_marker(self.rejoin_nonce);
         }
     }
