@@ -10,8 +10,8 @@ the dead center's log, so the manual lets the operator switch off its last holde
 **Fix.** It covers the root-final entries of every mirrored log.
 
 **Wrong guess.** The seed itself does not read the gauge. It removes the old validators 20 hours after their replacement is submitted, and the new ones had fetched nothing. While the log
-was open, they rightly took no replaced validator's word for signatures of retired keys. After its closing, the simulator delayed their request for records by 6 hours, as if it were an idle poll.
-It now delays only polls.
+was open, they rightly took no replaced validator's word for signatures of retired keys. After its closing, each survey of the sources took 6 hours, because the simulator treated the polls of dead centers as idle.
+It now fails them promptly after a change at a copy that lacks its anchor. Exempting requests for records from that delay, my first attempt, changed nothing.
 
 **Cost.** The gauge is also 1 while a mirror lags behind an anchor that the other mirror has allowed.
 

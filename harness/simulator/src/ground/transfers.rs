@@ -64,8 +64,7 @@ impl Transfers {
         if matches!(request, LogRequest::Proofs(_)) && source.center == requester.log.center {
             *request_count = 0;
         }
-        let is_poll = !matches!(request, LogRequest::Records(_));
-        let idle_count = request_count.checked_sub(PUNCTUAL_REQUEST_COUNT).filter(|_| is_poll);
+        let idle_count = request_count.checked_sub(PUNCTUAL_REQUEST_COUNT);
         *request_count += 1;
         let delay_ms = idle_count.map_or(0, |count| 8u64.saturating_pow(count + 3).min(MAX_IDLE_DELAY_MS));
         let reply_time = compute_reply_time(context, id).add_ms(delay_ms);
@@ -96,7 +95,7 @@ impl Transfers {
 
     /// Takes a new receipt, or a new record of the root, for the copy of `log` at `validator`.
     pub fn record_change(&mut self, context: &mut Context, validator: &Validator, log: LogId) {
-        self.expedite_replies(context, Some((log, validator.id)));
+        self.expedite_replies(context, Some((log, validator)));
         let transfers = self.logs.entry((log, CopyKind::Full)).or_default();
         let receipt = validator.get_view().and_then(|view| view.copies[&log].active_branch.receipt.as_ref());
         let checkpoint = receipt.map(|receipt| receipt.checkpoint);
@@ -111,10 +110,14 @@ impl Transfers {
     }
 
     /// Takes a change of one log at one validator, or with `None` a change of the conditions.
-    pub fn expedite_replies(&mut self, context: &mut Context, change: Option<(LogId, InstanceId)>) {
+    pub fn expedite_replies(&mut self, context: &mut Context, change: Option<(LogId, &Validator)>) {
+        // A fetch waits until each source has answered or failed, so those polls are not idle.
+        let changed_copy = change.and_then(|(log, validator)| validator.get_view()?.copies.get(&log));
+        let is_fetching = changed_copy.is_some_and(|copy| !holds_anchor(copy, copy.get_root_log()));
+        let change = change.map(|(log, validator)| (log, validator.id));
         let is_affected = |context: &Context, requester: InstanceId, source: SourceId| {
             let Some((_, changed)) = change else { return true };
-            if source.center == SourceId::SUCCESSOR_CENTER {
+            if source.center == SourceId::SUCCESSOR_CENTER || (is_fetching && changed == requester) {
                 return true;
             }
             (changed == requester || (changed.log.center, changed.number) == (source.center, source.number))
