@@ -7,7 +7,8 @@
 **Cause.** That bound stood for a replacement within about 1 s. But clients also refuse entries while the next leader drains the backlog, which takes spare CPU. On one shared core, three runs
 refused 795, 2,359 and 4,504 entries, each with one view change, and with over 1,300 entries/s in every second; the faulty leader allows 533. On two cores, three runs refused none.
 
-**Fix.** The test was wrong. It now requires a rate that the faulty leader cannot reach while the fault still lasts. `replace_leader_with_tiny_blocks_within_one_second` holds the same strategy
-to 1 s on the virtual clock. The client's own tests bound when it refuses entries.
+**Fix.** The test keeps its bound, and runs alone. `replace_leader_with_tiny_blocks_within_one_second` also holds the same strategy to 1 s on the virtual clock.
 
-**Cost.** No test on real processes bounds the refused entries under this fault.
+**Failed attempt.** The bound was first replaced by a rate that the faulty leader cannot reach. A second reader (a model) showed that a replacement after almost 3 s would then pass.
+
+**Cost.** No other test runs during its 6 s of load.

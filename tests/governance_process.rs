@@ -136,7 +136,7 @@ fn refuse_revoked_key_at_every_center_before_root_finality_and_apply_every_opera
     fixture.start_processes(is_satellite);
     let registry = fixture.wait_for_sequence(3);
     assert_eq!([1, 20, 21].map(|id| registry.principals.contains_key(&PrincipalId(id))), [false, true, false]);
-    assert!(fixture.submit_operation("bob", "--as operator-2").unwrap_err().contains("already taken"));
+    assert!(fixture.submit_operation("bob", "--as operator-2").unwrap().contains("nothing was logged"));
 }
 
 #[test]

@@ -209,7 +209,8 @@ impl Operator {
                 write_report(Some(report.stage), has_ended && !may_have_run);
                 let is_retired = head.state.registry.committee.get_index(report.command.order.satellite).is_none();
                 // A retired satellite can return with its last key, so the report is not terminal before its window ends.
-                if is_retired && report.find_start_obstacle(&head.state, self.recorder.clock.get_time()).is_some() {
+                let has_obstacle = report.find_start_obstacle(&head.state, self.recorder.clock.get_time()).is_some();
+                if is_retired && has_obstacle && report.stage != CommandStage::AwaitingApproval {
                     self.recorder.write_event(Event::EndedByRetirement(command));
                 }
                 is_retired || outcome.is_some() || report.stage == CommandStage::Orphaned

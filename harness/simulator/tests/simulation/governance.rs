@@ -234,10 +234,20 @@ fn repeat_no_command_from_a_validator_that_has_not_fetched_the_later_log() {
 #[test]
 #[should_panic(expected = "a gateway holds an executed command")]
 fn repeat_no_command_from_the_mirror_of_a_retired_center_in_a_fleet_of_six() {
+    assert_mirror_repeats_no_command(None);
+}
+
+#[test]
+#[should_panic(expected = "a gateway holds an executed command")]
+fn repeat_no_command_from_the_restarted_mirror_of_a_retired_center() {
+    assert_mirror_repeats_no_command(Some(DiskState::Intact));
+}
+
+fn assert_mirror_repeats_no_command(validator_disk: Option<DiskState>) {
     let outage =
         create_fault(FaultKind::GatewayDown { nodes: [1001, 1003, 1006].map(NodeId).into() }, 11.9, Some(28.42));
     let simulation = execute_command_of_closed_log(true, 6, vec![outage]);
-    assert_eq!(count_repeated_commands(simulation, 6, None), 0, "a gateway holds an executed command");
+    assert_eq!(count_repeated_commands(simulation, 6, validator_disk), 0, "a gateway holds an executed command");
 }
 
 /// They hold no log with the outcome.

@@ -102,16 +102,33 @@ async fn log_tail_of_closed_epoch_again_after_restart() {
 
 #[tokio::test]
 async fn log_entries_of_losing_branch_again() {
+    assert_losing_entries_are_logged_again(true).await;
+}
+
+/// After a conflict with another process, it reads its sequence number again and keeps its stream tag.
+#[tokio::test]
+async fn log_entries_of_losing_branch_again_without_restart() {
+    assert_losing_entries_are_logged_again(false).await;
+}
+
+async fn assert_losing_entries_are_logged_again(has_restart: bool) {
     let fixture = Fixture::start_fleet();
-    let submitter = fixture.open_submitter(TIMEOUT);
+    let mut submitter = fixture.open_submitter(TIMEOUT);
     log_entries(&submitter, 0..5).await;
     let backup = fixture.fleet.lock_world().logs[&(LOG, 0)].clone();
     log_entries(&submitter, 5..10).await;
-    submitter.close_submitter().await;
     // The center returns to an old disk, and its later receipts are anchored.
     fixture.fleet.lock_world().logs.insert((LOG, 0), backup);
     fixture.fleet.append_entries(LOG, 0, create_entries([255; 10]));
-    let submitter = fixture.open_submitter(TIMEOUT);
+    if has_restart {
+        submitter.close_submitter().await;
+        submitter = fixture.open_submitter(TIMEOUT);
+    } else {
+        let other_submitter = fixture.fleet.create_client(OPERATOR).open_submitter(CENTER);
+        for _ in 0..10 {
+            other_submitter.submit_entries(create_entries([254])).await.unwrap();
+        }
+    }
     log_entries(&submitter, 10..200).await;
     fixture.close_epoch(&fixture.fleet.finalize_branch(0));
     fixture.assert_logged_again(&submitter, 5..10).await;

@@ -154,6 +154,20 @@ fn hold_and_release_burn_that_is_delivered_again_during_rejoin_from_old_disk() {
 }
 
 #[test]
+fn accept_no_new_burn_during_rejoin_while_peers_have_a_later_head() {
+    let mut satellite = roll_back_after(&create_timed_burn(1, from_hours(3), None), Some(0));
+    (satellite.is_suspended, satellite.is_rejoining_with_chain) = (true, true);
+    satellite.receive_briefing(GATEWAY, Briefing { head_position: (0, 99), ..satellite.create_briefing() }, true);
+    satellite.has_returned_outcomes = true;
+    satellite.run_gate_until(from_minutes(150));
+    let new_burn = satellite.uplink_order(&satellite.issue_order(create_burn(2)));
+    satellite.run_gate_until(from_hours(4));
+    assert_eq!(satellite.list_outcomes(new_burn), []);
+    satellite.open_ground_pass();
+    assert_eq!(satellite.executed, [new_burn]);
+}
+
+#[test]
 fn ignore_replayed_confirmation_after_second_rollback() {
     let mut satellite = TestSatellite::with_counter(None);
     let order = create_burn(1);
