@@ -169,6 +169,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A distant booking in the base plan stopped all renewals](bug-distant-booking-empties-budget.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
 - [A validator with an empty disk voted before it held the closed epochs](bug-empty-disk-votes-early.md)
+- [The images of ended loads blocked every upload for 30 days](bug-ended-loads-exhaust-upload-share.md)
 - [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
 - [A change of validators deleted commands on board](bug-epoch-end-drops-queued-commands.md)
 - [An evicted plan change returned, and reverted a newer one](bug-evicted-plan-change-returns.md)
@@ -194,10 +195,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [`/health` was 200 while the syncs of a quorum hung](bug-health-ignores-hanging-sync.md)
 - [`/health` was 200 while the center committed nothing](bug-health-without-commits.md)
 - [Heartbeats evicted confirmed plan changes](bug-heartbeats-evict-plan-changes.md)
+- [Cancelled campaigns fill the gate of an earlier image (open)](bug-held-cancellations-fill-earlier-gate.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
 - [An idle outbox refused a batch as full](bug-idle-outbox-refuses-batch.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
+- [The order of images made timed software loads miss](bug-image-order-starves-timed-load.md)
 - [A cancellation within the lead time never reached its station](bug-imminent-cancellation-not-sent.md)
 - [An intact disk was reported as an old one](bug-intact-disk-reported-as-old.md)
 - [A complete history proof omitted an interrupted command](bug-interrupted-command-in-history.md)
@@ -238,6 +241,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
 - [The alert of an untimed burn ended minutes after its window](bug-overdue-alert-ends-early.md)
+- [A cancelled burn ran after a pause or a full disk](bug-pause-runs-cancelled-burn.md)
 - [The planner left whole days without passes](bug-plan-gaps-not-renewed.md)
 - [Plan changes restated passes that nobody had edited](bug-plan-restatement.md)
 - [The runbook's upload did not restore a lost plan](bug-plan-upload-encoding.md)
@@ -259,6 +263,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A corrected hazard table kept the recovery rule of a pending one](bug-recovery-rule-kept.md)
 - [A refusal was final although the submission could still commit](bug-refusal-after-role-change.md)
 - [A rejoining satellite reported no hold](bug-rejoin-reports-no-hold.md)
+- [A rejoin from an old disk voided confirmed and new commands](bug-rejoin-voids-confirmed-burn.md)
 - [After a satellite's key rotation, a validator's restart reopened executed commands](bug-rekey-reopens-commands.md)
 - [A full disk kept its segments although they were archived](bug-release-needs-free-space.md)
 - [`relog` copied an entry that a fork's culprits had invented](bug-relog-copies-invented-entry.md)
@@ -288,6 +293,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Lookups left out retired centers, and subscriptions to them failed](bug-retired-center-left-out.md)
 - [After a retirement, every new burn read "may have run"](bug-retired-center-stays-unread.md)
 - [Losing two centers lost a retired center's log](bug-retired-log-has-two-copies.md)
+- [An approved burn of a retired satellite read `awaiting-approval`](bug-retired-target-awaits-approval.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
@@ -297,6 +303,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A command that had run awaited `capacity` or its uplink](bug-run-reads-as-unsent.md)
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
+- [A satellite dropped the only anchor of a fork's first branch](bug-satellite-drops-forked-anchor.md)
 - [The search index could be of another branch than the log](bug-search-index-of-other-branch.md)
 - [The approver of a second copy could not cancel](bug-second-approver-cannot-cancel.md)
 - [A second cancellation released the trigger of a cancelled burn](bug-second-cancellation-releases-trigger.md)
@@ -323,6 +330,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
 - [`governance submit` reported the opposite of what happened](bug-submit-misreports-operation.md)
 - [A subscription never leaves a partly lost or withheld epoch](bug-subscription-stops-at-unreadable-epoch.md)
+- [A burn ran late after its host was suspended](bug-suspension-delays-burn.md)
 - [After a takeover, a pass read `booked` that its station had cancelled](bug-takeover-omits-imminent-passes.md)
 - [A planner instance that took over got a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
 - [A terminal `orphaned` changed to `cancelled`](bug-terminal-stage-of-orphaned-command.md)
