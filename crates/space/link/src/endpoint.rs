@@ -113,6 +113,11 @@ impl Endpoint {
         }
     }
 
+    /// Closes every open session, and begins a new one, which the peer notices as it does after a restart.
+    pub fn restart_sessions(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.restart_stream(&mut self.events));
+    }
+
     /// Handles a datagram that the modem received from `peer`. An error is routine and needs no action.
     pub fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) -> Result<(), FrameError> {
         let now = self.correct_time(now);

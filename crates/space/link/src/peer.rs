@@ -372,7 +372,7 @@ impl PeerLink {
         Some(transmitter)
     }
 
-    fn restart_stream(&mut self, events: &mut VecDeque<Event>) {
+    pub fn restart_stream(&mut self, events: &mut VecDeque<Event>) {
         if let Some(transmitter) = self.stop_stream(events) {
             self.start_stream(transmitter.pacer, transmitter.key_index);
         }

@@ -138,6 +138,10 @@ impl Radio {
         }
     }
 
+    pub fn restart_sessions(&mut self) {
+        self.endpoint.restart_sessions();
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.endpoint.poll_event()
     }

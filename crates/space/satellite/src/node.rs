@@ -279,6 +279,8 @@ impl SatelliteMachine for SatelliteNode {
     fn handle_pause(&mut self, now: MissionTime, undispatched: Option<CommandId>) {
         self.update_gate_clock(now);
         self.gate.handle_pause(undispatched);
+        // The gate now needs new briefings, which peers send at the start of a session.
+        self.relay.get_radio_mut().restart_sessions();
     }
 
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {

@@ -484,6 +484,41 @@ fn never_repeat_burn_after_counter_is_restored_with_disk() {
 }
 
 #[test]
+fn execute_burn_that_fell_due_in_a_pause_within_the_same_pass() {
+    let mut fleet = VirtualFleet::start();
+    let execute_at_ms = BETWEEN_PASSES_MS - 5 * MINUTE_MS;
+    let order = create_timed_burn(&mut fleet, execute_at_ms, Some(5 * MINUTE_MS));
+    let burn = submit_until_accepted(&mut fleet, &order);
+    run_to_time(&mut fleet, execute_at_ms - 1000);
+    fleet.now = fleet.now.add_ms(2000);
+    fleet.report_pause(TARGET);
+    fleet.run_for(HOUR_MS);
+    assert_eq!(fleet.count_executions(burn), 1);
+}
+
+/// See `journal/bug-rejoin-voids-confirmed-burn.md`.
+#[test]
+#[should_panic(expected = "the second rejoin has voided the burn")]
+fn execute_confirmed_burn_after_two_rejoins_from_an_old_disk() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
+    let confirmed = submit_until_accepted(&mut fleet, &order);
+    for incarnation in [1, 2] {
+        let old_disk = fleet.disks[&TARGET].clone();
+        let burn = fleet.submit_burn(TARGET);
+        fleet.stop_node(NodeId(1));
+        fleet.wait_for_outcome(TARGET, burn, Executed);
+        fleet.disks.insert(TARGET, old_disk);
+        [NodeId(1), TARGET].into_iter().for_each(|node| fleet.start_node(node));
+        fleet.run_until(12, |fleet| fleet.ground.head.state.get_incarnation(TARGET) == incarnation);
+        fleet.submit_order(&order.create_confirmation([1; 16], fleet.get_last_boot(), CommandClass::Hazardous));
+        fleet.run_for(2 * HOUR_MS);
+    }
+    run_to_time(&mut fleet, 41 * HOUR_MS);
+    assert_eq!(fleet.count_executions(confirmed), 1, "the second rejoin has voided the burn");
+}
+
+#[test]
 fn void_earlier_burn_if_only_a_lost_vote_shows_that_the_disk_is_old() {
     let mut fleet = VirtualFleet::start();
     let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
