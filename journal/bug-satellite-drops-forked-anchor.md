@@ -4,14 +4,14 @@
 
 **Symptom.** A center forked through restored disks. Its first branch's anchor had reached one satellite, whose next pass came after the second branch was final. No evidence appeared.
 
-**Cause.** A final head pruned every pending anchor below its size. A satellite cannot compare such an anchor with the final tree, and nobody else was asked.
+**Cause.** A final head discarded every anchor below its size, whether pending or in an abandoned block. A satellite cannot compare such an anchor with the final tree, and nobody else was asked.
 
-**Fix.** A satellite keeps the certificate of each pruned anchor that has no successor and is not the final one. It sends it to two gateways, or without a WAN to its center's, which pass it to the validators.
+**Fix.** A satellite keeps the certificate of each such anchor that has no successor and is not the final one. It sends it to two gateways, or without a WAN to its center's, which pass it to the validators.
 
 **Limit.** The certificates are in memory, like pending anchors, and are not acknowledged. One is lost if the satellite restarts, or if neither gateway gets it to a validator. Earlier images send none.
 
-**Open.** The test shows that the certificate reaches a stand-in for the validators. In the tester's case on real processes, the fork still went unreported. The cause is not known.
+**Failed attempt.** The first fix returned only pending anchors. Its test passed, but the tester's case on real processes still failed. I suspected the path to the validators. A trace showed that the anchor was never in the satellite's pool: anchors that arrive in a block do not enter it. With the anchors of blocks included, the validators report the fork in that case.
 
 **Cost.** A new pass message, after all other traffic, with about one certificate per log for each head that overtakes the satellite's anchors. Its bytes were not measured.
 
-**Test.** `report_anchor_of_other_branch_that_only_a_satellite_without_contact_has_held` in `orbital-byzantine`.
+**Test.** `report_anchor_of_other_branch_that_only_a_satellite_without_contact_has_held` in `orbital-byzantine`, and the module `overtaken_anchors` of `orbital-root`'s tests.

@@ -10,7 +10,10 @@ use crate::{
     tree::BlockTree,
 };
 use orbital_protocol::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Later drafts beyond this count wait on the ground.
 const MAX_GOVERNANCE_COUNT: usize = 16;
@@ -75,6 +78,12 @@ impl Pool {
             let Some(anchored) = state.chain.logs.get(log).filter(|log| log.status.is_active()) else { return false };
             self.pruned_certificates.extend(graph.prune_anchors(get_boundary(&anchored.get_checkpoint(*log))));
             graph.list_anchors().len() > 0
+        });
+        // An anchor can be both pending and in a block.
+        let mut keys = BTreeSet::new();
+        self.pruned_certificates.retain(|certificate| {
+            let checkpoint = &certificate.statement.checkpoint;
+            keys.insert((checkpoint.log, get_boundary(checkpoint)))
         });
         self.pruned_certificates.truncate(MAX_PRUNED_CERTIFICATE_COUNT);
         // A rotation of keys invalidates pending signatures.

@@ -174,6 +174,25 @@ impl BlockTree {
         previous_chain.into_iter().filter(|node| !self.is_on_tip_chain(&node.id)).collect()
     }
 
+    /// Lists the certificates of the anchors in blocks that start below the size in `final_state`, a later head's state.
+    /// It omits the final anchor, and each anchor that another of them extends.
+    pub fn list_overtaken_certificates(&self, final_state: &RootState) -> Vec<AnchorCertificate> {
+        let get_root = |state: &LogState| Some(state.certificate.as_ref()?.statement.checkpoint.root);
+        let mut certificates = Vec::new();
+        for (log, anchored) in final_state.chain.logs.iter().filter(|(_, state)| state.status.is_active()) {
+            let anchors = Vec::from_iter(self.list_nodes().filter_map(|node| {
+                let start = self.get_parent(&node.header.parent_hash)?.state.chain.logs.get(log)?;
+                let end = node.state.chain.logs.get(log)?;
+                (start.get_size() < end.get_size().min(anchored.get_size())).then_some((start, end))
+            }));
+            let omitted_roots =
+                BTreeSet::from_iter(anchors.iter().map(|(start, _)| *start).chain([anchored]).map(get_root));
+            let ends = anchors.iter().map(|(_, end)| *end).filter(|end| !omitted_roots.contains(&get_root(end)));
+            certificates.extend(ends.filter_map(|end| end.certificate.clone()));
+        }
+        certificates
+    }
+
     /// Moves the root to a later final head, and drops every block that does not descend from it.
     /// Returns the blocks of the tip's chain that are dropped and not known to be final.
     pub fn advance_root(&mut self, snapshot: Arc<RootSnapshot>) -> Vec<Arc<Node>> {

@@ -11,8 +11,8 @@ const PROTECTED_PEER_COUNT: usize = 4;
 const SPARE_BLOCK_COUNT: u64 = 64;
 
 impl Replica {
-    /// Returns the certificates of pending anchors that final heads have overtaken, and that are not known to be of the
-    /// final branch. Only a holder of the log can tell.
+    /// Returns the certificates of the anchors, pending or in blocks, that final heads have overtaken, and that are not
+    /// known to be of the final branch. Only a holder of the log can tell.
     pub fn take_pruned_certificates(&mut self) -> Vec<AnchorCertificate> {
         std::mem::take(&mut self.pool.pruned_certificates)
     }
@@ -114,6 +114,7 @@ impl Replica {
         if (head.committee_epoch, head.view) > (previous_epoch, self.view) {
             self.store_cosigned_anchors();
         }
+        self.pool.pruned_certificates.extend(self.tree.list_overtaken_certificates(&snapshot.state));
         let dropped_blocks = self.tree.advance_root(snapshot);
         tracing::debug!(node = %self.config.node, height = head.height, view = %head.view, "finalized a root block");
         self.prepare_certificate.take_if(|(block, _)| !self.tree.contains_block(block) || *block < head);

@@ -8,6 +8,7 @@ mod governance;
 mod limits;
 mod model_check;
 mod network;
+mod overtaken_anchors;
 mod quotas;
 mod random_faults;
 mod random_forks;
