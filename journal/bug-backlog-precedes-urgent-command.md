@@ -18,7 +18,7 @@
 that are due a minute earlier would displace a burn from its last pass. Using only the plan: after one missed pass, later untimed packets would have displaced a burn again.
 
 **Regression.** My first version took only the same operator's later commands. A second tester (a model) showed that another operator's shorter window then reversed two untimed commands
-(`send_untimed_commands_of_two_operators_in_ledger_order_whatever_their_windows`).
+(`send_untimed_commands_of_two_operators_in_ledger_order_whatever_their_windows`). That fix caused [another regression](bug-other-operator-promotes-backlog.md).
 
 **Cost.** A timed command that is overtaken depends on a later planned pass, which can be missed. One search of the plan per target and queue.
 

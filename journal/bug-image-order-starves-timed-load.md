@@ -14,4 +14,4 @@
 
 **Limit.** Within those 48 hours, signers who use more than their share can still lose an image to others, and the forecast does not show that.
 
-**Cost.** An untimed load follows the timed ones of its first 12 hours. Behind a full store, an image's transfer begins at most 48 hours early.
+**Cost.** An untimed load follows the timed ones of its first 12 hours ([later changed](bug-untimed-image-starves-timed-load.md) to the next 12). Behind a full store, an image's transfer begins at most 48 hours early.

@@ -21,7 +21,7 @@ impl Courier {
         let mut load_signers = std::mem::take(&mut self.load_signers);
         load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         let (own, mut carried): (Vec<_>, Vec<_>) =
-            self.list_loads_by_deadline().into_iter().partition(|(.., held)| held.get_order().satellite == node);
+            self.list_loads_by_deadline(now).into_iter().partition(|(.., held)| held.get_order().satellite == node);
         carried.retain(|(.., held)| now <= held.get_order().not_after && (node.is_center() || is_overdue(now, held)));
         for (_, command, held) in own.iter().chain(&carried) {
             load_signers.entry(*command).or_insert_with(|| {
@@ -45,13 +45,13 @@ impl Courier {
     }
 
     /// Each load precedes its successors.
-    fn list_loads_by_deadline(&self) -> Vec<RankedLoad<'_>> {
+    fn list_loads_by_deadline(&self, now: MissionTime) -> Vec<RankedLoad<'_>> {
         if self.bundles.list_bundles().all(|held| held.get_image().is_none()) {
             return Vec::new();
         }
         let mut visited = BTreeSet::new();
         let mut loads = Vec::new();
-        for (deadline, command) in self.list_run_deadlines() {
+        for (deadline, command) in self.list_run_deadlines(now) {
             let first_index = loads.len();
             let mut next = Some(command);
             while let Some(command) = next
@@ -69,7 +69,7 @@ impl Courier {
     }
 
     /// Lists the loads and the commands with a predecessor, by the time at which each should run, and then in ledger order.
-    fn list_run_deadlines(&self) -> Vec<(MissionTime, CommandId)> {
+    fn list_run_deadlines(&self, now: MissionTime) -> Vec<(MissionTime, CommandId)> {
         let mut commands = Vec::from_iter(self.bundles.list_entries());
         commands.retain(|(_, held)| held.get_image().is_some() || held.get_order().predecessor.is_some());
         commands.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
@@ -77,8 +77,9 @@ impl Courier {
         let mut deadlines = Vec::from_iter(commands.into_iter().map(|(command, held)| {
             let order = held.get_order();
             let due_time = self.compute_due_time(*command, held, &mut due_times).unwrap_or(order.get_start_time());
-            let delay_ms = if order.execute_at.is_some() { 0 } else { MAX_UNTIMED_DELAY_MS };
-            (due_time.add_ms(delay_ms).min(order.not_after), *command)
+            let deadline =
+                if order.execute_at.is_some() { due_time } else { due_time.max(now).add_ms(MAX_UNTIMED_DELAY_MS) };
+            (deadline.min(order.not_after), *command)
         }));
         deadlines.sort_by_key(|(deadline, _)| *deadline);
         deadlines

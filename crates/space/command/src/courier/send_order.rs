@@ -82,6 +82,7 @@ impl Courier {
             .collect()
     }
 
+    /// Each operator's commands go by its own deadlines. Those of all operators decide only how these sequences merge.
     fn sort_candidates(
         &self,
         now: MissionTime,
@@ -90,21 +91,39 @@ impl Courier {
         mut candidates: Vec<(CommandId, HeldBundle)>,
     ) -> Vec<(CommandId, HeldBundle)> {
         candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-        let deadlines = self.compute_send_deadlines(now, &candidates);
-        let mut ranked = Vec::from_iter(candidates.into_iter().zip(deadlines));
-        ranked.sort_by_cached_key(|((_, held), deadline)| {
+        let operator_deadlines = self.compute_send_deadlines(now, &candidates, |held| held.operator);
+        let target_deadlines = self.compute_send_deadlines(now, &candidates, |_| ());
+        let mut ranked = Vec::from_iter(candidates.into_iter().enumerate().map(|(index, candidate)| {
+            let (_, held) = &candidate;
             let is_awaited = session.triggers.awaits_cancellation(held.get_order());
             let urgency = (is_awaited, self.is_command_at_peer(peer, session, held), held.is_attached);
             // The commands of a dead satellite stay overdue for days, and must not take the budget from newer ones.
             let is_flooded = held.get_order().satellite != peer && is_overdue(now, held);
-            (Reverse(urgency), is_flooded, *deadline)
-        });
-        ranked.into_iter().map(|(candidate, _)| candidate).collect()
+            let create_key = |deadline| (Reverse(urgency), is_flooded, deadline, index);
+            (create_key(operator_deadlines[index]), create_key(target_deadlines[index]), candidate)
+        }));
+        ranked.sort_by_key(|(operator_key, ..)| *operator_key);
+        // A command inherits the least `merge_key` of those that follow it, so the stable sort keeps each sequence.
+        let mut min_keys = BTreeMap::new();
+        for (_, merge_key, (_, held)) in ranked.iter_mut().rev() {
+            let is_direct = held.get_order().satellite == peer;
+            let min_key = min_keys.entry((held.operator, is_direct)).or_insert(*merge_key);
+            *min_key = (*merge_key).min(*min_key);
+            *merge_key = *min_key;
+        }
+        ranked.sort_by_key(|(_, merge_key, _)| *merge_key);
+        ranked.into_iter().map(|(.., candidate)| candidate).collect()
     }
 
     /// Returns the time by which to send each of `candidates`, which are in ledger order. A full store drops what is needed
     /// last, so sending that first could fill every pass. Commands without a later planned pass get equal times.
-    fn compute_send_deadlines(&self, now: MissionTime, candidates: &[(CommandId, HeldBundle)]) -> Vec<MissionTime> {
+    /// A command inherits deadlines only from those with the same target and result of `get_group`.
+    fn compute_send_deadlines<Group: Ord>(
+        &self,
+        now: MissionTime,
+        candidates: &[(CommandId, HeldBundle)],
+        get_group: impl Fn(&HeldBundle) -> Group,
+    ) -> Vec<MissionTime> {
         let mut due_times = BTreeMap::new();
         let start_times = candidates.iter().map(|(command, held)| {
             let order = held.get_order();
@@ -120,8 +139,9 @@ impl Courier {
         for ((_, held), deadline) in candidates.iter().zip(&mut deadlines).rev() {
             let order = held.get_order();
             let target = order.satellite;
-            let min_deadline = min_deadlines.entry(target).or_insert(now.add_ms(MAX_UNTIMED_DELAY_MS));
-            // A command that starts on arrival precedes every later one for its target.
+            let min_deadline =
+                min_deadlines.entry((target, get_group(held))).or_insert(now.add_ms(MAX_UNTIMED_DELAY_MS));
+            // A command that starts on arrival precedes every later one of its group for its target.
             if *deadline <= now {
                 // One that can no longer start is sent only for its outcome, which is not urgent.
                 let last_start_time = order.get_start_deadline();

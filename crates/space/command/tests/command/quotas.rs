@@ -363,3 +363,49 @@ fn send_untimed_commands_of_two_operators_in_ledger_order_whatever_their_windows
     let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&first, &second]);
     assert_eq!(list_sent_indexes(&run_pass(&mut gateway, MissionTime::ZERO, TARGET)).concat(), [0, 1]);
 }
+
+#[test]
+fn send_timed_command_before_its_operators_backlog_although_another_operator_has_an_earlier_deadline() {
+    let timed = CommandOrder { execute_at: Some(from_hours(3)), ..create_routine(0) };
+    let other_timed = CommandOrder { execute_at: Some(from_hours(2)), ..create_routine(99) };
+    let other_untimed = CommandOrder { not_after: from_hours(2), ..create_routine(99) };
+    for other_order in [other_timed, other_untimed] {
+        let mut ledger = Ledger::new();
+        let mut bundles = vec![ledger.log_order(&timed, &[OWNER])];
+        bundles.extend((1..4).map(|nonce| ledger.log_order(&create_routine(nonce), &[OWNER])));
+        bundles.push(ledger.log_order(&other_order, &BOTH_OPERATORS[1..]));
+        let mut gateway = create_filled_courier(&ledger, GATEWAY, &Vec::from_iter(&bundles));
+        assert_eq!(list_sent_indexes(&run_pass(&mut gateway, MissionTime::ZERO, TARGET)).concat(), [0, 1, 2, 3, 4]);
+    }
+}
+
+/// Lists the requests at `now` for image 0 of an untimed load and image 1 of a load that is due at hour 20.
+fn list_requested_images_at(now: MissionTime, plan: ContactPlan) -> Vec<u8> {
+    let mut ledger = Ledger::new();
+    let mut target = create_courier(&ledger, TARGET, plan);
+    for order in [create_load(0, 7 << 20, None, None), create_load(1, 40_000, Some(20), None)] {
+        target.insert_bundle(MissionTime::ZERO, Source::Local, ledger.finalize_order(&order)).unwrap();
+    }
+    target.handle_timeout(now);
+    target.list_missing_blobs().iter().map(|image| image.digest.0[0]).collect()
+}
+
+#[test]
+fn collect_image_of_timed_load_in_its_last_twelve_hours_before_that_of_any_untimed_one() {
+    assert_eq!(list_requested_images_at(from_hours(9), ContactPlan::default()), [1, 0]);
+}
+
+/// See `journal/bug-untimed-image-starves-timed-load.md`.
+#[test]
+#[should_panic(expected = "the untimed image takes the last pass")]
+fn collect_image_of_timed_load_first_in_a_last_pass_over_twelve_hours_before_it() {
+    let passes = [1, 30].map(from_hours).map(|start| Contact {
+        start,
+        end: start.add_ms(240_000),
+        sender: GATEWAY,
+        receiver: TARGET,
+        bytes_per_s: 2000,
+    });
+    let images = list_requested_images_at(from_hours(1), ContactPlan::new(passes));
+    assert_eq!(images, [1, 0], "the untimed image takes the last pass");
+}
