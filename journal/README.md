@@ -237,6 +237,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A routine step that had run read "ended before approval"](bug-orphaned-approval-reads-never-run.md)
 - [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
 - [An orphaned governance entry left every history proof incomplete](bug-orphaned-operation-breaks-proofs.md)
+- [Another operator's commands moved a backlog ahead of a timed command](bug-other-operator-promotes-backlog.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
@@ -343,6 +344,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
 - [An outbox kept its entries under an invented anchor](bug-unprovable-anchor-keeps-outbox.md)
 - [A losing branch counted as copied while its holders were unreachable](bug-unreachable-branch-reads-as-copied.md)
+- [The image of an old untimed load starved a timed load](bug-untimed-image-starves-timed-load.md)
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [An upgraded mission gate logged digests twice](bug-upgrade-repeats-submission.md)
 - [An archive outage at the first start after an upgrade stopped anchors and commands](bug-upgrade-without-archive.md)
