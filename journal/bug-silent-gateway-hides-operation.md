@@ -8,6 +8,7 @@
 
 **Fix.** `draft` and `submit` read the operations of such a center from its active logs. Without a WAN, a retirement is refused while a remaining center is unread in both ways.
 Other operations proceed, because they must work while a center is dead. Reading every log in all cases was rejected: an entry that validators never forward would block retirements for good.
+That left [a gap](bug-restarted-gateway-hides-operation.md).
 
 **Cost.** A dead center delays `draft` and `submit` by another 3 s.
 

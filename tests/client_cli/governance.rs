@@ -1,6 +1,10 @@
 //! `orbital governance`.
 
 use super::{ALL_NODES, TestCluster, get_error, get_stdout};
+use orbital_cluster::wait_until;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[test]
 fn keep_the_operation_usable_after_signing_with_a_wrong_key() {
@@ -147,8 +151,9 @@ fn report_cancellation_to_requester_whose_request_was_never_approved() {
     });
 }
 
-#[test]
-fn refuse_retirement_beside_an_operation_that_a_silent_gateway_has_not_reported() {
+/// Returns a cluster without a WAN in which only validators run. `retire.json` holds a signed retirement of center 1003,
+/// and `rotate.json` a signed revocation.
+fn start_with_drafted_retirement() -> TestCluster {
     let cluster = TestCluster::create_with_passes(3);
     std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
     get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 3 --plan plan.ionrc --no-wan"));
@@ -161,14 +166,47 @@ fn refuse_retirement_beside_an_operation_that_a_silent_gateway_has_not_reported(
     let directory = cluster.directory.path();
     std::fs::rename(directory.join("rotate.json"), directory.join("retire.json")).unwrap();
     draft_and_sign("revoke-principal 2");
+    cluster
+}
+
+fn format_validator_selectors(center: u32) -> String {
+    Vec::from_iter((1..=7).map(|number| format!("validator-{center}-{number}"))).join(",")
+}
+
+#[test]
+fn refuse_retirement_beside_an_operation_that_a_silent_gateway_has_not_reported() {
+    let cluster = start_with_drafted_retirement();
     get_stdout(cluster.run_client("governance submit rotate.json --center 1002"));
     // On a slow machine, a log counts as unread.
     let error = get_error(cluster.run_client("governance submit retire.json"));
     assert!(error.contains("pending_operation_count is 1") || error.contains("may hold a pending"), "{error}");
 
     get_stdout(cluster.run_orbital("cluster down"));
-    let selectors = Vec::from_iter((1..=7).map(|number| format!("validator-1001-{number}"))).join(",");
-    get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {}", format_validator_selectors(1001))));
     let error = get_error(cluster.run_client("governance submit retire.json"));
     assert!(error.contains("may hold a pending"), "{error}");
+}
+
+#[test]
+fn refuse_retirement_while_a_remaining_center_runs_only_its_gateway() {
+    let cluster = start_with_drafted_retirement();
+    get_stdout(cluster.run_client("governance submit rotate.json --center 1002"));
+    get_stdout(cluster.run_orbital("cluster down"));
+    let selectors = [1001, 1003].map(format_validator_selectors).join(",");
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors},gateway-1002")));
+    let error = get_error(cluster.run_client("governance submit retire.json"));
+    assert!(error.contains("may hold a pending"), "{error}");
+}
+
+#[test]
+fn accept_retirement_of_a_center_that_runs_only_its_gateway() {
+    let cluster = start_with_drafted_retirement();
+    get_stdout(cluster.run_orbital("cluster down"));
+    let selectors = [1001, 1002].map(format_validator_selectors).join(",");
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors},gateway")));
+    // On a slow machine, a log counts as unread. The scan for open commands waits `--timeout` for the dead log.
+    assert!(wait_until(TIMEOUT, || cluster
+        .run_orbital("governance submit retire.json --timeout 10s")
+        .status
+        .success()));
 }

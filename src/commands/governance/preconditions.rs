@@ -41,7 +41,7 @@ pub fn check_unread_logs(
         && let Some(log) = unread_logs.iter().find(|log| has_open_epoch(after, log.center))
     {
         bail!(
-            "{log} may hold a pending operation, and neither its gateway nor its validators answer; retry once they do, or \
+            "{log} may hold a pending operation, and its validators do not answer; retry once they do, or \
              close that epoch first"
         );
     }

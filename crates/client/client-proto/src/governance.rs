@@ -28,11 +28,18 @@ impl Client {
 
     /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer. Also
     /// returns those of them that could not be read.
+    ///
+    /// Without a WAN, it reads every active log if `excluded` is not queued. Such an operation requires that no other is
+    /// pending, and a gateway that has lost its validators answers without their operations.
     pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> (RootState, Vec<LogId>) {
         let answers = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
         let state = &self.get_session().get_head().state;
         let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
-        logs.retain(|log| state.get_active_validators(*log).is_some() && !answers.contains_key(&log.center));
+        let needs_all_logs =
+            !state.registry.parameters.has_wan && excluded.is_some_and(|operation| !operation.is_queued());
+        logs.retain(|log| {
+            state.get_active_validators(*log).is_some() && (needs_all_logs || !answers.contains_key(&log.center))
+        });
         let mut operations = Vec::from_iter(answers.into_values().flatten());
         let mut unread_logs = Vec::new();
         for (log, result) in logs.iter().zip(join_all(logs.iter().map(|log| self.list_logged_operations(*log))).await) {
