@@ -287,6 +287,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
 - [A validator's restart revived a voided plan change](bug-restart-revives-voided-plan-change.md)
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
+- [A restarted gateway hid a pending operation from a retirement](bug-restarted-gateway-hides-operation.md)
 - [A restarted gateway sent a burn ahead of another center's cancellation](bug-restarted-gateway-sends-cancelled-burn.md)
 - [A restore without an epoch, and an audit without the mirrors, exited with 0](bug-restore-and-audit-omissions.md)
 - [The first start after a restore took an empty mount point for the archive](bug-restore-marks-mount-point.md)
