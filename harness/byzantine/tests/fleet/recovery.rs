@@ -237,15 +237,7 @@ fn execute_successor_of_command_whose_outcome_the_gateways_have_dropped() {
         }
         fleet.run_for(3 * HOUR_MS);
     }
-    fleet.disks.insert(TARGET, old_disk);
-    fleet.start_node(TARGET);
-    fleet.run_for(12 * HOUR_MS);
-    let not_after = fleet.now.add_ms(12 * HOUR_MS);
-    let order = CommandOrder { predecessor: Some(predecessor), not_after, ..fleet.create_order(TARGET, BURN_APID) };
-    let successor = fleet.submit_order(&order);
-    fleet.run_for(16 * HOUR_MS);
-    let outcomes = fleet.ground.list_outcomes(TARGET, successor);
-    assert!(outcomes.contains(&Executed), "the successor of an executed command has the outcomes {outcomes:?}");
+    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
 }
 
 #[test]
@@ -315,6 +307,10 @@ fn execute_successor_of_command_whose_outcome_has_a_replaced_key() {
     fleet.run_for(12 * HOUR_MS);
     fleet.apply_governance(vec![GovernanceAction::SetSatellite { id: TARGET, keys }]);
     fleet.run_for(4 * HOUR_MS);
+    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
+}
+
+fn assert_successor_runs_from_old_disk(fleet: &mut VirtualFleet, old_disk: Disk, predecessor: CommandId) {
     fleet.disks.insert(TARGET, old_disk);
     fleet.start_node(TARGET);
     fleet.run_for(12 * HOUR_MS);
