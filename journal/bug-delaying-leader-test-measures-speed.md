@@ -12,3 +12,6 @@ refused 795, 2,359 and 4,504 entries, each with one view change, and with over 1
 **Failed attempt.** The bound was first replaced by a rate that the faulty leader cannot reach. A second reader (a model) showed that a replacement after almost 3 s would then pass.
 
 **Cost.** No other test runs during its 6 s of load.
+
+`grow_from_six_to_seven_centers_under_load` also runs alone. Beside other tests it once took 79 s instead of 15 s, and a submission failed. A refusal under overload is likely, but not shown:
+the test discarded the error, and now prints it.

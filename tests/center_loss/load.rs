@@ -42,7 +42,8 @@ impl Load {
         };
         let record_receipts = async move {
             while let Some((number, result)) = results.recv().await {
-                if let Ok(orbital_client::Acknowledgement { first_index, .. }) = result.await {
+                let result = result.await.inspect_err(|error| eprintln!("submission {number} failed: {error}"));
+                if let Ok(orbital_client::Acknowledgement { first_index, .. }) = result {
                     let _stopped =
                         sender.send(LoggedSubmission { number, first_index, acknowledged_at: Instant::now() });
                 }
