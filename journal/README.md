@@ -182,6 +182,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [What the bug fixes cost](bug-fix-costs.md)
 - [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
+- [The overview of a fork showed only one branch](bug-fork-overview-shows-one-branch.md)
 - [A full outcome chain kept out a recovery command](bug-full-chain-blocks-recovery-command.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
 - [A satellite's full store starved an urgent burn, and showed in no status](bug-full-satellite-store.md)

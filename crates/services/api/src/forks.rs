@@ -21,7 +21,8 @@ pub(crate) struct ForkOverview {
     /// Those that the root has recorded, and those that have signed two conflicting trees.
     pub culprits: BTreeSet<ValidatorId>,
     pub root_final_size: u64,
-    /// Those with entries outside the root's anchor; or, while no center serves one, the trees of the evidence.
+    /// Those with entries outside the root's anchor; or, while those that are served do not conflict, the trees of the
+    /// evidence.
     pub branches: Vec<BranchOverview>,
 }
 
@@ -35,10 +36,31 @@ pub(crate) struct BranchOverview {
     pub first_index: Option<u64>,
 }
 
+impl BranchOverview {
+    fn contradicts_anchor(&self, anchor_size: u64) -> bool {
+        self.first_index.is_some_and(|first_index| first_index < anchor_size)
+    }
+}
+
+/// Returns whether `branches` show both sides of a fork. They do not while the holders of one side are down.
+fn has_conflict(branches: &[BranchOverview], anchor_size: u64) -> bool {
+    branches.len() > 1 || branches.iter().any(|branch| branch.contradicts_anchor(anchor_size))
+}
+
 #[derive(Clone, Default)]
 struct BranchReport {
+    anchor_size: u64,
     branches: Vec<BranchOverview>,
     culprits: BTreeSet<ValidatorId>,
+}
+
+impl BranchReport {
+    /// Only a larger anchor can absorb a branch. Otherwise a search that finds fewer has missed a holder.
+    fn update_branches(&mut self, anchor_size: u64, branches: Vec<BranchOverview>) {
+        if anchor_size != self.anchor_size || branches.len() >= self.branches.len() {
+            (self.anchor_size, self.branches) = (anchor_size, branches);
+        }
+    }
 }
 
 /// Follows each forked log in a task of its own, because a search for branches can take longer than an overview may.
@@ -62,7 +84,7 @@ impl ForkMonitor {
         let session = client.get_session();
         let log_state = session.get_root_log(log).filter(|_| session.has_forked(log))?;
         let root_final_size = log_state.get_size();
-        let BranchReport { mut branches, mut culprits } = self.get_report(client, log);
+        let BranchReport { mut branches, mut culprits, .. } = self.get_report(client, log);
         let mut is_ruled = false;
         if let EpochStatus::Forked { culprits: recorded } = &log_state.status {
             culprits.extend(recorded);
@@ -71,8 +93,8 @@ impl ForkMonitor {
         if let Some(evidence) = session.get_evidence(log) {
             let head = session.get_head();
             culprits.extend(evidence.verify(session.get_context(), head.state.registry.get_validators(log)?).ok()?);
-            if branches.is_empty() {
-                branches.extend([&evidence.smaller, &evidence.larger].map(|certificate| {
+            if !has_conflict(&branches, root_final_size) {
+                branches = Vec::from([&evidence.smaller, &evidence.larger].map(|certificate| {
                     let Checkpoint { size, root, .. } = *certificate.get_checkpoint();
                     BranchOverview { size, root, signers: list_signers(client, certificate), first_index: None }
                 }));
@@ -99,13 +121,13 @@ async fn follow_branches(client: Client, log: LogId, sender: watch::Sender<Branc
             && described_trees.as_ref() != Some(&certified)
         {
             match describe_branches(&client, &certified).await {
-                Ok(branches) => {
+                Ok((branches, is_complete)) => {
                     let culprits = list_double_signers(&client, certified.anchor, &branches);
-                    described_trees = Some(certified);
                     sender.send_modify(|report| {
-                        report.branches = branches;
+                        report.update_branches(certified.anchor.size, branches);
                         report.culprits.extend(culprits);
                     });
+                    described_trees = is_complete.then_some(certified);
                 }
                 Err(error) => tracing::debug!(%log, %error, "cannot find the branches"),
             }
@@ -114,19 +136,27 @@ async fn follow_branches(client: Client, log: LogId, sender: watch::Sender<Branc
     }
 }
 
-async fn describe_branches(client: &Client, certified: &CertifiedTrees) -> Result<Vec<BranchOverview>, ClientError> {
+/// Returns the branches that are served, and whether every tree of `certified` is.
+async fn describe_branches(
+    client: &Client,
+    certified: &CertifiedTrees,
+) -> Result<(Vec<BranchOverview>, bool), ClientError> {
     let mut branches = Vec::new();
+    let mut is_complete = true;
     for branch in client.find_branches(certified).await {
         let LogBranch { tree, first_index } = match branch {
-            // A faulty validator can show the receipt of a branch whose entries nobody has.
-            Err(ClientError::Refused(Refusal::Unavailable)) => continue,
+            // Its holders have stopped, or a faulty validator shows the receipt of a branch whose entries nobody has.
+            Err(ClientError::Refused(Refusal::Unavailable)) => {
+                is_complete = false;
+                continue;
+            }
             branch => branch?,
         };
         let certificates = certified.certificates.iter().filter(|certificate| *certificate.get_checkpoint() == tree);
         let signers = certificates.flat_map(|certificate| list_signers(client, certificate)).collect();
         branches.push(BranchOverview { size: tree.size, root: tree.root, signers, first_index: Some(first_index) });
     }
-    Ok(branches)
+    Ok((branches, is_complete))
 }
 
 fn list_signers(client: &Client, certificate: &CheckpointCertificate) -> Vec<ValidatorId> {
@@ -144,11 +174,37 @@ fn list_double_signers(client: &Client, anchor: Checkpoint, branches: &[BranchOv
     let anchor_signers = certificate.map(|certificate| list_signers(client, &certificate)).unwrap_or_default();
     let mut culprits = Vec::new();
     for (index, branch) in branches.iter().enumerate() {
-        let contradicts_anchor = branch.first_index.is_some_and(|first_index| first_index < anchor.size);
         culprits.extend(branch.signers.iter().filter(|signer| {
-            (contradicts_anchor && anchor_signers.contains(signer))
+            (branch.contradicts_anchor(anchor.size) && anchor_signers.contains(signer))
                 || branches[..index].iter().any(|earlier| earlier.signers.contains(signer))
         }));
     }
     culprits
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_branch(first_index: u64, size: u64) -> BranchOverview {
+        BranchOverview { size, root: Hash::default(), signers: Vec::new(), first_index: Some(first_index) }
+    }
+
+    #[test]
+    fn find_no_conflict_in_single_branch_that_extends_the_anchor() {
+        assert!(!has_conflict(&[], 5));
+        assert!(!has_conflict(&[create_branch(5, 9)], 5));
+        assert!(has_conflict(&[create_branch(4, 9)], 5));
+        assert!(has_conflict(&[create_branch(5, 9), create_branch(6, 8)], 5));
+    }
+
+    #[test]
+    fn keep_branch_whose_holders_have_stopped_until_the_anchor_changes() {
+        let mut report = BranchReport::default();
+        report.update_branches(5, vec![create_branch(5, 9), create_branch(6, 8)]);
+        report.update_branches(5, vec![create_branch(5, 9)]);
+        assert_eq!(report.branches.len(), 2);
+        report.update_branches(9, vec![create_branch(6, 8)]);
+        assert_eq!(report.branches.len(), 1);
+    }
 }

@@ -164,7 +164,8 @@ function formatRuling({ is_ruled, root_final_size, branches }: Fork): string {
     const tail = is_ruled ? "closed the epoch" : `not ruled on the entries from index ${size}, which are contested`;
     return `A losing branch is orphaned from index ${formatCount(firstIndex)}. The root has anchored ${size} entries of another, and has ${tail}.`;
   }
-  const caveat = firstIndex === Infinity ? " It is unknown whether a losing branch starts earlier." : "";
+  const isBranchUnread = firstIndex === Infinity || branches.length < 2;
+  const caveat = isBranchUnread ? " It is unknown whether a losing branch starts earlier." : "";
   return is_ruled
     ? `The root has closed the epoch: entries from index ${size} are orphaned.${caveat}`
     : `The root has not ruled: entries from index ${size} are contested.${caveat}`;
