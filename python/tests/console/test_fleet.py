@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import time
 
-from conftest import BINARY, BURN
+from conftest import BINARY, BURN, wait_until
 
 from orbital_ledger import Verifier, create_telemetry
 
@@ -44,6 +44,22 @@ def fork_center(deployment):
         shutil.rmtree(path)
         path.with_name("first-branch").rename(path)
     return command_id, entry
+
+
+def test_list_both_branches_of_fork_while_the_holders_of_one_are_down(two_center_deployment):
+    deployment = two_center_deployment
+    fork_center(deployment)
+
+    def list_roots():
+        forks = deployment.open_http("auditor").get("/v1/overview").json()["forks"]
+        return {branch["root"] for fork in forks for branch in fork["branches"]}
+
+    deployment.run_orbital("cluster", "up", "--only", "validator-1002")
+    wait_until(list_roots)
+    deployment.kill_nodes("validator-1002-[67]")
+    for _ in range(10):
+        assert len(list_roots()) == 2
+        time.sleep(1)
 
 
 def test_follow_fork_and_search_across_its_epochs(two_center_deployment, page):
