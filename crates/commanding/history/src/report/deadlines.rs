@@ -1,0 +1,79 @@
+//! How the passing of its deadlines changes the report of a command.
+
+use crate::authorization::Authorization;
+use crate::{CommandReport, CommandStage};
+use orbital_protocol::*;
+
+/// How long after the window a terminal outcome is overdue. Delivery to the target ends at the same time.
+const OUTCOME_TIMEOUT_MS: u64 = 2 * 86_400_000;
+
+impl CommandReport {
+    /// Advances the stage of a command whose window ended before `now`. No entry records that reliably, and the library
+    /// has no clock of its own.
+    pub fn apply_time(&mut self, now: MissionTime) {
+        (self.stage, self.is_terminal) = self.get_stage_at(now);
+        if let Some(authorization) = self.get_former_authorization_at(now) {
+            Authorization {
+                class: self.class,
+                is_authorized: self.is_authorized,
+                registry_sequence: self.registry_sequence,
+            } = authorization;
+        }
+    }
+
+    /// Returns what `stage` and `is_terminal` are after [`Self::apply_time`].
+    pub fn get_stage_at(&self, now: MissionTime) -> (CommandStage, bool) {
+        self.get_stage_given(&self.unread_centers, now)
+    }
+
+    /// Does what [`Self::get_stage_at`] does for a report of a catalog, which names no `unread_centers` itself.
+    pub fn get_stage_given(&self, unread_centers: &[NodeId], now: MissionTime) -> (CommandStage, bool) {
+        let unread_centers = &self.select_unread_centers(unread_centers);
+        if self.is_abandoned {
+            let has_unread_center = self.has_other_center(unread_centers);
+            let end_time = if has_unread_center { self.get_outcome_deadline() } else { self.get_orphaned_end_time() };
+            let is_terminal = (self.is_terminal && !has_unread_center) || (now > end_time && !self.has_pending_release);
+            return (self.stage, is_terminal);
+        }
+        let order = &self.command.order;
+        let last_time = if self.was_approved { order.not_after } else { order.get_start_deadline() };
+        if now <= last_time || self.is_terminal {
+            return (self.stage, self.is_terminal);
+        }
+        // A target answers the cancellation of a command that it never had, and an unread center may have an approval.
+        let is_withdrawn = !self.was_approved && self.was_withdrawn();
+        let may_get_outcome = self.was_approved || is_withdrawn || !unread_centers.is_empty();
+        let is_terminal = (!may_get_outcome || now > self.get_outcome_deadline()) && !self.has_pending_release;
+        match self.stage {
+            _ if self.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
+            CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => (self.stage, is_terminal),
+            _ if is_withdrawn => (CommandStage::Withdrawn, is_terminal),
+            _ => (CommandStage::WindowEnded, is_terminal),
+        }
+    }
+
+    /// An orphaned command that was never sent stays open until its last start time, since it can be logged again or
+    /// cancelled. The target answers even a cancellation without authority, when that expires.
+    pub(super) fn get_orphaned_end_time(&self) -> MissionTime {
+        let start_deadline = self.command.order.get_start_deadline();
+        let may_get_outcome = match self.cancellations.first() {
+            Some(earliest) => earliest.issued_at <= start_deadline,
+            None => self.outcomes.iter().any(|outcome| outcome.kind == OutcomeKind::Cancelled),
+        };
+        if may_get_outcome { self.get_outcome_deadline() } else { start_deadline }
+    }
+
+    pub(super) fn get_outcome_deadline(&self) -> MissionTime {
+        self.command.order.not_after.add_ms(OUTCOME_TIMEOUT_MS)
+    }
+
+    /// Returns what `class` is after [`Self::apply_time`].
+    pub fn get_class_at(&self, now: MissionTime) -> CommandClass {
+        self.get_former_authorization_at(now).map_or(self.class, |authorization| authorization.class)
+    }
+
+    /// After the window no gate judges the command any more, so the newest registry has no bearing on it.
+    fn get_former_authorization_at(&self, now: MissionTime) -> Option<Authorization> {
+        if now > self.command.order.not_after { self.former_authorization } else { None }
+    }
+}

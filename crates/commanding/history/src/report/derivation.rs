@@ -1,0 +1,234 @@
+//! Derives a report from the copies, deliveries and outcomes of its command.
+
+use super::{ANY_COPY_SOFTWARE_VERSION, ChainQueries};
+use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
+use crate::outcomes::{OutcomeSequence, SatelliteStatements};
+use crate::unread_centers::list_closed_centers;
+use crate::{CommandReport, CommandStage, FleetKeys, LoggedEntry};
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+
+impl CommandReport {
+    /// Derives the report of command `id` from the `entries` that name it. Returns `None` if none holds its order.
+    pub(crate) fn from_entries(
+        keys: FleetKeys<'_>,
+        id: CommandId,
+        mut entries: Vec<&LoggedEntry>,
+        chains: ChainQueries<'_>,
+    ) -> Option<Self> {
+        entries.sort_by_key(|entry| (entry.leaf.time, entry.location));
+        let statements = SatelliteStatements::from_entries(keys, &entries, chains.is_chained);
+        let ledger_entries = entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
+        let mut copies: Vec<_> =
+            ledger_entries.chain(&statements.authentic).filter_map(|entry| LoggedCopy::from_entry(entry)).collect();
+        let order = &copies.first()?.command.order;
+        let issued_at = copies.iter().map(|copy| copy.logged_at).min()?;
+        let sequence = OutcomeSequence::from_statements(&statements.authentic, order.satellite);
+        let outcomes = sequence.list_outcomes();
+        let mut replaced_key_outcomes =
+            OutcomeSequence::from_statements(&statements.unproven, order.satellite).list_outcomes();
+        replaced_key_outcomes.retain(|outcome| !outcomes.contains(outcome));
+        let deliveries = list_deliveries(&entries, order);
+        let has_uplink = deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
+        sort_copies(&mut copies);
+        let last_kind = outcomes.last().map(|outcome| outcome.kind);
+        let has_ended = last_kind.is_some_and(OutcomeKind::is_terminal);
+        let is_open_cancellation = !has_ended && matches!(order.action, CommandAction::Cancel { .. });
+        let accepts_replaced_keys = is_open_cancellation
+            && (chains.find_software_version)(order.satellite)
+                .is_none_or(|version| version >= LASTING_CANCELLATION_SOFTWARE_VERSION);
+        let head_scope = if accepts_replaced_keys { RegistryScope::HeadWithReplacedKeys } else { RegistryScope::Head };
+        let has_only_refusals = outcomes
+            .iter()
+            .all(|outcome| matches!(outcome.kind, OutcomeKind::Cancelled | OutcomeKind::Expired | OutcomeKind::Missed));
+        // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
+        let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
+        let end_time = order.get_start_deadline().max(issued_at);
+        let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
+        let was_unsent =
+            has_only_refusals && deliveries.iter().all(|delivery| delivery.time > order.get_start_deadline());
+        // An approval that commits after the last start time releases nothing, unless a gate can run it without a clock.
+        if was_unsent && !is_recovery && issued_at <= order.get_start_deadline() {
+            copies.retain(|copy| copy.logged_at <= end_time);
+        }
+        let mut candidates = copies.clone();
+        if has_only_refusals && sequence.find_admitted_copy().is_none() {
+            remove_unsent_orphans(keys, &mut candidates, former_scope);
+        }
+        let (copy, mut authorization, former_authorization) = match outcomes.last() {
+            Some(outcome) => {
+                let (copy, authorization) =
+                    keys.select_admitted_copy(&candidates, sequence.find_admitted_copy(), outcome.time)?;
+                (copy, authorization, None)
+            }
+            None => judge_copies(keys, &candidates, head_scope, former_scope)?,
+        };
+        if authorization.class == CommandClass::Routine && was_unsent && has_ended_unapproved(keys, &copies, end_time) {
+            authorization = keys.select_copy(&[copy], RegistryScope::Logging)?.1;
+        }
+        let has_valid_copy = match last_kind {
+            None => authorization.is_authorized,
+            Some(_) => !has_ended && keys.select_copy(&copies, head_scope)?.1.is_authorized,
+        };
+
+        let Authorization { class, is_authorized, registry_sequence } = authorization;
+        let status = copy.entry.status;
+        let has_finality = |class| class == CommandClass::Routine || status == EntryStatus::RootFinal;
+        let stage = match (last_kind, status) {
+            (Some(kind), _) => CommandStage::Reported(kind),
+            (None, EntryStatus::Orphaned) => CommandStage::Orphaned,
+            (None, EntryStatus::Contested) => CommandStage::Contested,
+            _ if !is_authorized => CommandStage::AwaitingApproval,
+            _ if deliveries.iter().any(|delivery| delivery.event == DeliveryEvent::Expired) => {
+                CommandStage::WindowEnded
+            }
+            _ if !has_finality(class) => CommandStage::AwaitingRoot,
+            _ if deliveries.is_empty() => CommandStage::AwaitingUplink,
+            _ => CommandStage::Uplinked,
+        };
+        let release = former_authorization.unwrap_or(authorization);
+        let was_released = release.is_authorized && has_finality(release.class);
+        // A command on board outlives its entry, and the entry of its uplink can be late, or lost with the same center.
+        let is_abandoned = stage == CommandStage::Orphaned && !was_released;
+        let is_unreleased = !release.is_authorized || (status == EntryStatus::Orphaned && !was_released);
+        let needs_pending_operations = is_unreleased && has_only_refusals && class == CommandClass::Hazardous;
+        let has_pending_release =
+            needs_pending_operations && keys.has_pending_release(chains.operations.values(), &copies, end_time);
+        // A gateway can hold a root proof or a hazard table that this reader's head lacks.
+        let was_uplinked = (release.is_authorized || has_pending_release) && has_uplink;
+        let mut other_copies = Vec::<(SignedCommand, _)>::new();
+        if outcomes.is_empty() || sequence.find_software_version() >= Some(ANY_COPY_SOFTWARE_VERSION) {
+            for other in copies.iter().filter(|other| !is_orphaned(other) && other.command != copy.command) {
+                let is_new = other_copies.iter().all(|(known, _)| known != other.command);
+                if is_new
+                    && other.command.authorize(keys.verifier.get_context(), keys.registries.get_head_registry()).is_ok()
+                {
+                    other_copies.push((other.command.clone(), keys.list_signers(other)));
+                }
+            }
+        }
+        let unapproved_outcome_time = match is_unreleased && has_only_refusals {
+            true => statements.authentic.first().map(|entry| entry.leaf.time),
+            false => None,
+        };
+        let may_have_unseen_approval = !release.is_authorized && last_kind.is_none() && !order.action.is_control();
+        let holding_boots = if has_ended { Vec::new() } else { sequence.list_holding_boots() };
+        Some(Self {
+            id,
+            stage,
+            is_terminal: has_ended || (is_abandoned && order.action.is_control()),
+            class,
+            is_authorized,
+            registry_sequence,
+            is_registry_history_complete: keys.registries.is_complete(),
+            command: copy.command.clone(),
+            signers: keys.list_signers(&copy),
+            location: copy.entry.location,
+            status,
+            claimed_location: copy.claimed_location,
+            issued_at,
+            logged_at: copy.logged_at,
+            cancellations: Vec::new(),
+            confirmations: Vec::new(),
+            deliveries,
+            outcomes,
+            replaced_key_outcomes,
+            held_boot: holding_boots.last().copied(),
+            unread_centers: Vec::new(),
+            closed_centers: list_closed_centers(
+                keys.registries,
+                order.extensions.issued_at.unwrap_or_default().min(issued_at),
+            ),
+            was_deliverable: !is_abandoned && (was_released || was_uplinked || last_kind.is_some()),
+            was_approved: release.is_authorized || last_kind.is_some(),
+            has_valid_copy,
+            earliest_run_time: if is_recovery { MissionTime::ZERO } else { order.get_start_time() },
+            holding_boots,
+            finished_target: None,
+            campaign_refusal: None,
+            needs_software_version: (last_kind.is_none() && !other_copies.is_empty())
+                || (is_open_cancellation && keys.has_replaced_key(copy.command)),
+            key_history: accepts_replaced_keys.then(|| keys.registries.get_key_history().clone()),
+            other_copies,
+            former_authorization,
+            unapproved_outcome_time,
+            terminal_outcome_logged_at: (statements.authentic.iter())
+                .find(|entry| entry.leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind.is_terminal()))
+                .map(|entry| entry.leaf.time),
+            may_have_unseen_approval,
+            is_unseen_approval_unlikely: !has_uplink && keys.registries.get_head_registry().parameters.has_wan,
+            is_abandoned,
+            needs_pending_operations,
+            has_pending_release,
+        })
+    }
+}
+
+/// Lists the distinct claims of gateways. A claim that the window ended counts only if the ledger's time agrees.
+fn list_deliveries(entries: &[&LoggedEntry], order: &CommandOrder) -> Vec<Delivery> {
+    let mut encodings = BTreeSet::new();
+    let mut deliveries = Vec::new();
+    for Leaf { time, entry, .. } in entries.iter().map(|entry| &entry.leaf) {
+        let Entry::Delivery(delivery) = entry else { continue };
+        if delivery.event == DeliveryEvent::Expired && *time < order.not_after {
+            continue;
+        }
+        let is_new = encodings.insert(codec::encode(delivery));
+        if is_new {
+            deliveries.push((**delivery).clone());
+        }
+    }
+    deliveries
+}
+
+fn is_orphaned(copy: &LoggedCopy<'_>) -> bool {
+    copy.entry.status == EntryStatus::Orphaned
+}
+
+/// Puts the copies that have come furthest first, and those of the target last.
+fn sort_copies(copies: &mut [LoggedCopy<'_>]) {
+    copies.sort_by_key(|copy| {
+        (copy.claimed_location.is_some(), is_orphaned(copy), copy.entry.status != EntryStatus::RootFinal)
+    });
+}
+
+/// Returns whether each of `copies` was hazardous, and unapproved or orphaned, under every registry up to `end_time`. A
+/// later hazard table has no bearing on such a command.
+fn has_ended_unapproved(keys: FleetKeys<'_>, copies: &[LoggedCopy<'_>], end_time: MissionTime) -> bool {
+    keys.registries.list_registries_until(end_time).all(|registry| {
+        copies.iter().all(|copy @ LoggedCopy { command, .. }| {
+            registry.hazard_table.classify_action(&command.order.action) == CommandClass::Hazardous
+                && (is_orphaned(copy) || command.authorize(keys.verifier.get_context(), registry).is_err())
+        })
+    })
+}
+
+/// Unless all `copies` are orphaned, removes the orphaned ones that no gateway can have sent.
+fn remove_unsent_orphans(keys: FleetKeys<'_>, copies: &mut Vec<LoggedCopy<'_>>, former_scope: RegistryScope) {
+    if !copies.iter().all(is_orphaned) {
+        // A routine copy is sent on its receipt, and runs even if it is orphaned afterwards.
+        let was_released = |copy: &LoggedCopy<'_>| {
+            let selection = keys.select_copy(&[*copy], former_scope);
+            selection.is_some_and(|(_, former)| former.is_authorized && former.class == CommandClass::Routine)
+        };
+        copies.retain(|copy| !is_orphaned(copy) || was_released(copy));
+    }
+}
+
+/// Selects among the sorted `copies` of a command without an outcome. Returns the copy, its authorization, and the
+/// authorization that it has lost.
+fn judge_copies<'a>(
+    keys: FleetKeys<'_>,
+    copies: &[LoggedCopy<'a>],
+    head_scope: RegistryScope,
+    former_scope: RegistryScope,
+) -> Option<(LoggedCopy<'a>, Authorization, Option<Authorization>)> {
+    let (copy, authorization) = keys.select_copy(copies, head_scope)?;
+    if !authorization.is_authorized
+        && let Some((former_copy, former)) = keys.select_copy(copies, former_scope)
+        && former.is_authorized
+    {
+        return Some((former_copy, authorization, Some(former)));
+    }
+    Some((copy, authorization, None))
+}
