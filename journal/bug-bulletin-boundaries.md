@@ -12,6 +12,6 @@
 
 A header of one short line directly above the first TLE cannot be told from a name, and any other short last line cannot be told from a truncated file.
 
-A first name without elements that resembles no other cannot be told from a header; `--names` keeps the numbering then.
+A first name without elements that resembles no other is [refused as ambiguous](bug-ambiguous-first-name.md).
 
 **Cost.** A header line that resembles elements or a name is refused.

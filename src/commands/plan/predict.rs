@@ -134,9 +134,13 @@ pub fn read_orbits(
     names: &mut NodeNames,
     start: Timestamp,
 ) -> anyhow::Result<(Vec<Satellite>, Vec<Station>)> {
-    let satellites = parse_selected_elements(&read_text(element_path)?, names)
+    let element_text = read_text(element_path)?;
+    let satellites = parse_selected_elements(&element_text, names)
         .and_then(|element_sets| number_satellites(element_sets, names, start))
         .map_err(|reason| anyhow!("{}: {reason}", element_path.display()))?;
+    if let Some(description) = orbital_orbits::describe_skipped_header(&element_text, names) {
+        eprintln!("note: {}: {description}", element_path.display());
+    }
     let stations = parse_stations(&read_text(station_path)?, names)
         .map_err(|reason| anyhow!("{}: {reason}", station_path.display()))?;
     add_names(names, &satellites, &stations);

@@ -52,11 +52,11 @@ pub fn parse_elements(text: &str) -> Result<Vec<ElementSet>, String> {
 /// Does what [`parse_elements`] does. If `names` has satellites, the invalid element sets of other objects are skipped.
 pub fn parse_selected_elements(text: &str, names: &NodeNames) -> Result<Vec<ElementSet>, String> {
     let text = text.trim_start_matches('\u{feff}');
+    let has_selection = names.list_nodes().any(NodeId::is_satellite);
     let results = match omm::parse_messages(text)? {
         Some(results) => results,
-        None => tle::parse_lines(text)?,
+        None => tle::parse_lines(text, has_selection)?,
     };
-    let has_selection = names.list_nodes().any(NodeId::is_satellite);
     let mut element_sets = Vec::new();
     for result in results {
         match result {

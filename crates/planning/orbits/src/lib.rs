@@ -7,6 +7,7 @@
 //! | Stations | Geodetic coordinates on the WGS 84 ellipsoid |
 //! | Elevation | Geometric, from the ellipsoid's normal, without refraction or light time |
 
+mod bulletin;
 mod elements;
 mod ephemeris;
 mod intervals;
@@ -16,6 +17,7 @@ mod station;
 mod tle;
 mod walker;
 
+pub use bulletin::describe_skipped_header;
 pub use elements::{ElementSet, Satellite, number_satellites, parse_elements, parse_selected_elements};
 pub use predictor::{GroundPasses, OpportunityOptions, Pass, PredictionError, Predictor, convert_passes};
 pub use station::{Station, parse_stations};

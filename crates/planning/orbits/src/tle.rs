@@ -3,22 +3,15 @@
 //! Only the fields that SGP4 needs are read. Catalogs leave others blank, which the parser of the `sgp4` crate refuses.
 
 use crate::ElementSet;
+use crate::bulletin::{find_ambiguous_name, find_body, list_lines, normalize_text};
 use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type, check_range};
 use jiff::SignedDuration;
 use jiff::tz::Offset;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 const LINE_LENGTH: usize = 69;
 /// A longer line that starts like an element line is one, and no name.
-const MAX_NAME_LENGTH: usize = 24;
-/// An element line has at least this many digits, even if its columns are damaged.
-const MIN_ELEMENT_DIGIT_COUNT: usize = 30;
-/// The decimal places of the epoch in line 1, and of the mean motion in line 2.
-const FRACTION_DIGIT_COUNT: usize = 8;
-/// What a catalog returns instead of an element set.
-const MISSING_ELEMENTS_TEXT: &str = "No GP data found";
-const END_MARKERS: [&str; 2] = ["NNNN", "END"];
+pub(crate) const MAX_NAME_LENGTH: usize = 24;
 const CATALOG_NUMBER: Range<usize> = 2..7;
 /// The indexes of the spaces between the fields of each line.
 const SEPARATOR_INDEXES: [&[usize]; 2] = [&[1, 8, 17, 32, 43, 52, 61, 63], &[1, 7, 16, 25, 33, 42, 51]];
@@ -26,18 +19,19 @@ const SEPARATOR_INDEXES: [&[usize]; 2] = [&[1, 8, 17, 32, 43, 52, 61, 63], &[1, 
 const ALPHA_5_DIGITS: &str = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ";
 
 /// The text of a line and its number in the file.
-type Line<'a> = (&'a str, usize);
+pub(crate) type Line<'a> = (&'a str, usize);
 
 pub(crate) fn is_element_line(line: &str) -> bool {
     line.len() > MAX_NAME_LENGTH && (line.starts_with("1 ") || line.starts_with("2 "))
 }
 
-pub(crate) fn parse_lines(text: &str) -> Result<Vec<ParsedElementSet>, String> {
-    // Web pages keep the columns with no-break spaces.
-    let text = text.replace('\u{a0}', " ");
-    let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
-    let lines = Vec::from_iter(lines);
-    let mut lines = remove_bulletin_text(&lines).iter().copied();
+/// With `has_selection`, the numbers of the satellites do not depend on their order in the file.
+pub(crate) fn parse_lines(text: &str, has_selection: bool) -> Result<Vec<ParsedElementSet>, String> {
+    let text = normalize_text(text);
+    let lines = list_lines(&text);
+    let body_range = find_body(&lines);
+    let (header, body) = lines[..body_range.end].split_at(body_range.start);
+    let mut lines = body.iter().copied();
     let mut element_sets = Vec::new();
     while let Some((line, line_number)) = lines.next() {
         let name = (!is_element_line(line)).then(|| line.strip_prefix("0 ").unwrap_or(line).trim().to_owned());
@@ -49,60 +43,14 @@ pub(crate) fn parse_lines(text: &str) -> Result<Vec<ParsedElementSet>, String> {
             InvalidElementSet { name, catalog_numbers, reason }
         }));
     }
-    Ok(element_sets)
-}
-
-/// Removes a bulletin's header and trailer. A last line that can be a name stays, since it shows a truncated file.
-fn remove_bulletin_text<'a, 'b>(lines: &'a [Line<'b>]) -> &'a [Line<'b>] {
-    let Some(first_index) = lines.iter().position(|(line, _)| has_element_data(line)) else { return lines };
-    let is_trailer = |(line, _): &&Line<'_>| {
-        let is_end_marker = line.starts_with('/')
-            || !line.contains(char::is_alphanumeric)
-            || END_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(line));
-        !has_element_data(line) && (is_end_marker || line.len() > MAX_NAME_LENGTH && !line.starts_with("0 "))
-    };
-    let start_index = first_index - usize::from(has_first_name(lines, first_index));
-    let end_index = lines.len() - lines.iter().rev().take_while(is_trailer).count();
-    let name_index = find_name_without_elements(&lines[..start_index], &lines[start_index..end_index]);
-    &lines[name_index.unwrap_or(start_index)..end_index]
-}
-
-/// Also true for a damaged element line, whose omission would renumber the satellites. False for a bulletin's legend.
-fn has_element_data(line: &str) -> bool {
-    let has_line_number = line.starts_with("1 ") || line.starts_with("2 ");
-    let has_many_digits = line.bytes().filter(u8::is_ascii_digit).count() >= MIN_ELEMENT_DIGIT_COUNT;
-    let has_long_fraction =
-        line.split('.').skip(1).any(|text| text.bytes().take_while(u8::is_ascii_digit).count() >= FRACTION_DIGIT_COUNT);
-    let has_time_of_day = line.matches(':').count() >= 2;
-    (has_line_number && parse_catalog_number(line).is_some())
-        || (has_many_digits && has_long_fraction && !has_time_of_day)
-}
-
-/// Returns the index of a line of `header` that stands for a satellite without elements, such as a name that differs from one
-/// in `body` only by its digits.
-fn find_name_without_elements(header: &[Line<'_>], body: &[Line<'_>]) -> Option<usize> {
-    let remove_digits = |text: &str| text.replace(|letter: char| letter.is_ascii_digit(), "");
-    let names = BTreeSet::from_iter(
-        body.iter().filter(|(text, _)| !has_element_data(text)).map(|(text, _)| remove_digits(text)),
-    );
-    header.iter().position(|(text, _)| {
-        text.starts_with("0 ") || *text == MISSING_ELEMENTS_TEXT || names.contains(&remove_digits(text))
-    })
-}
-
-/// Returns whether the line before the element line at `first_index` is a name, and not the end of a header.
-fn has_first_name(lines: &[Line<'_>], first_index: usize) -> bool {
-    let Some(&(text, line_number)) = lines[..first_index].last().filter(|(text, _)| !is_element_line(text)) else {
-        return false;
-    };
-    let last_index = lines.iter().rposition(|(line, _)| has_element_data(line)).unwrap_or(first_index);
-    if text.starts_with("0 ") || !lines[first_index..last_index].iter().all(|(line, _)| is_element_line(line)) {
-        return true;
+    if !has_selection && let Some((name, number)) = find_ambiguous_name(header, body) {
+        return Err(format!(
+            "line {number}: `{}` is either a header or the name of a satellite without elements, and the numbers of the \
+             satellites depend on which; add its elements, start the line with `#`, or number the satellites with --names",
+            name.escape_debug()
+        ));
     }
-    let has_name_format = text.chars().count() <= MAX_NAME_LENGTH && line_number + 1 == lines[first_index].1;
-    let is_only_line = first_index == 1;
-    let has_unnamed_sets = last_index > first_index + 1;
-    if has_unnamed_sets { is_only_line && has_name_format } else { is_only_line || has_name_format }
+    Ok(element_sets)
 }
 
 /// Returns the five characters with which a TLE prints `number`, if it can.
@@ -111,7 +59,7 @@ pub(crate) fn format_catalog_number(number: u64) -> Option<String> {
     Some(format!("{first_digit}{:04}", number % 10_000))
 }
 
-fn parse_catalog_number(line: &str) -> Option<u64> {
+pub(crate) fn parse_catalog_number(line: &str) -> Option<u64> {
     let field = line.get(CATALOG_NUMBER)?;
     let parse_alpha_5 = || {
         let (letter, digits) = field.split_at_checked(1)?;

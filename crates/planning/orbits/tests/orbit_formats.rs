@@ -350,6 +350,35 @@ fn take_no_name_without_elements_for_header() {
 }
 
 #[test]
+fn refuse_line_that_is_either_a_header_or_a_name_without_elements() {
+    let elements = format!("KESTREL\n{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
+    let names = NodeNames::parse_table("node,name\n2,KESTREL\n").unwrap();
+    for text in [
+        format!("OSPREY\n{elements}"),
+        format!("Weekly elements\n\nOSPREY\n{elements}"),
+        format!("OSPREY\nThe catalog has no object with that number\n{elements}"),
+        format!("OSPREY\n\n{elements}\n{elements}"),
+    ] {
+        let error = parse_elements(&text).unwrap_err();
+        assert!(error.contains("`OSPREY` is either a header or the name of a satellite without elements"), "{error}");
+        assert!(parse_selected_elements(&text, &names).is_ok());
+        assert!(parse_elements(&text.replace("OSPREY", "# OSPREY")).is_ok());
+    }
+}
+
+#[test]
+fn describe_header_that_precedes_satellites_in_file_order() {
+    let elements = format!("AO-07\n{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
+    let describe_header = |text: &str| orbital_orbits::describe_skipped_header(text, &NodeNames::default());
+    for header in ["SB KEPS @ AMSAT\nTO ALL RADIO AMATEURS BT\n\n", "Fleet\r\n\r\n", "Fleet:\n", "2030-01-01\n"] {
+        let text = format!("{header}{elements}");
+        assert_eq!(parse_elements(&text), parse_elements(&elements));
+        assert!(describe_header(&text).unwrap().contains("is read as a header"));
+    }
+    assert_eq!(describe_header(&format!("\u{feff}# Fleet\n{elements}")), None);
+}
+
+#[test]
 fn read_station_headers_with_units_and_hemispheres() {
     let parse_table =
         |header: &str| parse_stations(&format!("{header}\nSvalbard,78.2,15.4,450,5\n"), &NodeNames::default());
