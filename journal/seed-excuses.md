@@ -206,5 +206,5 @@ The first 800 from each of 4, 5, 6 and 7 million ran at 007ae8e8 or 333e9094. On
 | 7,000,346, 7,000,359, 7,000,525 | [A retired center's log had two copies](bug-retired-log-has-two-copies.md) | Pass |
 | 7,000,517, 7,000,754 | [The simulator delayed a fetch](bug-moved-mirror-lacks-open-log.md) | Pass |
 | 5,000,490 | The read audit, as above | Passes |
-| 4,000,655 | Unknown. A routine command of a forked center missed a pass before the root's ruling | Passes since other changes altered its course, which is no fix |
-| 7,000,765 | Two retiring proposers lose their passes, so the first retirement takes five view changes. The scenario's operator stops redrafting the second after 16 hours, and removes that center unretired | Fails |
+| 4,000,655 | [The observer ignored a partition of the second branch](bug-observer-ignores-hidden-branch.md) | Passes |
+| 7,000,765 | [The scenario's operator gave up on a retirement](bug-scenario-abandons-retirement.md) | Passes |

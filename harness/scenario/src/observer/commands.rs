@@ -17,6 +17,8 @@ pub(super) struct CommandRecord {
     /// More than one if a forked center logged the command on several branches.
     pub entries: Vec<EntryKey>,
     is_refused: bool,
+    /// Until this time, the branch of a fork that has logged it reaches no gateway.
+    pub partition_end: MissionTime,
 }
 
 #[derive(Clone)]
@@ -73,6 +75,11 @@ impl Observer {
     /// Records that the center refused the command with `index`, because it has forked.
     pub fn observe_refusal(&mut self, index: usize) {
         self.commands[index].is_refused = true;
+    }
+
+    /// Records that the command with `index` is logged on a branch that reaches no gateway before `end`.
+    pub fn observe_partitioned_command(&mut self, index: usize, end: MissionTime) {
+        self.commands[index].partition_end = end;
     }
 
     pub(super) fn register_command(&mut self, command: &SignedCommand) -> &mut OrderRecord {

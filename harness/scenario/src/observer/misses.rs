@@ -110,7 +110,7 @@ impl Observer {
     /// Returns when the center of the command with `index` gave it to the gateways.
     fn find_release_time(&self, index: usize, record: &OrderRecord) -> Option<MissionTime> {
         match self.scenario.commands[index].kind {
-            CommandKind::Routine => Some(record.receipts.first()?.time),
+            CommandKind::Routine => Some(record.receipts.first()?.time.max(self.commands[index].partition_end)),
             _ => self.find_root_final_time(index),
         }
     }

@@ -33,6 +33,7 @@ impl Default for ForkOptions {
 #[derive(Default)]
 pub(super) struct Fork {
     is_revealed: bool,
+    partition_end: MissionTime,
     /// The newest receipt that clients hold of each branch.
     receipts: BTreeMap<Branch, Receipt>,
 }
@@ -68,7 +69,9 @@ impl Ground {
         if self.forks.contains_key(&log) {
             return Ok(());
         }
-        self.forks.insert(log, Fork::default());
+        let partition_end =
+            self.options.fork.partition_ms.map_or(MissionTime::MAX, |duration_ms| context.now.add_ms(duration_ms));
+        self.forks.insert(log, Fork { partition_end, ..Fork::default() });
         let mut honest_branches = [Branch::First, Branch::Second].into_iter().cycle();
         for id in self.list_validators(log).map(|validator| validator.id).collect::<Vec<_>>() {
             let validator = self.get_validator(id);
@@ -86,9 +89,7 @@ impl Ground {
             context.schedule_after(partition_ms, GroundEvent::ForkRevealed(log));
         }
         // The first branch has the quorum if only one does.
-        if self.options.fork.gateways[Branch::First as usize].as_ref().is_some_and(Vec::is_empty) {
-            let end =
-                self.options.fork.partition_ms.map_or(MissionTime::MAX, |duration_ms| context.now.add_ms(duration_ms));
+        if let Some(end) = self.find_gateway_partition_end(log, Branch::First) {
             context.observer.observe_gateway_partition(center, context.now, end);
         }
         self.apply_conditions(context)?;
@@ -199,6 +200,12 @@ impl Ground {
     pub(super) fn can_serve_branch(&self, validator: &Validator, branch: Branch) -> bool {
         validator.branch == branch
             || self.forks.get(&validator.id.log).is_none_or(|fork| fork.is_revealed && !validator.is_faulty)
+    }
+
+    /// Returns when `branch` of a forked `log` first reaches a gateway, unless it has always reached one.
+    pub(super) fn find_gateway_partition_end(&self, log: LogId, branch: Branch) -> Option<MissionTime> {
+        let gateways = self.options.fork.gateways[branch as usize].as_ref()?;
+        gateways.is_empty().then_some(self.forks.get(&log)?.partition_end)
     }
 
     pub(super) fn can_reach_gateway(&self, validator: &Validator, gateway: NodeId) -> bool {

@@ -109,3 +109,19 @@ impl RandomRun {
         self.disruptions.push((time, Disruption::CenterDestruction(center)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SeedVerdict;
+
+    #[test]
+    fn retire_second_center_although_the_first_retirement_outlasts_the_transition() {
+        // This seed retires two centers in the first round.
+        let mut run = RandomRun::generate(7_000_765, FinalityMode::TwoPhase);
+        for satellite in run.scenario.fleet.get_satellites() {
+            run.cut_passes(satellite, ROUND_TIMES[0]..ROUND_TIMES[0].add_ms(TRANSITION_MS), |_| 0);
+        }
+        assert_eq!(run.simulate_run().unwrap().result.verdict, SeedVerdict::Passed);
+    }
+}

@@ -219,3 +219,16 @@ fn find_root_final_outcome_in_log_whose_validators_all_fork_later() {
         Simulation::new(&create_scenario(&[(1.0, CENTERS[1], 1)], faults), &SimulationOptions::default());
     assert!(simulation.finish_without_violation().commands[0].outcome_logged_s.is_some());
 }
+
+#[test]
+fn expect_routine_command_of_hidden_branch_to_start_only_after_the_partition() {
+    // The command with index 1 is logged on the second branch.
+    let mut scenario = create_fork_scenario(3, None, &[(4.1, CENTER, 1), (4.1, CENTER, 2)]);
+    scenario.commands.iter_mut().for_each(|command| command.kind = CommandKind::Routine);
+    let mut simulation = start_simulation(&scenario, hide_other_branch(Branch::First));
+    let report = simulation.finish_without_violation();
+    let partition_end_s = Some((FORK_HOURS + 5.0) * 3600.0);
+    assert!(report.commands[0].executed_s < partition_end_s && partition_end_s < report.commands[1].executed_s);
+    let missed_starts = [0, 1].map(|index| simulation.get_observer().find_missed_start(index, simulation.get_time()));
+    assert_eq!(missed_starts, [None; 2]);
+}
