@@ -11,6 +11,13 @@ genesis, or an earlier operation in the log. Without that condition, logging any
 another center without a WAN: a change before both operations and one after them leave the validator the same log and the same head, and only the second is valid. The earlier release stored nothing about
 what it voided, and the drafter's clock in the registry dates a draft, not its effect. A new key for that planner ends the exposure, and so does the expiry of the changes.
 
+Two further designs were examined, and not built:
+
+| Design | Why not |
+|---|---|
+| Replay no change that is older than the draft of the head's last operation on its planner | A renamed planner leaves the same log, and a head that differs only in hashes, and its changes are valid (`replay_plan_changes_of_renamed_planner`). A drafter's wrong clock would drop new changes |
+| With a WAN, read the operations from the validator's other copies first | Those can lag or be released to the archive, so every fleet's replay would wait for another center or the archive, for a state that no current release can create |
+
 **Cost.** One search of the operation records per governance entry.
 
 **Tests.** `replay_no_voided_plan_change_of_key_that_has_regained_its_role`, `replay_plan_changes_of_renamed_planner`.

@@ -79,6 +79,7 @@ fn replay_plan_changes_of_renamed_planner() {
         principal: Principal { name: "renamed".into(), ..principal },
     };
     assert_eq!(replay_log(rename_planner, true), [1, 2]);
+    assert_eq!(replay_log(rename_planner, false), [1, 2]);
 }
 
 /// See `journal/bug-replay-revives-plan-change-of-earlier-release.md`.
