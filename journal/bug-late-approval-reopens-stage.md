@@ -7,7 +7,7 @@
 **Fix.** A copy that is logged after the last start time sets no stage beside an earlier copy. It still counts for a recovery command, which a gate without a clock can run, and once a delivery
 is dated before that time or the target has signed anything but a refusal.
 
-**What remains.** A block that is proposed before that time and commits after it has the earlier time. A reader cannot see it until then.
+A block that is proposed before that time and commits after it has the earlier time, and needed [a watermark](bug-uncommitted-approval-reopens-stage.md).
 
 **Cost.** The report does not name the late approver.
 

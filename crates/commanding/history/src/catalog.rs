@@ -30,6 +30,8 @@ pub struct CommandCatalog {
     links: LinkIndex,
     /// By target, the commands whose reports a later statement of that target may change.
     unproven_commands: BTreeMap<NodeId, BTreeSet<CommandId>>,
+    /// `None` if no log can grow.
+    watermark: Option<MissionTime>,
 }
 
 impl CommandCatalog {
@@ -43,6 +45,13 @@ impl CommandCatalog {
     /// Returns, for each log, the principals whose entries have been evicted. Reports lack what those entries say.
     pub fn get_evicted_principals(&self) -> &BTreeMap<LogId, BTreeSet<PrincipalId>> {
         &self.evicted_principals
+    }
+
+    /// States that the catalog has every entry with a time below `watermark`, and that the logs may yet commit later ones.
+    pub fn raise_watermark(&mut self, watermark: MissionTime) {
+        let watermark = watermark.max(self.watermark.unwrap_or_default());
+        self.watermark = Some(watermark);
+        self.reports.values_mut().for_each(|report| report.apply_watermark(watermark));
     }
 
     pub fn get_versions(&self) -> &SatelliteVersions {
@@ -201,6 +210,9 @@ impl CommandCatalog {
             report.add_request(keys, request);
         }
         report.restore_unapproved_end();
+        if let Some(watermark) = self.watermark {
+            report.apply_watermark(watermark);
+        }
         let sufficient_version = ANY_COPY_SOFTWARE_VERSION.max(LASTING_CANCELLATION_SOFTWARE_VERSION);
         if report.needs_software_version && find_software_version(satellite) >= Some(sufficient_version) {
             report.needs_software_version = false;

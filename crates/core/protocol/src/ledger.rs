@@ -135,6 +135,9 @@ pub enum Request {
     ReadBranchSubmissions { tree: Checkpoint, start_index: u64 },
     /// Answered by [`Response::BranchOrders`], from any branch that holds `tree`.
     ListBranchOrders { tree: Checkpoint, start_index: u64 },
+    /// Answered by [`Response::Watermark`]: no block of `log` with an earlier time has the validator's vote and is
+    /// uncommitted there, or can still get its vote.
+    GetWatermark { log: LogId },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -157,6 +160,7 @@ pub enum Response {
     WitnessedAnchors(Vec<RootAnchor>),
     BranchSubmissions(SubmissionRange),
     BranchOrders(OrderPage),
+    Watermark(MissionTime),
 }
 
 /// The command entries of a tree from the requested index up to `end_index`. Nothing in it is proven.

@@ -34,6 +34,7 @@ mod replay;
 mod reservations;
 mod tip;
 mod verification;
+mod watermark;
 mod window;
 
 pub use batch::{Batch, SharedSubmission, ValidatorMask};
@@ -47,6 +48,7 @@ pub use orbital_bft::{Mode, SyncId};
 pub use rejection::{BlockRejection, RejectedBlocks};
 pub use replay::{list_stored_receipts, replay_committed_blocks};
 pub use verification::{VerificationJob, VerificationResult};
+pub use watermark::BlockTimes;
 
 /// A record of the write-ahead log.
 pub type WalRecord = orbital_bft::Record<Batch>;

@@ -28,6 +28,7 @@ pub(crate) struct ConsensusStatus {
     /// This validator's log and root head lack nothing that a quorum knew before this lease time.
     pub confirmed_at: Option<Duration>,
     pub may_sign: bool,
+    pub block_times: orbital_ledger::BlockTimes,
 }
 
 /// Which ground-final entries a copy may lack.

@@ -61,15 +61,12 @@ struct LogProgress {
 impl Client {
     /// Creates a follower that has read nothing yet.
     pub fn follow_commands(&self) -> CommandFollower {
-        CommandFollower { client: self.clone(), catalog: Arc::default(), logs: Arc::default(), plan_changes: None }
+        CommandFollower::new(self, CommandCatalog::default())
     }
 
     /// Like [`Self::follow_commands`], for a long-running process: see [`CommandCatalog::with_share_limit`].
     pub fn follow_commands_with_limit(&self, max_share_bytes: usize) -> CommandFollower {
-        CommandFollower {
-            catalog: Arc::new(CommandCatalog::with_share_limit(max_share_bytes).into()),
-            ..self.follow_commands()
-        }
+        CommandFollower::new(self, CommandCatalog::with_share_limit(max_share_bytes))
     }
 
     /// Returns a report for every command that `center` has logged, oldest first, and the logs of any center that
@@ -84,6 +81,11 @@ impl Client {
 }
 
 impl CommandFollower {
+    fn new(client: &Client, mut catalog: CommandCatalog) -> Self {
+        catalog.raise_watermark(MissionTime::ZERO);
+        Self { client: client.clone(), catalog: Arc::new(catalog.into()), logs: Arc::default(), plan_changes: None }
+    }
+
     /// Makes the follower keep each plan change that it reads until [`Self::take_plan_changes`].
     pub fn keep_plan_changes(self) -> Self {
         Self { plan_changes: Some(Arc::default()), ..self }
@@ -108,6 +110,27 @@ impl CommandFollower {
     /// Reads every log of the session's head to its end, and returns those for which that failed or took longer than
     /// `timeout`. A read that takes longer continues in the background.
     pub async fn read_logs(&self, timeout: Duration) -> Vec<UnreadLog> {
+        let has_open_log = |unread_logs: &[UnreadLog]| {
+            unread_logs.iter().any(|unread| self.client.get_session().is_log_open(unread.log))
+        };
+        let mut unread_logs = self.read_new_entries(timeout).await;
+        if !has_open_log(&unread_logs)
+            && let Some(watermark) = self.fetch_awaited_watermark(timeout).await
+        {
+            unread_logs = self.read_new_entries(timeout).await;
+            if !has_open_log(&unread_logs) {
+                self.catalog.lock().await.raise_watermark(watermark);
+            }
+        }
+        unread_logs
+    }
+
+    async fn fetch_awaited_watermark(&self, timeout: Duration) -> Option<MissionTime> {
+        let deadline = self.client.find_unconfirmed_deadline(self.lock_catalog().await.list_reports())?;
+        self.client.limit_time(timeout, self.client.fetch_watermark_above(deadline)).await?
+    }
+
+    async fn read_new_entries(&self, timeout: Duration) -> Vec<UnreadLog> {
         let read_log = |log: LogId| async move {
             let read_in_task = async {
                 let read_lock = self.logs.lock().entry(log).or_default().read_lock.clone();

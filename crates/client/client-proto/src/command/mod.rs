@@ -8,6 +8,7 @@ mod follower;
 mod history;
 mod issue;
 mod report;
+mod watermark;
 
 pub use explanation::{AwaitedEvent, Explanation};
 pub use follower::{CommandFollower, UnreadLog};

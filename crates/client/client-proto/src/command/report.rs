@@ -197,6 +197,8 @@ struct Lookup<'a> {
 impl<'a> Lookup<'a> {
     fn new(client: &'a Client, home: NodeId) -> Result<Self, ClientError> {
         client.get_session().get_current_log(home)?;
+        let mut catalog = CommandCatalog::default();
+        catalog.raise_watermark(MissionTime::ZERO);
         Ok(Self {
             client,
             home,
@@ -204,7 +206,7 @@ impl<'a> Lookup<'a> {
             partial_centers: Vec::new(),
             partial_branch_centers: Vec::new(),
             unread_holder_centers: Vec::new(),
-            catalog: Default::default(),
+            catalog,
             home_error: None,
             visited_logs: BTreeSet::new(),
         })
@@ -242,6 +244,11 @@ impl<'a> Lookup<'a> {
         let registries = self.client.fetch_registry_history(&self.client.list_centers()).await;
         let keys = FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries };
         self.catalog.update_reports(keys);
+        if let Some(watermark) = self.fetch_awaited_watermark(ids).await {
+            self.add_commands(ids).await?;
+            self.catalog.raise_watermark(watermark);
+            self.catalog.update_reports(keys);
+        }
         // A gate applies a cancellation even if its branch has lost, and that can be in any forked log.
         let lacks_outcome = |report: &CommandReport| report.get_terminal_outcome().is_none();
         if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(lacks_outcome) {
@@ -259,6 +266,14 @@ impl<'a> Lookup<'a> {
         }
         self.client.add_version_statements(&mut self.catalog, keys, &self.centers, ids).await;
         Ok(())
+    }
+
+    /// Returns a watermark that can end one of the commands `ids`. An unread center keeps a command open anyway.
+    async fn fetch_awaited_watermark(&self, ids: &[CommandId]) -> Option<MissionTime> {
+        let reports = Vec::from_iter(ids.iter().filter_map(|id| self.get_report(*id).ok()));
+        let complete_reports = reports.iter().filter(|report| report.unread_centers.is_empty() || report.is_settled());
+        let deadline = self.client.find_unconfirmed_deadline(complete_reports)?;
+        self.client.fetch_watermark_above(deadline).await
     }
 
     fn get_report(&self, id: CommandId) -> Result<CommandReport, ClientError> {

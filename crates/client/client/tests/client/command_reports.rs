@@ -7,10 +7,13 @@ use orbital_client::{
 use orbital_fixtures::TestFleet;
 use orbital_net::ledger::Response;
 use orbital_protocol::{codec::Statement, *};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const OTHER_LOG: LogId = LogId { center: OTHER_CENTER, epoch: 0 };
 const APPROVER: PrincipalId = FleetSpec::SECOND_OPERATOR;
+/// That of `TestFleet::create_order`.
+const WINDOW_END: MissionTime = MissionTime(86_400_000);
 const EXECUTED: CommandStage = CommandStage::Reported(OutcomeKind::Executed);
 
 fn log_burn(fleet: &MockFleet, log: LogId, nonce: u128, signers: &[PrincipalId]) -> CommandId {
@@ -66,6 +69,53 @@ async fn keep_unapproved_burn_open_while_hazard_table_is_pending_at_another_cent
     reports.push(fleet.create_client(OPERATOR).get_command_report(CENTER, burn).await.unwrap());
     let stages = Vec::from_iter(reports.iter().map(|report| report.get_stage_at(MissionTime::MAX)));
     assert_eq!(stages, [(CommandStage::WindowEnded, false); 2]);
+}
+
+fn report_watermark(watermark: MissionTime) -> Behavior {
+    change_results(move |result| {
+        if let Ok(Response::Watermark(time)) = result {
+            *time = watermark;
+        }
+    })
+}
+
+/// Returns the stage of `burn` just after its window, from a list and from a lookup.
+async fn read_late_stages(fleet: &MockFleet, burn: CommandId) -> Vec<(CommandStage, bool)> {
+    let (mut reports, _) = fleet.create_client(OPERATOR).list_command_reports(OTHER_CENTER).await.unwrap();
+    reports.push(fleet.create_client(OPERATOR).get_command_report(OTHER_CENTER, burn).await.unwrap());
+    reports.iter().map(|report| report.get_stage_at(WINDOW_END.add_ms(1))).collect()
+}
+
+#[tokio::test]
+async fn end_unapproved_burn_only_once_no_quorum_can_commit_an_earlier_approval() {
+    let fleet = MockFleet::start_fleet();
+    let burn = log_burn(&fleet, OTHER_LOG, 0, &[OPERATOR]);
+    for (numbers, is_terminal) in [(2..=3, true), (2..=4, false)] {
+        fleet.set_behavior(numbers, report_watermark(WINDOW_END));
+        assert_eq!(read_late_stages(&fleet, burn).await, [(CommandStage::WindowEnded, is_terminal); 2]);
+    }
+}
+
+#[tokio::test]
+async fn find_approval_that_commits_between_a_read_and_the_watermark() {
+    for uses_list in [false, true] {
+        let fleet = MockFleet::start_fleet();
+        let burn = log_burn(&fleet, OTHER_LOG, 0, &[OPERATOR]);
+        log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);
+        let is_committed = AtomicBool::new(false);
+        let commit_at_watermark = move |result: &mut Result<Response, Refusal>| match result {
+            Ok(Response::Watermark(_)) => is_committed.store(true, Ordering::SeqCst),
+            Ok(Response::Locations(locations)) if !is_committed.load(Ordering::SeqCst) => locations.clear(),
+            _ => {}
+        };
+        fleet.set_behavior(1..=7, change_results(commit_at_watermark));
+        let client = fleet.create_client(OPERATOR);
+        let report = match uses_list {
+            true => client.list_command_reports(OTHER_CENTER).await.unwrap().0.remove(0),
+            false => client.get_command_report(OTHER_CENTER, burn).await.unwrap(),
+        };
+        assert_eq!(report.stage, CommandStage::AwaitingRoot);
+    }
 }
 
 #[tokio::test]

@@ -361,6 +361,7 @@ impl World {
                 let proof = RangeProof::read(view, indexes, tree.size).unwrap();
                 Response::BranchSubmissions(SubmissionRange { submissions: vec![(leaf.time, signed)], proof })
             }
+            Request::GetWatermark { .. } => Response::Watermark(MissionTime::MAX),
             Request::GetStatus => {
                 let log = LogId { center, epoch: validator.epoch };
                 Response::Status(ValidatorStatus { log, size: get_view(&log).get_size(), ..create_status(center) })

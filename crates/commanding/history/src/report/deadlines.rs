@@ -31,7 +31,8 @@ impl CommandReport {
         let unread_centers = &self.select_unread_centers(unread_centers);
         if self.is_abandoned {
             let has_unread_center = self.has_other_center(unread_centers);
-            let end_time = if has_unread_center { self.get_outcome_deadline() } else { self.get_orphaned_end_time() };
+            let may_lack_entry = has_unread_center || self.awaits_watermark;
+            let end_time = if may_lack_entry { self.get_outcome_deadline() } else { self.get_orphaned_end_time() };
             let is_terminal = (self.is_terminal && !has_unread_center) || (now > end_time && !self.has_pending_release);
             return (self.stage, is_terminal);
         }
@@ -42,7 +43,7 @@ impl CommandReport {
         }
         // A target answers the cancellation of a command that it never had, and an unread center may have an approval.
         let is_withdrawn = !self.was_approved && self.was_withdrawn();
-        let may_get_outcome = self.was_approved || is_withdrawn || !unread_centers.is_empty();
+        let may_get_outcome = self.was_approved || is_withdrawn || !unread_centers.is_empty() || self.awaits_watermark;
         let is_terminal = (!may_get_outcome || now > self.get_outcome_deadline()) && !self.has_pending_release;
         match self.stage {
             _ if self.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
@@ -50,6 +51,20 @@ impl CommandReport {
             _ if is_withdrawn => (CommandStage::Withdrawn, is_terminal),
             _ => (CommandStage::WindowEnded, is_terminal),
         }
+    }
+
+    /// Sets `awaits_watermark`. Every entry with a time below `watermark` has been read.
+    pub(crate) fn apply_watermark(&mut self, watermark: MissionTime) {
+        self.awaits_watermark = !self.is_terminal
+            && (!self.was_approved || self.is_abandoned)
+            && watermark <= self.command.order.get_start_deadline();
+    }
+
+    /// Returns the last start time if only a watermark above it can make the stage terminal at `now`, or at any time for `None`.
+    pub fn find_unconfirmed_deadline(&self, now: Option<MissionTime>) -> Option<MissionTime> {
+        let deadline = self.command.order.get_start_deadline();
+        let is_due = now.is_none_or(|now| deadline < now && now <= self.get_outcome_deadline());
+        (self.awaits_watermark && is_due).then_some(deadline)
     }
 
     /// An orphaned command that was never sent stays open until its last start time, since it can be logged again or

@@ -160,6 +160,7 @@ impl CommandReport {
             is_abandoned,
             needs_pending_operations,
             has_pending_release,
+            awaits_watermark: false,
         })
     }
 }

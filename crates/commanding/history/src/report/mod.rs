@@ -122,6 +122,9 @@ pub struct CommandReport {
     /// Whether one of those was logged by its last start time, and makes it routine.
     #[serde(skip)]
     pub has_pending_release: bool,
+    /// Whether it would end at its last start time, and a center may yet commit an entry that is dated by then.
+    #[serde(skip)]
+    pub(crate) awaits_watermark: bool,
 }
 
 impl CommandReport {

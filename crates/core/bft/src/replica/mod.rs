@@ -272,6 +272,11 @@ impl<P: Payload> Replica<P> {
         }
     }
 
+    /// Lists the payloads of the uncommitted blocks that this replica holds, in any view.
+    pub fn list_uncommitted_payloads(&self) -> impl Iterator<Item = &P> {
+        self.store.get_pending_blocks().map(|pending| &pending.block.payload)
+    }
+
     fn handle_input(&mut self, now: Duration, handler: impl FnOnce(&mut Self)) {
         self.now = self.now.max(now);
         handler(self);

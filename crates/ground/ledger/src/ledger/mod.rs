@@ -8,8 +8,8 @@ mod supervision;
 mod transfer;
 
 use crate::{
-    Batch, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, RejectedBlocks, Rejection, Share, SharedSubmission,
-    SyncId, VerificationResult, WalRecord,
+    Batch, BlockTimes, Effect, LedgerConfig, LedgerLog, Limits, Message, Mode, RejectedBlocks, Rejection, Share,
+    SharedSubmission, SyncId, VerificationResult, WalRecord,
     admission::Admission,
     committed_tree::CommittedTree,
     mempool::{Mempool, PeerWeights},
@@ -345,6 +345,11 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             size: self.get_size(),
             is_closed: self.is_closed(),
         }
+    }
+
+    pub fn get_block_times(&self) -> BlockTimes {
+        let earliest_uncommitted = self.replica.list_uncommitted_payloads().map(|batch| batch.time).min();
+        BlockTimes { last_committed: self.log.get_last_time(), earliest_uncommitted }
     }
 
     pub fn get_rejected_blocks(&self) -> &RejectedBlocks {

@@ -249,3 +249,28 @@ fn keep_one_small_block_in_flight() {
     }
     network.check_logs();
 }
+
+#[test]
+fn keep_watermark_at_time_of_block_until_it_commits() {
+    let list_watermarks = |network: &Network| {
+        VALIDATORS.map(|id| {
+            network.ledgers[&id].get_block_times().compute_watermark(&Limits::default(), network.get_mission_time())
+        })
+    };
+    let mut network = Network::start(1);
+    network.advance_time(60_000);
+    network.filter = Box::new(|_, _, message| match &message {
+        Message::Consensus(orbital_bft::Message::Vote { vote, .. }) if vote.phase == Phase::Commit => None,
+        _ => Some(message),
+    });
+    network.submit_at(LEADER, network.create_submission(CLIENTS[0], 0, 8));
+    network.advance_time(120_000);
+    assert_eq!(network.get_status(LEADER).size, 0);
+    let watermarks = list_watermarks(&network);
+    network.filter = Box::new(|_, _, message| Some(message));
+    network.run_until_idle();
+    let block_time = network.ledgers[&LEADER].get_block_times().last_committed;
+    assert!(network.get_mission_time().get_ms_since(block_time) > 100_000);
+    assert_eq!(watermarks, [block_time; 7]);
+    assert_eq!(list_watermarks(&network), [MissionTime(network.get_mission_time().0 - 30_000); 7]);
+}

@@ -73,6 +73,7 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::ListBranchOrders { tree, start_index } => {
                 branches::list_branch_orders(get_epoch(tree.log)?, tree, start_index)
             }
+            Request::GetWatermark { log } => self.get_watermark(&*get_epoch(log)?),
             Request::FindCommand { command } => self.find_command(command),
             Request::FindGovernance { log, skip_count } => {
                 self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
@@ -98,6 +99,15 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                 answer_in_job(move || note::sign_note(&config, &epoch, size))
             }
         }
+    }
+
+    fn get_watermark(&mut self, epoch: &EpochView<Reader>) -> Plan {
+        if !epoch.prover.is_acknowledging() {
+            return Ok(Response::Watermark(self.clocks.mission_time));
+        }
+        let block_times = epoch.consensus.ok_or(Refusal::NotReady)?.block_times;
+        self.require_lease(epoch)?;
+        Ok(Response::Watermark(block_times.compute_watermark(&self.view.config.limits, self.clocks.mission_time)))
     }
 
     fn find_submission(&mut self, epoch: &EpochView<Reader>, client: PrincipalId, sequence: Option<u64>) -> Plan {

@@ -279,7 +279,13 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         let head_position = prover.get_knowledge().snapshot.head.header.get_position();
         let confirmed_at = self.lease.update_confirmed_time(status.size, head_position, prover.get_root_final_size());
         let confirmed_at = if status.is_ready() && self.may_sign() { confirmed_at } else { None };
-        ConsensusStatus { view: status.view, leader: status.leader, confirmed_at, may_sign: self.may_sign() }
+        ConsensusStatus {
+            view: status.view,
+            leader: status.leader,
+            confirmed_at,
+            may_sign: self.may_sign(),
+            block_times: self.ledger.get_block_times(),
+        }
     }
 
     fn get_disk_check_time(&self) -> Option<Duration> {
