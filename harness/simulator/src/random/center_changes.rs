@@ -2,7 +2,7 @@
 
 use super::disruption::{Disruption, Operation};
 use super::{HOUR_MS, RandomRun, choose};
-use crate::DiskState;
+use crate::{DiskState, Simulation};
 use orbital_protocol::*;
 use orbital_scenario::{Fault, FaultKind, VALIDATOR_COUNT};
 use rand::RngExt;
@@ -15,6 +15,7 @@ const SUBMISSION_END: MissionTime = MissionTime(4 * HOUR_MS);
 const ROUND_TIMES: [MissionTime; 2] = [MissionTime(16 * HOUR_MS), MissionTime(44 * HOUR_MS)];
 /// Retired and replaced validators are removed, and a destroyed center is rebuilt, this long after the operation.
 const TRANSITION_MS: u64 = 20 * HOUR_MS;
+const LAST_AUDIT_TIME: MissionTime = MissionTime(ROUND_TIMES[1].0 + TRANSITION_MS + 4 * HOUR_MS);
 const REDRAFT_INTERVAL_MS: u64 = 4 * HOUR_MS;
 const DISK_INTERVAL_MS: u64 = HOUR_MS / 4;
 
@@ -69,8 +70,7 @@ impl RandomRun {
             self.scenario.fleet.center_count += 1;
             self.options.exclude_last_center();
         }
-        let last_audit_time = ROUND_TIMES[1].add_ms(TRANSITION_MS + 4 * HOUR_MS);
-        self.disruptions.push((last_audit_time, Disruption::ReadAudit(NodeId::FIRST_CENTER)));
+        self.disruptions.push((LAST_AUDIT_TIME, Disruption::ReadAudit(NodeId::FIRST_CENTER)));
     }
 
     pub(super) fn add_center_change(&mut self, center: NodeId, change: CenterChange, time: MissionTime) {
@@ -93,11 +93,21 @@ impl RandomRun {
                 let is_destroyed = change == CenterChange::DestroyAndRetire;
                 self.add_destruction(center, if is_destroyed { time } else { end }, None);
                 self.cut_passes(center, time..MissionTime::MAX, |_| 0);
-                let draft_times = (time.0..end.0).step_by(REDRAFT_INTERVAL_MS as usize).map(MissionTime);
-                self.disruptions
-                    .extend(draft_times.map(|time| (time, Disruption::CenterRetirement { center, is_destroyed })));
+                for draft_time in (time.0..LAST_AUDIT_TIME.0).step_by(REDRAFT_INTERVAL_MS as usize).map(MissionTime) {
+                    let is_destroyed = is_destroyed || draft_time >= end;
+                    self.disruptions.push((draft_time, Disruption::CenterRetirement { center, is_destroyed }));
+                }
             }
         }
+    }
+
+    /// Repeats the last draft of each retirement that has not taken effect after the last disruption.
+    pub(super) fn redraft_retirements(&self, simulation: &mut Simulation) -> anyhow::Result<()> {
+        let mut last_drafts = self.disruptions.iter().filter(|(time, disruption)| {
+            matches!(disruption, Disruption::CenterRetirement { .. })
+                && time.add_ms(REDRAFT_INTERVAL_MS) >= LAST_AUDIT_TIME
+        });
+        last_drafts.try_for_each(|(_, disruption)| disruption.apply_disruption(&self.scenario, simulation))
     }
 
     fn add_destruction(&mut self, center: NodeId, time: MissionTime, rebuild_time: Option<MissionTime>) {
