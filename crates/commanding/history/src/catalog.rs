@@ -32,6 +32,7 @@ pub struct CommandCatalog {
     unproven_commands: BTreeMap<NodeId, BTreeSet<CommandId>>,
     /// `None` if no log can grow.
     watermark: Option<MissionTime>,
+    lost_logs: Vec<LogId>,
 }
 
 impl CommandCatalog {
@@ -52,6 +53,15 @@ impl CommandCatalog {
         let watermark = watermark.max(self.watermark.unwrap_or_default());
         self.watermark = Some(watermark);
         self.reports.values_mut().for_each(|report| report.apply_watermark(watermark));
+    }
+
+    /// Names, in order, the closed logs that lack entries for good, of centers whose other logs were read. Those centers then count as
+    /// read for later commands.
+    pub fn set_lost_logs(&mut self, lost_logs: Vec<LogId>) {
+        if self.lost_logs != lost_logs {
+            self.lost_logs = lost_logs;
+            self.stale_commands.extend(self.reports.keys());
+        }
     }
 
     pub fn get_versions(&self) -> &SatelliteVersions {
@@ -210,6 +220,11 @@ impl CommandCatalog {
             report.add_request(keys, request);
         }
         report.restore_unapproved_end();
+        for logs in self.lost_logs.chunk_by(|left, right| left.center == right.center) {
+            if logs.iter().all(|log| report.is_newer_than_log(keys.registries, *log)) {
+                report.closed_centers.push(logs[0].center);
+            }
+        }
         if let Some(watermark) = self.watermark {
             report.apply_watermark(watermark);
         }

@@ -9,6 +9,22 @@ impl CommandReport {
         self.unread_centers = self.select_unread_centers(centers);
     }
 
+    /// Returns whether every operation that has ended the closed `log` was logged before the order was created.
+    pub fn is_newer_than_log(&self, registries: &RegistryHistory, log: LogId) -> bool {
+        let is_replaced = |version: &&RegistryVersion| version.registry.get_current_log(log.center) > Some(log);
+        let closes_log = |version: &&RegistryVersion| {
+            let operation = version.operation.as_ref().map(|logged| &logged.governance.operation);
+            operation.is_some_and(|operation| operation.actions.contains(&GovernanceAction::CloseEpoch { log }))
+        };
+        let versions = registries.get_versions();
+        let last_steps = versions.iter().find(is_replaced).into_iter().chain(versions.iter().find(closes_log));
+        let creation_time = self.command.order.extensions.issued_at.unwrap_or(self.issued_at).min(self.issued_at);
+        last_steps
+            .map(|version| version.earliest_time)
+            .max()
+            .is_some_and(|time| MissionTime::ZERO < time && time < creation_time)
+    }
+
     pub(crate) fn select_unread_centers(&self, centers: &[NodeId]) -> Vec<NodeId> {
         centers.iter().copied().filter(|center| !self.closed_centers.contains(center)).collect()
     }

@@ -24,6 +24,9 @@ pub struct UnreadLog {
     /// Whether only the undecided tail of a closed log may be missing. Gateways log its deliveries and outcomes again.
     #[serde(skip)]
     lacks_only_tail: bool,
+    /// Whether the log is closed, and every holder has answered that it lacks the rest.
+    #[serde(skip)]
+    is_lost: bool,
 }
 
 /// A [`CommandCatalog`] of every log, with the position up to which each has been read. Clones share both.
@@ -122,6 +125,7 @@ impl CommandFollower {
                 self.catalog.lock().await.raise_watermark(watermark);
             }
         }
+        self.catalog.lock().await.set_lost_logs(UnreadLog::list_lost_logs(&unread_logs));
         unread_logs
     }
 
@@ -152,6 +156,8 @@ impl CommandFollower {
             };
             let lacks_only_tail = matches!(result, Some(Ok(Ok(()))))
                 && self.client.get_session().get_root_log(log).is_some_and(|state| state.is_tail_undecided());
+            let is_lost = matches!(result, Some(Ok(Err(ClientError::Refused(crate::Refusal::Unavailable)))))
+                && self.client.get_session().get_head().state.get_active_validators(log).is_none();
             let reason = match result {
                 Some(Ok(Ok(()))) if self.client.get_session().is_contested(log) => {
                     "the log has forked, and the branch that was not read may still win".to_owned()
@@ -164,7 +170,7 @@ impl CommandFollower {
                 Some(Err(error)) => error.to_string(),
                 None => format!("the read has not finished within {} ms", timeout.as_millis()),
             };
-            Some(UnreadLog { log, reason, is_remainder_read, lacks_only_tail })
+            Some(UnreadLog { log, reason, is_remainder_read, lacks_only_tail, is_lost })
         };
         let logs: Vec<_> = self.client.get_session().get_head().state.chain.logs.keys().copied().collect();
         join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().collect()
@@ -270,7 +276,13 @@ impl CommandFollower {
 
 impl UnreadLog {
     pub fn new(log: LogId, reason: impl ToString) -> Self {
-        Self { log, reason: reason.to_string(), is_remainder_read: false, lacks_only_tail: false }
+        Self { log, reason: reason.to_string(), is_remainder_read: false, lacks_only_tail: false, is_lost: false }
+    }
+
+    /// Lists the lost logs of the centers that have no other unread log.
+    fn list_lost_logs(unread_logs: &[Self]) -> Vec<LogId> {
+        let by_center = unread_logs.chunk_by(|left, right| left.log.center == right.log.center);
+        by_center.filter(|logs| logs.iter().all(|unread| unread.is_lost)).flatten().map(|unread| unread.log).collect()
     }
 
     /// Without a WAN a retired center has no mirror, so nobody may ever serve its log again.

@@ -1,6 +1,8 @@
 //! Looks up one command at every center.
 
+use crate::channel::Channel;
 use crate::listing::Listing;
+use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, CommandReport};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
@@ -166,6 +168,14 @@ impl Client {
         result
     }
 
+    /// Returns whether the validators of its center agree that they lack entries of the closed `log` below `anchor_size`.
+    async fn has_lost_end(&self, log: LogId, anchor_size: u64) -> bool {
+        let request = &Request::ListControlEntries { log, start_index: anchor_size, max_count: 1 };
+        let list_entries = |channel: Arc<Channel>| async move { channel.send_request(request.clone()).await };
+        let answers = self.query_validators(Query::new(log, Agreement::Quorum), list_entries);
+        matches!(self.limit_optional_read(log.center, answers).await, Err(ClientError::Refused(Refusal::Unavailable)))
+    }
+
     /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
     async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Listing, ClientError> {
         let is_expected = |_: &EntryLocation, leaf: &Leaf| {
@@ -184,7 +194,7 @@ struct Lookup<'a> {
     centers: Vec<NodeId>,
     /// Those of `centers` that have listed an entry that nobody has proven.
     partial_centers: Vec<NodeId>,
-    /// The centers with a forked log whose branches could not be read.
+    /// The centers with a forked log whose branches could not be read, or with a closed log whose end is lost.
     partial_branch_centers: Vec<NodeId>,
     /// The centers with a forked log and a validator that has not answered, which may be the last holder of a branch.
     unread_holder_centers: Vec<NodeId>,
@@ -265,7 +275,28 @@ impl<'a> Lookup<'a> {
             self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
         }
         self.client.add_version_statements(&mut self.catalog, keys, &self.centers, ids).await;
+        self.check_closed_logs(ids, &registries).await;
         Ok(())
+    }
+
+    /// Marks the centers that have lost a part of a closed log that can name one of `ids`. `FindCommand` lists what remains.
+    async fn check_closed_logs(&mut self, ids: &[CommandId], registries: &RegistryHistory) {
+        let client = self.client;
+        let state = &client.get_session().get_head().state;
+        let may_name_command = |log: LogId, id: &CommandId| {
+            let report = self.catalog.get_report(*id);
+            report.is_none_or(|report| {
+                report.get_terminal_outcome().is_none() && !report.is_newer_than_log(registries, log)
+            })
+        };
+        let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
+        logs.retain(|log| state.get_active_validators(*log).is_none() && state.get_log_size(*log) > 0);
+        logs.retain(|log| self.centers.contains(&log.center) && ids.iter().any(|id| may_name_command(*log, id)));
+        let results =
+            join_all(logs.iter().map(|log| Box::pin(client.has_lost_end(*log, state.get_log_size(*log))))).await;
+        for (log, is_lost) in logs.into_iter().zip(results) {
+            self.partial_branch_centers.extend(is_lost.then_some(log.center));
+        }
     }
 
     /// Returns a watermark that can end one of the commands `ids`. An unread center keeps a command open anyway.

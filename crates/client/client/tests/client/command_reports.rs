@@ -5,7 +5,7 @@ use orbital_client::{
     AwaitedEvent, Client, ClientError, CommandProgress, CommandRefusal, CommandStage, Refusal, Timeouts,
 };
 use orbital_fixtures::TestFleet;
-use orbital_net::ledger::Response;
+use orbital_net::ledger::{ClientMessage, Request, Response, ServerMessage};
 use orbital_protocol::{codec::Statement, *};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -116,6 +116,43 @@ async fn find_approval_that_commits_between_a_read_and_the_watermark() {
         };
         assert_eq!(report.stage, CommandStage::AwaitingRoot);
     }
+}
+
+#[tokio::test]
+async fn count_lost_epoch_as_unread_only_for_orders_that_precede_its_closing() {
+    let fleet = MockFleet::start_fleet();
+    let log_entry = |time_ms, entry| {
+        let leaf = TestFleet::create_leaf(MissionTime(time_ms), entry);
+        fleet.lock_world().logs.entry((OTHER_LOG, 0)).or_default().append_leaf(leaf);
+    };
+    let burns =
+        [0, 1].map(|nonce| FLEET.sign_command(TestFleet::create_order(NodeId(3), BURN_APID, nonce), &[OPERATOR]));
+    let actions = vec![GovernanceAction::CloseEpoch { log: LOG }, create_replacement()];
+    log_entry(1, Entry::Command(Box::new(burns[0].clone())));
+    log_entry(2, Entry::Governance(Box::new(FLEET.sign_governance(0, actions.clone()))));
+    log_entry(3, Entry::Command(Box::new(burns[1].clone())));
+    fleet.append_entries(LOG, 1, create_entries(0..3));
+    let head = finalize_governance(&fleet.finalize_branch(1), actions);
+    for center in [CENTER, OTHER_CENTER] {
+        fleet.set_head(center, &head);
+    }
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.epoch = 1);
+    fleet.set_behavior(
+        1..=7,
+        std::sync::Arc::new(|message, answer_honestly| match message {
+            ClientMessage::Request { id, request: Request::ListControlEntries { log: LOG, .. } } => {
+                vec![ServerMessage::Response { id: *id, result: Err(Refusal::Unavailable) }]
+            }
+            _ => answer_honestly(),
+        }),
+    );
+    let client = fleet.create_client(OPERATOR);
+    let (mut reports, _) = client.list_command_reports(OTHER_CENTER).await.unwrap();
+    for burn in &burns {
+        reports.push(client.get_command_report(OTHER_CENTER, burn.order.compute_id()).await.unwrap());
+    }
+    let unread_centers = Vec::from_iter(reports.into_iter().map(|report| report.unread_centers));
+    assert_eq!(unread_centers, [vec![CENTER], vec![], vec![CENTER], vec![]]);
 }
 
 #[tokio::test]
