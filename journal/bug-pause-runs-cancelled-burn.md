@@ -16,6 +16,6 @@ A second tester found that a pause inside a pass then made a burn miss, because 
 **Rejected,** by reading. Draining the input first: the socket and the queue overflow in a long pause. Forgetting the briefings: a queued one from before the cancellation would release the burn,
 and a recovery command waits only while a briefing announces its cancellation.
 
-**Cost.** A command that falls due in a pause needs a pass, so a timed one can be missed. Time in the flight software is no pause, or each successor of a slow command would need a pass.
+**Cost.** A command that falls due in a pause needs a pass, so a timed one can be missed. Time in the flight software was exempt at first, which left [a gap](bug-pause-in-flight-software.md).
 
 **Test.** `start_burn_that_fell_due_in_a_pause_only_after_a_later_briefing` in `orbital-command`.

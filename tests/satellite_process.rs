@@ -1,6 +1,7 @@
 //! The satellite's process driver on a disk that fails. The test plays the modem and a gateway.
 
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, create_cluster};
+use orbital_command::courier::CourierMessage;
 use orbital_config::{ConfigFile, SatelliteConfig};
 use orbital_contact_plan::ContactPlan;
 use orbital_faulty_disk::FaultyDisk;
@@ -9,7 +10,7 @@ use orbital_gateway::{GatewayMachine, GatewayNode};
 use orbital_link::modem::{Carrier, FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
 use orbital_protocol::*;
 use orbital_relay::driver::RecordDirectory;
-use orbital_relay::{NodeSetup, RadioNode, Records};
+use orbital_relay::{NodeSetup, PassMessage, RadioNode, Records};
 use orbital_satellite::*;
 use orbital_storage::{Directory, DirectoryLock, StateStore, StorageError, StoredState};
 use std::cell::RefCell;
@@ -36,10 +37,12 @@ struct Fixture {
 struct TestSoftware {
     log: ExecutionLog,
     counter: Option<Arc<AtomicU64>>,
+    execution_duration: Duration,
 }
 
 impl FlightSoftware for TestSoftware {
     fn execute_command(&mut self, execution: &Execution) -> ExecutionResult {
+        std::thread::sleep(self.execution_duration);
         self.log.execute_command(execution)
     }
 
@@ -137,7 +140,8 @@ impl Fixture {
             let boot = boot.clone();
             let counter = self.counter.clone();
             move || {
-                let flight_software = TestSoftware { log: ExecutionLog::open(&config.node.log_directory)?, counter };
+                let log = ExecutionLog::open(&config.node.log_directory)?;
+                let flight_software = TestSoftware { log, counter, execution_duration: Duration::ZERO };
                 let create_node = |now, setup: NodeSetup, records| {
                     boot.set(BootId::derive(&setup.entropy)).unwrap();
                     SatelliteNode::new(now, setup, records)
@@ -201,13 +205,17 @@ impl Fixture {
     }
 
     fn submit_order(&self, gateway: &mut GatewayNode, now: MissionTime, order: CommandOrder) {
+        let message = ToGateway::Command(Box::new(self.log_order(order)));
+        gateway.handle_validator_message(now, TestFleet::LOG, ValidatorId(1), message);
+    }
+
+    fn log_order(&self, order: CommandOrder) -> CommandBundle {
         let time = order.extensions.issued_at.unwrap_or_default();
         let entry = Entry::Command(Box::new(self.keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR])));
         let mut log = self.log.borrow_mut();
         let index = log.append_leaf(TestFleet::create_leaf(time, entry));
         let receipt = self.keys.sign_receipt(Checkpoint::read(&*log, TestFleet::LOG, index + 1).unwrap(), 1..=5);
-        let bundle = TestFleet::create_bundle(&*log, index, CommandFinality::GroundFinal(receipt));
-        gateway.handle_validator_message(now, TestFleet::LOG, ValidatorId(1), ToGateway::Command(Box::new(bundle)));
+        TestFleet::create_bundle(&*log, index, CommandFinality::GroundFinal(receipt))
     }
 
     /// Injects a fault at each successive step until a pass completes. After each, the satellite loses power.
@@ -300,6 +308,37 @@ fn date_run_that_full_disk_has_delayed_by_its_dispatch() {
     let execution_time = read_executions(&fixture.read_config().node.log_directory).unwrap()[0].time;
     assert_eq!((run.outcome, run.outcome_time), (Some(OutcomeKind::Executed), execution_time));
     assert!(execution_time >= last_idle_time, "execution_time {execution_time}, last_idle_time {last_idle_time}");
+}
+
+#[test]
+fn start_no_command_without_a_briefing_after_a_pause_in_the_flight_software() {
+    let mut fixture = Fixture { counter: Some(Arc::default()), ..Fixture::new(0) };
+    fixture.reset_satellite(0);
+    let modem = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut config = fixture.read_config();
+    config.radio.listen = "127.0.0.1:0".parse().unwrap();
+    config.radio.modem = modem.local_addr().unwrap();
+    let create_node = |now: MissionTime, setup, records| {
+        let first = CommandOrder { not_before: now.add_ms(70_000), ..fixture.order.clone() };
+        let second = CommandOrder { predecessor: Some(first.compute_id()), ..first.clone() };
+        let mut node = SatelliteNode::new(now, setup, records);
+        for order in [first, second] {
+            let message = CourierMessage::from_bundles([&fixture.log_order(order)]).unwrap();
+            node.get_relay_mut().handle_message(now, GATEWAY, PassMessage::Courier(message), true);
+        }
+        node
+    };
+    let log = ExecutionLog::open(&config.node.log_directory).unwrap();
+    let software = TestSoftware { log, counter: fixture.counter.clone(), execution_duration: Duration::from_secs(4) };
+    let mut process =
+        SatelliteProcess::open(&config, fixture.open_directory().unwrap(), create_node, software).unwrap();
+    let start = Instant::now();
+    while fixture.count_executions() == 0 {
+        assert!(start.elapsed() < TIMEOUT, "the first command did not run within {TIMEOUT:?}");
+        process.run_iteration().unwrap();
+    }
+    (0..3).for_each(|_| process.run_iteration().unwrap());
+    assert_eq!(fixture.count_executions(), 1, "a command ran that may have been cancelled in the pause");
 }
 
 #[test]

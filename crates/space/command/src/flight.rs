@@ -39,6 +39,7 @@ pub enum ExecutionRequest {
 /// The spacecraft's command handler.
 pub trait FlightSoftware {
     /// Runs the command. The node relays and votes again when this returns, so start long activities and return.
+    /// A call of over a minute counts as a pause, after which each command that has fallen due waits for a pass.
     fn execute_command(&mut self, execution: &Execution) -> ExecutionResult;
 
     /// Returns the result of a command that was started before a restart.

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 const MIN_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An interval without a poll is a pause if it exceeds both of these. An idle node polls once per second of wall time.
+/// Time in the flight software counts, because the node reads no cancellation meanwhile.
 const MIN_PAUSE_MISSION_TIME: Duration = Duration::from_secs(60);
 const MIN_PAUSE_WALL_TIME: Duration = Duration::from_secs(3);
 
@@ -30,8 +31,7 @@ pub fn run_satellite(config: &SatelliteConfig, flight_software: impl FlightSoftw
 pub struct SatelliteProcess<Node, Software> {
     host: Host<FromModem>,
     uptime: UptimeClock,
-    /// The uptime at the last poll, plus the time in the flight software since.
-    active_uptime_ms: u64,
+    last_poll_uptime_ms: u64,
     node: Node,
     flight_software: Software,
     /// Absent if the flight software has its own counter, or no counter is readable.
@@ -69,7 +69,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         host.records.open_successors(node.list_unreadable_records())?;
         node.set_past_executions(flight_software.list_past_executions());
         tracing::info!(satellite = %config.satellite, "started");
-        Ok(Self { host, uptime, active_uptime_ms: 0, node, flight_software, counter_device })
+        Ok(Self { host, uptime, last_poll_uptime_ms: 0, node, flight_software, counter_device })
     }
 
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
@@ -81,7 +81,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         if self.has_paused(poll_uptime_ms) {
             self.node.handle_pause(poll_time, None);
         }
-        self.active_uptime_ms = poll_uptime_ms;
+        self.last_poll_uptime_ms = poll_uptime_ms;
         let SatelliteEffects { is_counter_increment_due, mut writes, transmits, request, events } =
             self.node.poll_effects(poll_time);
         if is_counter_increment_due {
@@ -105,7 +105,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
     }
 
     fn dispatch_request(&mut self, request: ExecutionRequest, poll_time: MissionTime, poll_instant: Instant) {
-        let poll_uptime_ms = self.active_uptime_ms;
+        let poll_uptime_ms = self.last_poll_uptime_ms;
         let uptime_ms = self.uptime.get_uptime_ms();
         // A full or slow disk can delay the write for hours.
         let mut delay_ms = uptime_ms.saturating_sub(poll_uptime_ms);
@@ -129,12 +129,10 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         };
         self.node.handle_uptime(poll_uptime_ms + delay_ms);
         self.node.handle_execution_result(poll_time.add_ms(delay_ms), command, result);
-        // The successor of a slow command must not need a pass.
-        self.active_uptime_ms += self.uptime.get_uptime_ms().saturating_sub(uptime_ms);
     }
 
     fn has_paused(&self, uptime_ms: u64) -> bool {
-        let interval = Duration::from_millis(uptime_ms.saturating_sub(self.active_uptime_ms));
+        let interval = Duration::from_millis(uptime_ms.saturating_sub(self.last_poll_uptime_ms));
         interval > MIN_PAUSE_MISSION_TIME && self.host.clock.convert_to_wall_duration(interval) > MIN_PAUSE_WALL_TIME
     }
 
