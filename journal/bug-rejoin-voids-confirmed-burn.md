@@ -19,9 +19,7 @@ only if the gate has found its disk old (`void_earlier_burn_if_only_a_lost_vote_
 | Accepted commands survive any rejoin | A new burn becomes root-final with the rejoin, and arrives after it |
 | A new field in the request | Earlier images could not execute the block |
 
-**Limit.** A restart before the rejoin is final draws an unmarked nonce, since the vote record does not say why the satellite rejoins. Its commands are then refused, as on earlier images
-(`execute_confirmed_burn_although_its_satellite_restarts_during_the_rejoin`, an expected failure). A second tester found that a second rejoin voids them too, since the root state
-keeps only the last request (`execute_confirmed_burn_after_two_rejoins_from_an_old_disk`, likewise). A count of consecutive marked rejoins in the nonce could fix that; it was not tried.
+**Limit.** A restart during the rejoin, or a second rejoin, [still voided them](bug-repeated-rejoin-voids-confirmed-burn.md).
 
 **Cost.** Such a nonce has 8 random bytes instead of 12. Against a second run, this old disk now has the same protection as one that lacks no vote.
 

@@ -8,7 +8,8 @@
 
 **Fix.** The uptime is `CLOCK_BOOTTIME` on Linux. A frozen virtual machine can stop that too, so a forward step that a live gateway confirms also widens the gate's time bounds.
 
-**Limit.** Without a pass, such a freeze equals a wrong step of the clock, through which a burn must run on time.
+**Limit.** Without a pass, such a freeze equals a wrong step of the clock, through which a burn must run on time
+(`execute_no_burn_late_after_a_freeze_that_stops_the_uptime`, an expected failure).
 
 **Cost.** A wrong step that one gateway shares can make a timed command miss.
 

@@ -2,8 +2,10 @@
 
 use crate::{derive::*, *};
 
-/// The leading bytes of a rejoin nonce are a big-endian counter, and the others are random, apart from [`OLD_DISK_MARKER`].
+/// The leading bytes of a rejoin nonce are a big-endian counter. The others are random, apart from the two fields below.
 const NONCE_COUNTER_SIZE: usize = 4;
+/// In a nonce with [`OLD_DISK_MARKER`], this byte counts the incarnations before the previous one whose orders stay valid.
+const KEPT_COUNT_INDEX: usize = NONCE_COUNTER_SIZE;
 /// Ends the nonce of a satellite whose disk is old, but not lost. Earlier releases take it for random bytes.
 const OLD_DISK_MARKER: [u8; 4] = *b"kept";
 
@@ -66,9 +68,9 @@ impl GovernanceOperation {
     }
 }
 
-/// Returns whether two rejoin nonces differ at most in their counters.
+/// Returns whether two rejoin nonces differ at most in their counters and their counts of kept incarnations.
 pub fn is_same_rejoin(left: &[u8; 16], right: &[u8; 16]) -> bool {
-    left[NONCE_COUNTER_SIZE..] == right[NONCE_COUNTER_SIZE..]
+    left[KEPT_COUNT_INDEX + 1..] == right[KEPT_COUNT_INDEX + 1..]
 }
 
 /// Returns `nonce` with the counter that follows the one of `previous`, or with 0. Nodes relay only a satellite's
@@ -80,19 +82,33 @@ pub fn set_rejoin_counter(mut nonce: [u8; 16], previous: Option<[u8; 16]>) -> [u
     nonce
 }
 
-/// Returns `nonce` with the marker that [`RootState::is_incarnation_obsolete`] reads.
-pub fn set_old_disk_marker(mut nonce: [u8; 16]) -> [u8; 16] {
-    *nonce.last_chunk_mut().expect("the marker is shorter than a nonce") = OLD_DISK_MARKER;
-    nonce
+impl RejoinRequest {
+    /// Returns the oldest incarnation whose orders the satellite takes once this request is final. After a rejoin from an
+    /// old disk, its gate holds each command that a lost record could concern, as after any old disk.
+    pub fn get_oldest_valid_incarnation(&self) -> u32 {
+        if self.nonce.ends_with(&OLD_DISK_MARKER) {
+            self.previous_incarnation.saturating_sub(self.nonce[KEPT_COUNT_INDEX].into())
+        } else {
+            self.previous_incarnation.saturating_add(1)
+        }
+    }
 }
 
 impl RootState {
-    /// Returns whether `satellite` refuses the orders for `incarnation`. After a rejoin from an old disk it takes those for
-    /// the previous one: its gate holds each command that a lost record could concern, as after any old disk.
+    /// Returns whether `satellite` refuses the orders for `incarnation`. No later state reverts that.
     pub fn is_incarnation_obsolete(&self, satellite: NodeId, incarnation: u32) -> bool {
-        self.chain.rejoins.get(&satellite).is_some_and(|request| {
-            incarnation < request.previous_incarnation
-                || (incarnation == request.previous_incarnation && !request.nonce.ends_with(&OLD_DISK_MARKER))
-        })
+        incarnation < self.get_oldest_valid_incarnation(satellite)
+    }
+
+    /// Returns `nonce` for a rejoin of `satellite` from this state that keeps its orders valid, for up to 256 incarnations.
+    pub fn set_old_disk_marker(&self, satellite: NodeId, mut nonce: [u8; 16]) -> [u8; 16] {
+        let kept_count = self.get_incarnation(satellite) - self.get_oldest_valid_incarnation(satellite);
+        nonce[KEPT_COUNT_INDEX] = kept_count.try_into().unwrap_or(u8::MAX);
+        *nonce.last_chunk_mut().expect("the marker is shorter than a nonce") = OLD_DISK_MARKER;
+        nonce
+    }
+
+    fn get_oldest_valid_incarnation(&self, satellite: NodeId) -> u32 {
+        self.chain.rejoins.get(&satellite).map_or(0, RejoinRequest::get_oldest_valid_incarnation)
     }
 }

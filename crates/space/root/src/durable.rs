@@ -64,6 +64,13 @@ pub enum StoredState {
     Restored(Arc<DurableState>),
 }
 
+impl StoredState {
+    /// Returns whether the record was written during a rejoin.
+    pub fn is_rejoining(&self) -> bool {
+        matches!(self, Self::Restored(state) if state.chain.votes.is_rejoining)
+    }
+}
+
 /// The disk format of [`StoredState`]. The order of the variants is part of it.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredRecord<Chain, FastPath, Whole> {

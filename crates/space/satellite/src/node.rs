@@ -122,6 +122,10 @@ impl SatelliteNode {
             let _ = relay.get_courier_mut().insert_bundle(now, Source::Local, bundle.clone());
         }
         let reporter = Reporter::new(now, &mut relay, &gate, chain_state);
+        // A wiped satellite has no chain. Any other has found its disk old, then or now; see `Gate::set_unmarked_rejoin`.
+        if votes.is_rejoining() && relay.get_courier().has_chain_tip() {
+            relay.get_replica_mut().mark_resumed_rejoin();
+        }
         Self {
             relay,
             gate,
@@ -287,6 +291,8 @@ impl SatelliteMachine for SatelliteNode {
         self.relay.get_radio_mut().handle_uptime(now, self.uptime_ms.unwrap_or(0));
         self.relay.process_input(now);
         self.update_gate_clock(now);
+        let has_chain = self.relay.get_courier().has_chain_tip();
+        self.gate.set_unmarked_rejoin(has_chain && self.relay.get_replica().has_unmarked_rejoin());
         self.adopt_returned_outcomes();
         let request = self.run_gate(now);
         let outcomes = self.gate.take_outcomes();

@@ -1,8 +1,10 @@
 //! What a satellite executes after a restart, with a wrong clock, and once it is retired.
 
 use crate::fleet::*;
+use orbital_command::courier::{Briefing, CommandList};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::{OutcomeKind::*, *};
+use orbital_relay::PassMessage;
 
 const TARGET: NodeId = NodeId(3);
 const MINUTE_MS: u64 = 60_000;
@@ -483,6 +485,19 @@ fn never_repeat_burn_after_counter_is_restored_with_disk() {
     assert!(fleet.count_executions(burn) < 2, "the burn ran twice");
 }
 
+/// The gate's inputs equal those after a wrong step of its clock. See `journal/bug-suspension-delays-burn.md`.
+#[test]
+#[should_panic(expected = "the burn ran after its tolerance")]
+fn execute_no_burn_late_after_a_freeze_that_stops_the_uptime() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS + MINUTE_MS, Some(MINUTE_MS));
+    let burn = submit_until_accepted(&mut fleet, &order);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS);
+    fleet.freeze_uptime(TARGET, 8 * MINUTE_MS);
+    fleet.run_for(2 * MINUTE_MS);
+    assert_eq!(fleet.count_executions(burn), 0, "the burn ran after its tolerance");
+}
+
 #[test]
 fn execute_burn_that_fell_due_in_a_pause_within_the_same_pass() {
     let mut fleet = VirtualFleet::start();
@@ -496,9 +511,7 @@ fn execute_burn_that_fell_due_in_a_pause_within_the_same_pass() {
     assert_eq!(fleet.count_executions(burn), 1);
 }
 
-/// See `journal/bug-rejoin-voids-confirmed-burn.md`.
 #[test]
-#[should_panic(expected = "the second rejoin has voided the burn")]
 fn execute_confirmed_burn_after_two_rejoins_from_an_old_disk() {
     let mut fleet = VirtualFleet::start();
     let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
@@ -540,9 +553,7 @@ fn execute_confirmed_and_new_commands_across_the_rejoin_from_an_old_disk() {
     assert_executions_across_rejoin(false);
 }
 
-/// See `journal/bug-rejoin-voids-confirmed-burn.md`.
 #[test]
-#[should_panic(expected = "the rejoin has voided a command")]
 fn execute_confirmed_burn_although_its_satellite_restarts_during_the_rejoin() {
     assert_executions_across_rejoin(true);
 }
@@ -571,4 +582,98 @@ fn assert_executions_across_rejoin(has_second_restart: bool) {
     fleet.run_until(24, |fleet| fleet.ground.head.state.get_incarnation(TARGET) >= 1);
     run_to_time(&mut fleet, 41 * HOUR_MS);
     assert_eq!(commands.map(|command| fleet.count_executions(command)), [1; 4], "the rejoin has voided a command");
+}
+
+/// Starts the target from a disk that lacks a vote. Satellite 1 stays stopped, so the rejoin does not become final.
+fn begin_rejoin_from_old_disk(fleet: &mut VirtualFleet, is_counter_restored: bool) {
+    let (old_disk, old_counter) = (fleet.disks[&TARGET].clone(), fleet.counters[&TARGET]);
+    let burn = fleet.submit_burn(TARGET);
+    fleet.stop_node(NodeId(1));
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    fleet.disks.insert(TARGET, old_disk);
+    if is_counter_restored {
+        fleet.counters.insert(TARGET, old_counter);
+    }
+    fleet.start_node(TARGET);
+    fleet.run_for(3 * HOUR_MS);
+    assert_eq!(fleet.get_gateway(CENTERS[0]).create_recovery_report().unwrap().rejoins.len(), 1);
+}
+
+fn finish_rejoin(fleet: &mut VirtualFleet, incarnation: u32) {
+    fleet.start_node(NodeId(1));
+    fleet.run_until(24, |fleet| fleet.ground.head.state.get_incarnation(TARGET) >= incarnation);
+    fleet.run_for(3 * HOUR_MS);
+}
+
+#[test]
+fn execute_new_command_after_a_restart_during_the_rejoin_from_an_old_disk() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(HOUR_MS);
+    begin_rejoin_from_old_disk(&mut fleet, false);
+    fleet.start_node(TARGET);
+    let execute_at = Some(fleet.now.add_ms(2 * HOUR_MS));
+    let order = CommandOrder { execute_at, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
+    let command = fleet.submit_order(&order);
+    fleet.run_for(3 * HOUR_MS);
+    assert_eq!(fleet.count_executions(command), 1);
+}
+
+#[test]
+fn execute_no_earlier_burn_after_a_restart_during_the_rejoin_from_a_restored_counter() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    begin_rejoin_from_old_disk(&mut fleet, true);
+    fleet.start_node(TARGET);
+    fleet.run_for(3 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, burn).last(), Some(&Held));
+    finish_rejoin(&mut fleet, 1);
+    run_to_time(&mut fleet, 41 * HOUR_MS);
+    assert_eq!(fleet.count_executions(burn), 0);
+}
+
+#[test]
+fn keep_orders_from_before_a_lost_disk_void_after_a_rejoin_from_an_old_disk() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(HOUR_MS);
+    fleet.stop_node(NodeId(1));
+    fleet.disks.remove(&TARGET);
+    for _ in 0..2 {
+        fleet.start_node(TARGET);
+        fleet.run_for(1000);
+    }
+    finish_rejoin(&mut fleet, 1);
+    let incarnation = fleet.ground.head.state.get_incarnation(TARGET);
+    begin_rejoin_from_old_disk(&mut fleet, false);
+    finish_rejoin(&mut fleet, incarnation + 1);
+    let is_obsolete = |incarnation| fleet.ground.head.state.is_incarnation_obsolete(TARGET, incarnation);
+    assert_eq!([incarnation - 1, incarnation].map(is_obsolete), [true, false]);
+}
+
+/// See `journal/bug-repeated-rejoin-voids-confirmed-burn.md`.
+#[test]
+#[should_panic(expected = "the rejoin has voided the confirmed burn")]
+fn execute_confirmed_burn_although_its_satellite_restarts_before_it_finds_its_lost_vote() {
+    let mut fleet = VirtualFleet::start();
+    let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);
+    let confirmed = submit_until_accepted(&mut fleet, &order);
+    let old_disk = fleet.disks[&TARGET].clone();
+    let burn = fleet.submit_burn(TARGET);
+    fleet.stop_node(NodeId(1));
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS);
+    fleet.disks.insert(TARGET, old_disk);
+    fleet.start_node(TARGET);
+    // A pass ends before its first root message.
+    let commands = CommandList::Cancelled(Vec::new());
+    let briefing = Briefing { time: fleet.now, head_position: (0, 0), commands, open_commands: Vec::new() };
+    fleet.send_message(CENTERS[0], TARGET, PassMessage::Briefing(briefing));
+    let confirmation = order.create_confirmation([1; 16], fleet.get_last_boot(), CommandClass::Hazardous);
+    let confirmation = fleet.log_order(&confirmation, &BOTH_OPERATORS);
+    fleet.send_bundle(CENTERS[0], TARGET, &confirmation);
+    fleet.run_for(1000);
+    fleet.start_node(TARGET);
+    finish_rejoin(&mut fleet, 1);
+    run_to_time(&mut fleet, 41 * HOUR_MS);
+    assert_eq!(fleet.count_executions(confirmed), 1, "the rejoin has voided the confirmed burn");
 }

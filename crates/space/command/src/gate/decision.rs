@@ -1,16 +1,12 @@
 //! The rules for when a command starts, waits, is held or is refused. Nothing here changes the gate.
 
 use super::clock::is_peer_quorum;
-use super::disk::DiskStatus;
 use super::state::{Stage, get_command, get_creation_time, get_issue_time, get_order};
 use super::{Gate, GateInputs, Hold};
 use crate::{Execution, courier::Tag};
 use orbital_protocol::*;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-
-/// The courier offers a command that the gate has refused at least every 10 minutes.
-const ADMISSION_LEAD_MS: u64 = crate::HOUR_MS;
 
 /// What to do with a pending command now.
 pub(super) enum Decision {
@@ -116,19 +112,18 @@ impl Gate {
         runnable_time
     }
 
-    /// Returns whether `order`, which is no cancellation or confirmation, may have to start within [`ADMISSION_LEAD_MS`].
-    pub(super) fn is_imminent(&self, order: &CommandOrder) -> bool {
-        let horizon = self.clock.get_bounds().latest.add_ms(ADMISSION_LEAD_MS);
-        let is_runnable = |predecessor: CommandId| {
-            self.state.records.contains_key(&predecessor) && self.get_runnable_time(predecessor) <= horizon
-        };
-        order.get_start_time() <= horizon && order.predecessor.is_none_or(is_runnable)
-    }
-
     /// A boot whose records are lost could have run or cancelled any command that existed.
     fn has_existed_in_lost_boot(&self, command: CommandId, bundle: &CommandBundle) -> bool {
         let complete_after = self.get_completeness_time().unwrap_or(self.clock.get_latest_boot_time());
-        get_creation_time(bundle) < complete_after || self.state.records[&command].runnable_from <= complete_after
+        let record = self.state.records.get(&command);
+        get_creation_time(bundle) < complete_after
+            || record.is_some_and(|record| record.runnable_from <= complete_after)
+    }
+
+    /// Returns whether `command`, which is pending or has no record yet, is held or will be.
+    pub(super) fn needs_confirmation(&self, command: CommandId, bundle: &CommandBundle) -> bool {
+        let has_existed = self.has_existed_in_lost_boot(command, bundle);
+        self.holds.get(&command).map_or(has_existed, |hold| *hold == Hold::Reported)
     }
 
     fn check_boot_and_window(
@@ -140,8 +135,7 @@ impl Gate {
         let order = get_order(bundle);
         let bounds = self.clock.get_bounds();
         let is_overdue = self.get_runnable_time(command) < self.clock.get_resume_time();
-        let has_existed = self.has_existed_in_lost_boot(command, bundle);
-        let needs_confirmation = self.holds.get(&command).map_or(has_existed, |hold| *hold == Hold::Reported);
+        let needs_confirmation = self.needs_confirmation(command, bundle);
         // In a one-way pass no peer can return outcomes.
         let expects_outcomes = !inputs.has_returned_outcomes && self.briefings.values().all(|(_, is_fresh)| *is_fresh);
         let awaits_outcomes = (is_overdue || needs_confirmation) && expects_outcomes;
@@ -158,8 +152,8 @@ impl Gate {
         if let Some(kind) = refusal {
             return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
         }
-        // The head on an old disk may have revoked keys. If the counter did not show its age, `has_existed` can be wrong.
-        let may_accept = || self.disk_status == DiskStatus::Old && self.has_caught_up(inputs, command);
+        // The head on an old disk may have revoked keys. If the counter did not show its age, a hold can be missing.
+        let may_accept = || !self.has_unmarked_rejoin && self.has_caught_up(inputs, command);
         let may_proceed = inputs.is_rejoining_with_chain && (needs_confirmation || may_accept());
         if (inputs.is_suspended && !may_proceed && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes)
         {

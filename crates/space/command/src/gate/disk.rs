@@ -41,27 +41,37 @@ impl DiskStatus {
 }
 
 impl Gate {
+    /// Reports whether the satellite rejoins because a lost vote, and not the counter, has shown that its disk is old.
+    /// Meanwhile the gate accepts nothing, and writes states that the next start finds old.
+    pub fn set_unmarked_rejoin(&mut self, has_unmarked_rejoin: bool) {
+        self.has_unmarked_rejoin = has_unmarked_rejoin;
+    }
+
     /// Returns the state if a write is due, or if `is_forced`.
     pub fn take_write(&mut self, is_forced: bool) -> Option<GateWrite> {
         // A disk from before a known clock error must count as old, like one from before a record.
         let has_clock_error = self.clock.get_max_stored_time().is_some_and(|time| time < self.state.written_at);
         let needs_next_value = std::mem::take(&mut self.has_changed_records) || has_clock_error;
-        let has_become_current = self.state.counter != self.get_completeness_time().and(self.counter);
+        let has_become_current = self.state.counter != self.get_stored_counter();
         let is_due = needs_next_value || has_become_current || self.clock.get_time() >= self.get_write_deadline();
         (is_due || is_forced).then(|| self.create_write(needs_next_value))
     }
 
     pub(super) fn create_write(&mut self, needs_next_value: bool) -> GateWrite {
         self.counter = self.counter.map(|counter| counter + u64::from(needs_next_value));
-        // An old disk stays old until the time of this boot is known.
         let completeness_time = self.get_completeness_time();
-        self.state.counter = completeness_time.and(self.counter);
+        self.state.counter = self.get_stored_counter();
         self.state.complete_after = completeness_time.unwrap_or(self.state.complete_after);
         self.state.written_at = match self.clock.get_max_stored_time() {
             Some(max_time) => max_time.min(self.state.written_at),
             None => self.clock.get_undisputed_time().unwrap_or(self.state.written_at),
         };
         GateWrite { state: self.state.clone(), is_counter_increment_due: needs_next_value && self.counter.is_some() }
+    }
+
+    /// Returns the value for [`GateState::counter`]. An old disk stays old until the time of this boot is known.
+    fn get_stored_counter(&self) -> Option<u64> {
+        if self.has_unmarked_rejoin { None } else { self.get_completeness_time().and(self.counter) }
     }
 
     /// Returns the gate's time at which the stored time is outdated.

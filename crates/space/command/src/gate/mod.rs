@@ -8,6 +8,7 @@
 //! The disk may be an old copy; see [`disk`]. A command that the missing records could have started or cancelled is held
 //! until operators confirm it. The clock may be wrong too; see [`clock`].
 
+mod admission;
 mod clock;
 mod control;
 mod decision;
@@ -106,6 +107,8 @@ pub struct Gate {
     /// The newest briefing of each peer since the boot, and whether it is fresh.
     briefings: BTreeMap<NodeId, (Briefing, bool)>,
     disk_status: DiskStatus,
+    /// See [`Self::set_unmarked_rejoin`].
+    has_unmarked_rejoin: bool,
     /// The value of the monotonic counter.
     counter: Option<u64>,
     has_changed_records: bool,
@@ -140,6 +143,7 @@ impl Gate {
             config,
             briefings: BTreeMap::new(),
             disk_status,
+            has_unmarked_rejoin: false,
             counter,
             has_changed_records: true,
             interrupted_command: state.find_started_command(),
@@ -267,8 +271,7 @@ impl Gate {
         };
         // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
         let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
-        let is_imminent = is_recovery || (!order.action.is_control() && self.is_imminent(order));
-        let limits = self.config.limits.add_reserves(is_imminent, is_recovery);
+        let limits = self.config.limits.add_reserves(self.compute_admission_priority(inputs, command, bundle));
         if known.is_none() && !is_exempt && !self.state.reserve_capacity(agreed_time, &record, limits) {
             return Err(GateError::Full);
         }

@@ -1,5 +1,6 @@
 //! What the gate keeps on disk.
 
+use super::admission::AdmissionPriority;
 use crate::EXPIRY_GRACE_MS;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -22,8 +23,9 @@ impl Default for GateLimits {
 
 impl GateLimits {
     /// Commands that wait for days must not keep out one that is due, and no history must keep out a recovery command.
-    pub(super) fn add_reserves(self, is_imminent: bool, is_recovery: bool) -> Self {
-        let pending_reserve = self.max_pending_count * usize::from(is_imminent) * (1 + usize::from(is_recovery));
+    pub(super) fn add_reserves(self, priority: AdmissionPriority) -> Self {
+        let is_recovery = priority == AdmissionPriority::Recovery;
+        let pending_reserve = self.max_pending_count * priority as usize;
         let record_reserve = self.max_record_count.div_ceil(4) * usize::from(is_recovery);
         Self {
             max_pending_count: self.max_pending_count + pending_reserve,

@@ -97,6 +97,64 @@ fn admit_burn_in_its_last_hour_although_later_ones_fill_the_gate() {
     assert_eq!(satellite.executed, [order.compute_id()]);
 }
 
+/// Returns a gate for 4 waiting commands of one operator, which has found an old disk at hour 1.
+fn create_small_gate_with_old_disk() -> TestSatellite {
+    let mut satellite = TestSatellite::with_limits(GateLimits { max_pending_count: 8, ..GateLimits::default() });
+    satellite.counter = None;
+    satellite.restart_gate_at(from_hours(1));
+    satellite.open_ground_pass();
+    satellite.run_gate_until(from_hours(2));
+    satellite
+}
+
+/// Uplinks `first` and a chain of untimed successors until the gate is full, and then an unrelated burn.
+fn assert_burn_runs_beside_blocked_chain(mut satellite: TestSatellite, first: CommandOrder) {
+    let mut predecessor = Some(satellite.uplink_order(&first));
+    loop {
+        let order = satellite.issue_order(CommandOrder { predecessor, ..create_burn(1) });
+        let bundle = satellite.ledger.finalize_order(&order);
+        if let Err(error) = satellite.uplink_bundle(&bundle) {
+            assert_eq!(error, GateError::Full);
+            break;
+        }
+        predecessor = Some(order.compute_id());
+    }
+    let burn = satellite.uplink_order(&satellite.issue_order(create_burn(2)));
+    assert_eq!(satellite.executed, [burn]);
+}
+
+#[test]
+fn execute_burn_although_successors_of_a_held_command_fill_the_gate() {
+    assert_burn_runs_beside_blocked_chain(create_small_gate_with_old_disk(), create_burn(0));
+}
+
+#[test]
+fn execute_burn_although_successors_of_a_load_without_its_image_fill_the_gate() {
+    let satellite = create_small_gate_with_old_disk();
+    let load = satellite.issue_order(create_load(0, 1000, None, None));
+    assert_burn_runs_beside_blocked_chain(satellite, load);
+}
+
+#[test]
+fn execute_burn_although_successors_of_an_absent_command_fill_the_gate() {
+    let satellite = create_small_gate_with_old_disk();
+    let first =
+        satellite.issue_order(CommandOrder { predecessor: Some(create_burn(9).compute_id()), ..create_burn(0) });
+    assert_burn_runs_beside_blocked_chain(satellite, first);
+}
+
+#[test]
+fn hold_burn_hours_before_its_time_although_later_ones_fill_the_gate() {
+    let mut satellite = create_small_gate_with_old_disk();
+    (0..4).for_each(|nonce| _ = satellite.uplink_order(&create_timed_burn(nonce, from_hours(23), None)));
+    let order = create_timed_burn(9, from_hours(20), None);
+    let burn = satellite.uplink_order(&order);
+    satellite.run_gate_until(from_hours(14));
+    satellite.uplink_order(&order.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous));
+    satellite.run_gate_until(from_hours(21));
+    assert_eq!(satellite.list_outcomes(burn), [Held, Accepted, Executed]);
+}
+
 #[test]
 fn execute_more_than_2048_commands_of_one_operator_within_their_windows() {
     let mut satellite = TestSatellite::with_limits(GateLimits::default());

@@ -143,6 +143,8 @@ pub struct Replica {
     rejoin_nonce: [u8; 16],
     /// See [`Self::enable_old_disk_marker`].
     is_old_disk_marker_enabled: bool,
+    /// The requests of the current rejoin keep earlier orders valid.
+    has_old_disk_marker: bool,
     /// When a withheld vote is signed at the latest.
     vote_deadline: Option<MissionTime>,
     /// The final head at the last timeout, and the time of the first timeout with that head.
@@ -213,6 +215,7 @@ impl Replica {
             has_exchanged_state: false,
             rejoin_nonce: [0; 16],
             is_old_disk_marker_enabled: false,
+            has_old_disk_marker: false,
             vote_deadline: None,
             observed_head: Default::default(),
             schedule: Schedule::new(now),

@@ -7,10 +7,6 @@ use std::sync::Arc;
 
 impl Replica {
     pub fn create_recovery_report(&self) -> RecoveryReport {
-        let rejoins = self.pool.list_keyed_items().filter_map(|(_, item)| match item {
-            Item::Rejoin(signed) if signed.request.satellite.is_satellite() => Some(SignedRejoin::clone(signed)),
-            _ => None,
-        });
         let mut locked_anchors = Vec::new();
         let locks = [self.list_held_locks(), self.list_readmitted_locks()].concat();
         for certificate in locks.iter().filter_map(CheckpointLock::get_certificate) {
@@ -27,8 +23,16 @@ impl Replica {
             witness_votes: self.list_newest_votes(Phase::Witness).copied().collect(),
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| (**certificate).clone()),
             view_certificate: self.view_certificate.as_deref().cloned(),
-            rejoins: rejoins.collect(),
+            rejoins: self.list_pending_rejoins().cloned().collect(),
         }
+    }
+
+    /// Lists the satellites' rejoin requests that are not final yet.
+    pub fn list_pending_rejoins(&self) -> impl Iterator<Item = &SignedRejoin> {
+        self.pool.list_keyed_items().filter_map(|(_, item)| match item {
+            Item::Rejoin(signed) if signed.request.satellite.is_satellite() => Some(&**signed),
+            _ => None,
+        })
     }
 
     /// Lists the governance operations that are not final yet, in order of drafting.

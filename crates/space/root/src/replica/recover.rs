@@ -82,13 +82,24 @@ impl Replica {
         self.is_old_disk_marker_enabled = true;
     }
 
+    /// Does the same for a rejoin that an earlier start has begun. Call it before the first session.
+    pub fn mark_resumed_rejoin(&mut self) {
+        self.has_old_disk_marker = true;
+        self.pool.remove_rejoin(self.config.node);
+        self.advance_rejoin();
+    }
+
+    /// Returns whether this satellite is in a rejoin that voids its earlier orders.
+    pub fn has_unmarked_rejoin(&self) -> bool {
+        self.vote_state.is_rejoining && !self.has_old_disk_marker
+    }
+
     fn begin_rejoin_from_old_disk(&mut self) {
         // A readmitted satellite is still rejoining, possibly from an empty disk.
-        let was_rejoining = self.vote_state.is_rejoining;
-        self.begin_rejoin();
-        if self.is_old_disk_marker_enabled && !was_rejoining {
-            self.rejoin_nonce = set_old_disk_marker(self.rejoin_nonce);
+        if !self.vote_state.is_rejoining {
+            self.has_old_disk_marker = self.is_old_disk_marker_enabled;
         }
+        self.begin_rejoin();
     }
 
     fn draw_rejoin_nonce(&mut self) {
@@ -108,7 +119,6 @@ impl Replica {
         }
         let Some(signer) = &self.signer else { return };
         let satellite = self.config.node;
-        let nonce = self.rejoin_nonce;
         let state = self.get_final_state();
         if self.has_own_nonce(state) {
             tracing::info!(node = %satellite, incarnation = state.get_incarnation(satellite), "rejoined the root committee");
@@ -119,8 +129,11 @@ impl Replica {
         }
         let previous_incarnation = state.get_incarnation(satellite);
         let pending_nonce = self.pool.find_rejoin_nonce(satellite);
-        if pending_nonce > Some(nonce) {
-            self.rejoin_nonce = set_rejoin_counter(nonce, pending_nonce);
+        if self.has_old_disk_marker {
+            self.rejoin_nonce = state.set_old_disk_marker(satellite, self.rejoin_nonce);
+        }
+        if pending_nonce > Some(self.rejoin_nonce) {
+            self.rejoin_nonce = set_rejoin_counter(self.rejoin_nonce, pending_nonce);
         }
         if pending_nonce < Some(self.rejoin_nonce) {
             let request = RejoinRequest { satellite, previous_incarnation, nonce: self.rejoin_nonce };

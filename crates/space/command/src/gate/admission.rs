@@ -1,0 +1,63 @@
+//! Selects the reserves of the gate that a new command may use.
+
+use super::state::get_order;
+use super::{Gate, GateInputs};
+use crate::HOUR_MS;
+use orbital_protocol::*;
+
+/// The courier offers a command that the gate has refused at least every 10 minutes.
+const ADMISSION_LEAD_MS: u64 = HOUR_MS;
+/// A hold needs a downlink, the operators' check and an uplink.
+const CONFIRMATION_LEAD_MS: u64 = 24 * HOUR_MS;
+
+/// Each priority has a reserve of pending records that no lower one can fill.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum AdmissionPriority {
+    Normal,
+    /// The command is due soon, or its hold must be reported.
+    Imminent,
+    /// The command is due soon, and cannot occupy the reserve until an operator acts or an image arrives.
+    Ready,
+    Recovery,
+}
+
+impl Gate {
+    pub(super) fn compute_admission_priority(
+        &self,
+        inputs: &GateInputs,
+        command: CommandId,
+        bundle: &CommandBundle,
+    ) -> AdmissionPriority {
+        let order = get_order(bundle);
+        if inputs.root.registry.is_recovery_order(order) {
+            AdmissionPriority::Recovery
+        } else if order.action.is_control() {
+            AdmissionPriority::Normal
+        } else if self.is_due_within(order, ADMISSION_LEAD_MS) {
+            // A timed command frees its record at the end of its tolerance.
+            let is_ready = order.execute_at.is_some() || !self.is_blocked(inputs, command, bundle);
+            if is_ready { AdmissionPriority::Ready } else { AdmissionPriority::Imminent }
+        } else if self.needs_confirmation(command, bundle) && self.is_due_within(order, CONFIRMATION_LEAD_MS) {
+            AdmissionPriority::Imminent
+        } else {
+            AdmissionPriority::Normal
+        }
+    }
+
+    /// Returns whether the times of `order` and of its predecessors allow a start within `lead_ms`.
+    fn is_due_within(&self, order: &CommandOrder, lead_ms: u64) -> bool {
+        let horizon = self.clock.get_bounds().latest.add_ms(lead_ms);
+        let is_runnable = |predecessor: CommandId| {
+            self.state.records.contains_key(&predecessor) && self.get_runnable_time(predecessor) <= horizon
+        };
+        order.get_start_time() <= horizon && order.predecessor.is_none_or(is_runnable)
+    }
+
+    /// Returns whether `command` waits for a confirmation, its predecessor or its image.
+    fn is_blocked(&self, inputs: &GateInputs, command: CommandId, bundle: &CommandBundle) -> bool {
+        let order = get_order(bundle);
+        self.needs_confirmation(command, bundle)
+            || order.predecessor.is_some_and(|predecessor| self.state.get_pending_bundle(&predecessor).is_some())
+            || matches!(order.action, CommandAction::SoftwareLoad { image } if (inputs.read_image)(image).is_none())
+    }
+}
