@@ -14,7 +14,7 @@ A boot that had left the 16 remembered ones also counted as having kept its disk
 
 **Rejected.** Sending the outcome with each successor: it can be in another epoch's log. Keeping 60 days of outcomes: a gateway rewrites its whole record after each pass.
 
-**Open.** An outcome under a replaced key of the satellite may be forged, so it is not adopted. Its successor needs the flight software's list, and reads as on time meanwhile
+**Open.** An outcome under a replaced key of the satellite may be forged, so it is not adopted. Its successor needs the flight software's list, as [its status says](bug-unverifiable-predecessor-reads-on-time.md)
 (`execute_successor_of_command_whose_outcome_has_a_replaced_key`, an expected failure). These options were only read, not built:
 
 | Option | Obstacle |
@@ -22,7 +22,7 @@ A boot that had left the 16 remembered ones also counted as having kept its disk
 | Adopt it | A leaked key could start a burn whose predecessor never ran, or end any command |
 | Adopt it with a root proof from before the key's replacement | Validators keep only the newest root record |
 | Send the chain from it to a link under the new key | It has no bound, and does not exist if the key was replaced with the disk |
-| Two gateways vouch for it, each on the word of three validators | It looks sound, and needs a new message on both links |
+| Two gateways vouch for it, each on the word of three validators | Gateways are trusted for nothing: two hacked ones with the leaked key could start that burn. It also needs a new message on both links |
 
 **Cost.** One outcome per pass and waiting successor, unless the satellite has signed that it kept its disk. One new message, only within a center, every 10 minutes while an outcome is missing.
 

@@ -32,6 +32,24 @@ fn report_no_miss_between_start_time_and_downlink() {
 }
 
 #[test]
+fn forecast_no_start_of_burn_that_a_pending_rejoin_voids() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let accepted = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +400h");
+    cluster.wait_for_status(&accepted, |status| status["stage"] == "accepted");
+    get_stdout(cluster.run_orbital("cluster down"));
+    let data_directory = cluster.directory.path().join("cluster/satellite-3/data");
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    std::fs::create_dir(&data_directory).unwrap();
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway,emulator,satellite-3"));
+    let unsent = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 02 --not-before +400h");
+    for burn in [accepted, unsent] {
+        let status = cluster.wait_for_status(&burn, |status| status["explanation"]["awaited"] == "outcome");
+        assert_explanation(&status, "outcome", "refuses it once its rejoin is final");
+        assert!(status["forecast"].is_null(), "{status:#}");
+    }
+}
+
+#[test]
 fn name_image_that_every_gateway_has_lost_and_load_it_after_upload() {
     let cluster = TestCluster::start_cluster("validator,gateway");
     cluster.write_file("image.bin", vec![7; 10_000]);

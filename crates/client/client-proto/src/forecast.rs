@@ -221,8 +221,14 @@ impl Client {
         let gateways = self.fetch_gateway_view(&reports, plan, &link_reports, now).await;
         let mut subjects = judge_reports(&reports, &gateways, &head.state, now);
         subjects.extend(other_subjects);
-        let is_pending =
-            |subject: &&ForecastSubject| subject.is_simulated() && !gateways.is_image_missing(&subject.order);
+        let find_stall_cause = |subject: &ForecastSubject| {
+            gateways.find_stall_cause(subject.id, &subject.order, subject.stage, &head.state)
+        };
+        let is_pending = |subject: &&ForecastSubject| {
+            subject.is_simulated()
+                && !gateways.is_image_missing(&subject.order)
+                && find_stall_cause(subject).is_none_or(StallCause::is_capacity_limit)
+        };
         let pending = Vec::from_iter(subjects.iter().filter(is_pending));
         let health = &FleetHealth::from_reports(now, registry, plan, &link_reports);
         let mut votes = BTreeMap::new();
@@ -274,7 +280,7 @@ impl Client {
                 !(subject.may_contradict_forecast(forecast)
                     || (lacks_quorum && health.quorum.state == QuorumState::Lost && assumes_quorum))
             };
-            let stall_cause = gateways.find_stall_cause(subject.id, subject.stage);
+            let stall_cause = find_stall_cause(subject);
             let image = index.and_then(|index| inputs[index].1.image);
             CommandProgress {
                 forecast: forecast.filter(|forecast| stall_cause.is_none() && is_credible(forecast)),

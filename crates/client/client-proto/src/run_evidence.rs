@@ -30,12 +30,13 @@ impl Client {
     ) -> Vec<CommandProgress> {
         let (link_reports, pending_state) = futures::join!(self.fetch_link_reports(), self.fetch_pending_change());
         let gateways = self.fetch_gateway_view(reports, plan, &link_reports, now).await;
+        let state = &self.get_session().get_head().state;
         let create_progress = |report: &&CommandReport| CommandProgress {
             evidence: RunEvidence {
                 may_lack_uplink_entry: gateways.may_lack_uplink_entry(report),
                 ..RunEvidence::default()
             },
-            stall_cause: gateways.find_stall_cause(report.id, report.stage),
+            stall_cause: gateways.find_stall_cause(report.id, &report.command.order, report.stage, state),
             ..CommandProgress::default()
         };
         let mut results = Vec::from_iter(reports.iter().map(create_progress));
@@ -64,13 +65,35 @@ impl Client {
 }
 
 impl GatewayView<'_> {
-    /// Returns the limit that a gateway has seen keep `command` from its gate, unless its `stage` shows that it has passed.
-    pub fn find_stall_cause(&self, command: CommandId, stage: CommandStage) -> Option<StallCause> {
-        if !matches!(stage, CommandStage::AwaitingUplink | CommandStage::Uplinked) {
+    /// Returns what a gateway has seen stall `command`, unless its `stage` shows that it has passed.
+    pub fn find_stall_cause(
+        &self,
+        command: CommandId,
+        order: &CommandOrder,
+        stage: CommandStage,
+        state: &RootState,
+    ) -> Option<StallCause> {
+        if !stage.is_under_way() {
             return None;
         }
+        if self.is_voided_by_pending_rejoin(order, state) {
+            return Some(StallCause::RejoinPending);
+        }
+        let awaits_admission = matches!(stage, CommandStage::AwaitingUplink | CommandStage::Uplinked);
         let stalls = self.link_reports.values().flatten().flat_map(|report| &report.stalled_commands);
-        stalls.filter(|(stalled, _)| *stalled == command).map(|(_, cause)| *cause).min()
+        let causes = stalls.filter(|(stalled, _)| *stalled == command).map(|(_, cause)| *cause);
+        causes.filter(|cause| awaits_admission || !cause.is_capacity_limit()).min()
+    }
+
+    /// A recovery command and a cancellation apply in any incarnation.
+    fn is_voided_by_pending_rejoin(&self, order: &CommandOrder, state: &RootState) -> bool {
+        let mut requests = self.link_reports.values().flatten().flat_map(|report| &report.pending_rejoins);
+        let voids_order = |request: &RejoinRequest| {
+            request.satellite == order.satellite
+                && request.previous_incarnation >= state.get_incarnation(order.satellite)
+                && order.incarnation < request.get_oldest_valid_incarnation()
+        };
+        requests.any(voids_order) && !state.registry.is_recovery_order(order) && order.compute_cancelled_id().is_none()
     }
 
     /// Returns whether every gateway that has answered needs the image of `order` and lacks it.

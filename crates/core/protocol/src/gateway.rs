@@ -43,7 +43,7 @@ pub enum GatewayRequest {
     GetRecoveryReport,
     /// Answered by [`GatewayResponse::Dictionary`], if the registry names the blob as a dictionary.
     GetDictionary(BlobId),
-    /// Answered by [`GatewayResponse::LinkReport`] without `stalled_commands`, which clients of 59c83e23 cannot decode.
+    /// Answered by [`GatewayResponse::LinkReport`] without its last two fields, which clients of 59c83e23 cannot decode.
     GetLinkReport,
     /// Like [`Self::UploadBlob`]. From a client with the relay role, the blob counts against the share of `uploader`.
     RelayBlob { uploader: crate::PrincipalId, bytes: Vec<u8> },

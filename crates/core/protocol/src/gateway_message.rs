@@ -134,7 +134,7 @@ pub struct PassObservation {
 }
 
 /// A gateway's unproven account of its recent passes.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct LinkReport {
     /// The planned passes that have ended or been heard, ordered by their ends.
     pub passes: Vec<PassObservation>,
@@ -146,9 +146,43 @@ pub struct LinkReport {
     pub connected_gateways: Vec<NodeId>,
     /// For each target and image whose transfer it has taken part in, the bytes that it had not sent in the last pass.
     pub unsent_image_bytes: Vec<(NodeId, BlobId, u32)>,
-    /// The commands that a limit keeps from their gates.
-    #[borsh(serialize_with = "crate::codec::serialize_suffix", deserialize_with = "crate::codec::deserialize_suffix")]
+    /// The commands that a limit keeps from their gates, or whose predecessor's record may be lost.
     pub stalled_commands: Vec<(CommandId, StallCause)>,
+    /// The satellites' rejoin requests that are not final yet.
+    pub pending_rejoins: Vec<RejoinRequest>,
+}
+
+/// The last two fields are omitted if both are empty, which is the format of release 59c83e23.
+impl BorshSerialize for LinkReport {
+    fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
+        let Self { passes, last_heard_at, non_voting_satellites, connected_gateways, unsent_image_bytes, .. } = self;
+        let fields = (passes, last_heard_at, non_voting_satellites, connected_gateways, unsent_image_bytes);
+        BorshSerialize::serialize(&fields, writer)?;
+        if self.stalled_commands.is_empty() && self.pending_rejoins.is_empty() {
+            return Ok(());
+        }
+        BorshSerialize::serialize(&(&self.stalled_commands, &self.pending_rejoins), writer)
+    }
+}
+
+impl BorshDeserialize for LinkReport {
+    fn deserialize_reader<R: borsh::io::Read>(reader: &mut R) -> borsh::io::Result<Self> {
+        let (passes, last_heard_at, non_voting_satellites, connected_gateways, unsent_image_bytes) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut suffix = Vec::new();
+        reader.read_to_end(&mut suffix)?;
+        let (stalled_commands, pending_rejoins) =
+            if suffix.is_empty() { Default::default() } else { borsh::from_slice(&suffix)? };
+        Ok(Self {
+            passes,
+            last_heard_at,
+            non_voting_satellites,
+            connected_gateways,
+            unsent_image_bytes,
+            stalled_commands,
+            pending_rejoins,
+        })
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -159,6 +193,17 @@ pub enum StallCause {
     GatewayFull,
     /// After each of two uplinks, the target has neither listed the command nor signed anything about it.
     NotStored,
+    /// The target has started from an old disk since the predecessor ended, and that outcome has a replaced key.
+    PredecessorUnverifiable,
+    /// One of [`LinkReport::pending_rejoins`] voids the command. A client derives this cause.
+    RejoinPending,
+}
+
+impl StallCause {
+    /// Returns whether the stall ends once capacity is free.
+    pub fn is_capacity_limit(self) -> bool {
+        matches!(self, Self::NotAdmitted | Self::GatewayFull | Self::NotStored)
+    }
 }
 
 impl LinkReport {

@@ -232,6 +232,12 @@ impl GatewayMachine for GatewayNode {
             connected_gateways: self.relay.list_peers().filter(|peer| peer.is_center()).collect(),
             unsent_image_bytes: self.relay.get_courier().list_unsent_image_bytes(),
             stalled_commands: self.relay.get_courier().list_stalled_commands(),
+            pending_rejoins: self
+                .relay
+                .get_replica()
+                .list_pending_rejoins()
+                .map(|signed| signed.request.clone())
+                .collect(),
         }
     }
 

@@ -287,6 +287,16 @@ impl Explainer<'_> {
             StallCause::GatewayFull => {
                 "A gateway holds too many commands of its operator, and takes those that are due first."
             }
+            StallCause::PredecessorUnverifiable => {
+                return self.await_outcome(
+                    "The satellite has started from an old disk, and its predecessor's outcome has a replaced key. It starts \
+                     only if that disk or the flight software has that run. Otherwise cancel it, and omit the predecessor \
+                     in its replacement.",
+                );
+            }
+            StallCause::RejoinPending => {
+                return self.await_outcome("The satellite has lost its disk, and refuses it once its rejoin is final.");
+            }
         };
         // A report of a stall is as old as the last pass, in or after which the limit may have ended.
         if self.may_have_run {

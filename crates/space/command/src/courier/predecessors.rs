@@ -3,6 +3,7 @@
 //! A gateway keeps only the newest outcomes. It requests an older one from its center's validators, whose logs have all.
 
 use super::report_store::HeldReport;
+use super::reports::StoreId;
 use super::{Courier, Event, Report};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,8 @@ use std::sync::Arc;
 pub struct RequestedOutcomes {
     /// By target and predecessor. `None` until a validator has answered.
     reports: BTreeMap<(NodeId, CommandId), Option<HeldReport>>,
+    /// The answers that have a replaced key. No satellite adopts them.
+    replaced_reports: BTreeMap<(NodeId, CommandId), HeldReport>,
     /// A successor has arrived since the last request.
     pub is_request_due: bool,
 }
@@ -23,12 +26,41 @@ impl Courier {
         let Some(outcome) = report.get_outcome().filter(|outcome| outcome.kind.is_terminal()) else { return };
         let key = (report.get_satellite(), outcome.command);
         let Some(known) = self.requested_outcomes.reports.get_mut(&key) else { return };
-        if known.as_ref().map(is_success) < Some(outcome.kind.is_success())
-            && report.to_entry().verify_satellite_signature(&self.config.verifier) == Ok(KeyStatus::Current)
-        {
-            *known = Some(HeldReport::new(now, Arc::new(report.clone()), 0));
-            self.revision += 1;
+        if known.as_ref().map(is_success) >= Some(outcome.kind.is_success()) {
+            return;
         }
+        let held = HeldReport::new(now, Arc::new(report.clone()), 0);
+        match report.to_entry().verify_satellite_signature(&self.config.verifier) {
+            Ok(KeyStatus::Current) => {
+                *known = Some(held);
+                self.revision += 1;
+            }
+            Ok(KeyStatus::Replaced) => drop(self.requested_outcomes.replaced_reports.insert(key, held)),
+            Ok(KeyStatus::Retired) | Err(_) => {}
+        }
+    }
+
+    /// Lists the held commands whose target may have lost the predecessor's record, and cannot adopt its outcome.
+    pub(super) fn list_unverifiable_successors(&self) -> impl Iterator<Item = CommandId> {
+        let mut predecessors = self.list_predecessors();
+        predecessors.retain(|&(satellite, command)| self.is_outcome_unrecoverable(satellite, command));
+        let successors = self.bundles.list_entries().filter(|(_, held)| {
+            let order = held.get_order();
+            order.predecessor.is_some_and(|predecessor| predecessors.contains(&(order.satellite, predecessor)))
+        });
+        BTreeSet::from_iter(successors.map(|(command, _)| *command)).into_iter()
+    }
+
+    /// Returns whether `command` has ended only under a replaced key, and `satellite` has found an old disk since.
+    fn is_outcome_unrecoverable(&self, satellite: NodeId, command: CommandId) -> bool {
+        let stored = self.reports.get(&StoreId { satellite, is_key_replaced: true });
+        let stored = stored.into_iter().flat_map(|store| store.list_command_reports(command));
+        let mut reports = stored.chain(self.requested_outcomes.replaced_reports.get(&(satellite, command)));
+        let may_be_lost = |held: &HeldReport| {
+            held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
+                && self.list_stores(satellite).any(|store| store.has_old_disk_start_after(held))
+        };
+        self.find_terminal_report(satellite, command).is_none() && reports.any(may_be_lost)
     }
 
     /// Requests each missing outcome again, and drops the answers that no held command needs any more.
@@ -41,8 +73,15 @@ impl Courier {
         missing.retain(|&(satellite, command)| {
             self.bundles.find_bundle(command).is_none() && self.find_terminal_report(satellite, command).is_none()
         });
+        self.requested_outcomes.replaced_reports.retain(|key, _| missing.contains(key));
+        let verifier = &self.config.verifier;
+        let has_current_key = |held: &HeldReport| {
+            held.report
+                .iter()
+                .all(|report| report.to_entry().verify_satellite_signature(verifier) == Ok(KeyStatus::Current))
+        };
         let reports = &mut self.requested_outcomes.reports;
-        reports.retain(|key, _| missing.contains(key));
+        reports.retain(|key, held| missing.contains(key) && held.as_ref().is_none_or(has_current_key));
         missing.retain(|key| reports.entry(*key).or_default().is_none());
         for commands in Vec::from_iter(missing).chunks(FromGateway::MAX_OUTCOME_REQUEST_COUNT) {
             self.events.push_back(Event::OutcomesMissing(commands.to_vec()));

@@ -63,6 +63,17 @@ impl HeldReport {
         if is_superseded { Share::Superseded } else { Share::Satellite(id.satellite) }
     }
 
+    /// Without `report`, only a nonzero `disk_time` distinguishes a start from another link.
+    fn is_old_disk_start(&self) -> bool {
+        match (self.report.as_ref().and_then(|report| report.get_link()), self.point.map(|point| point.kind)) {
+            (Some(link), _) => matches!(link.event, ChainEvent::Start { is_disk_current: false, .. }),
+            (None, Some(PointKind::Link { is_disk_current, disk_time, .. })) => {
+                !is_disk_current && disk_time > MissionTime::ZERO
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether this node forwards the report. The signed time limits replays of a report that is root-final.
     pub fn is_circulating(&self, now: MissionTime) -> bool {
         let is_obsolete = self.is_settled && now.0.abs_diff(self.key.time.0) > FORWARDING_PERIOD_MS;
@@ -169,6 +180,14 @@ impl ReportStore {
         };
         let index = self.claims.iter().rposition(|claim| claim.point.boot == boot);
         index.is_some_and(|index| self.claims[index + 1..].iter().all(has_current_disk))
+    }
+
+    /// Returns whether another boot than that of `held` has signed, no earlier, that it started from an old disk.
+    pub fn has_old_disk_start_after(&self, held: &HeldReport) -> bool {
+        self.reports.values().filter(|other| other.is_old_disk_start()).filter_map(|other| other.point).any(|point| {
+            held.point.is_none_or(|earlier| earlier.boot != point.boot)
+                && held.outcome.as_ref().is_some_and(|outcome| outcome.time <= point.time)
+        })
     }
 
     pub fn list_command_reports(&self, command: CommandId) -> impl Iterator<Item = &HeldReport> {

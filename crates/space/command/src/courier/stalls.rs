@@ -36,6 +36,7 @@ impl Courier {
         });
         (listed.map(|(command, (cause, _))| (*command, *cause)))
             .chain(unstored.map(|(command, _)| (*command, StallCause::GatewayFull)))
+            .chain(self.list_unverifiable_successors().map(|command| (command, StallCause::PredecessorUnverifiable)))
             .take(LinkReport::MAX_STALLED_COUNT)
             .collect()
     }

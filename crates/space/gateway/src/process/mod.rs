@@ -269,6 +269,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             GatewayRequest::GetLinkReport => {
                 let mut report = self.node.get_link_report(now);
                 report.stalled_commands.clear();
+                report.pending_rejoins.clear();
                 GatewayResponse::LinkReport(report)
             }
             GatewayRequest::GetLinkReportWithStalls => GatewayResponse::LinkReport(self.node.get_link_report(now)),
