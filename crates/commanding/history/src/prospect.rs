@@ -158,7 +158,7 @@ impl CommandReport {
     ) -> Option<StoppedPredecessor> {
         let is_final = match self.get_terminal_outcome() {
             Some(kind) if kind.is_success() => return None,
-            Some(_) => true,
+            Some(kind) => !kind.may_conceal_outcome(),
             None if self.may_have_run_given(evidence, now) => return None,
             None => match self.find_start_obstacle_given(evidence, state, now)? {
                 StartObstacle::Predecessor(earlier) => return Some(earlier),

@@ -335,6 +335,11 @@ impl OutcomeKind {
         matches!(self, Self::Failed | Self::WrongIncarnation | Self::EffectUnknown | Self::Forwarded)
     }
 
+    /// Returns whether a boot whose records are lost may have signed another terminal outcome, which then replaces this one.
+    pub fn may_conceal_outcome(self) -> bool {
+        matches!(self, Self::WrongIncarnation | Self::EffectUnknown)
+    }
+
     /// Returns the outcome of a cancellation whose command has this terminal outcome.
     pub fn derive_cancellation_outcome(self) -> Self {
         match self {

@@ -229,7 +229,26 @@ fn execute_successor_of_command_whose_outcome_the_gateways_have_dropped() {
     let old_disk = fleet.disks[&TARGET].clone();
     let predecessor = fleet.submit_burn(TARGET);
     fleet.wait_for_outcome(TARGET, predecessor, Executed);
-    // The outcomes of these commands exceed the 256 KiB that a gateway keeps for each satellite.
+    displace_stored_outcomes(&mut fleet);
+    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
+}
+
+#[test]
+fn execute_successor_of_command_that_an_old_disk_ends_as_effect_unknown() {
+    let mut fleet = VirtualFleet::start();
+    let execute_at = Some(MissionTime(3 * HOUR_MS));
+    let order = CommandOrder { execute_at, ..fleet.create_order(TARGET, HOUSEKEEPING_APID) };
+    let predecessor = fleet.submit_order(&order);
+    fleet.wait_for_outcome(TARGET, predecessor, Accepted);
+    let old_disk = fleet.disks[&TARGET].clone();
+    fleet.wait_for_outcome(TARGET, predecessor, Executed);
+    displace_stored_outcomes(&mut fleet);
+    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
+    assert!(fleet.ground.list_outcomes(TARGET, predecessor).contains(&EffectUnknown));
+}
+
+/// Runs commands whose outcomes exceed the 256 KiB that a gateway keeps for each satellite.
+fn displace_stored_outcomes(fleet: &mut VirtualFleet) {
     for _ in 0..12 {
         for _ in 0..100 {
             let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
@@ -237,7 +256,6 @@ fn execute_successor_of_command_whose_outcome_the_gateways_have_dropped() {
         }
         fleet.run_for(3 * HOUR_MS);
     }
-    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
 }
 
 #[test]
@@ -296,6 +314,38 @@ fn execute_recovery_command_although_unproven_outcomes_of_its_operator_fill_the_
 #[should_panic(expected = "the successor of an executed command has the outcomes [Accepted, Expired]")]
 fn execute_successor_of_command_whose_outcome_has_a_replaced_key() {
     let mut fleet = VirtualFleet::start();
+    let (old_disk, predecessor) = execute_burn_and_replace_key(&mut fleet);
+    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
+}
+
+#[test]
+fn report_stall_of_successor_whose_lost_predecessor_has_a_replaced_key() {
+    for (is_disk_old, are_gateways_wiped) in [(false, false), (true, false), (true, true)] {
+        let mut fleet = VirtualFleet::start();
+        let (old_disk, predecessor) = execute_burn_and_replace_key(&mut fleet);
+        if are_gateways_wiped {
+            fleet.disks.retain(|node, _| node.is_satellite());
+            CENTERS.into_iter().for_each(|gateway| fleet.start_node(gateway));
+        }
+        if is_disk_old {
+            fleet.disks.insert(TARGET, old_disk);
+        }
+        fleet.start_node(TARGET);
+        fleet.run_for(12 * HOUR_MS);
+        let execute_at = Some(fleet.now.add_ms(20 * HOUR_MS));
+        let order =
+            CommandOrder { predecessor: Some(predecessor), execute_at, ..fleet.create_order(TARGET, BURN_APID) };
+        let successor = fleet.submit_order(&order);
+        fleet.wait_for_outcome(TARGET, successor, Accepted);
+        let now = fleet.now;
+        let stalls = fleet.get_gateway(CENTERS[0]).get_link_report(now).stalled_commands;
+        let is_stalled = stalls.iter().any(|(command, _)| *command == successor);
+        assert_eq!(is_stalled, is_disk_old, "are_gateways_wiped {are_gateways_wiped}");
+    }
+}
+
+/// Returns the target's disk from before the burn, and the burn.
+fn execute_burn_and_replace_key(fleet: &mut VirtualFleet) -> (Disk, CommandId) {
     let signer = orbital_fixtures::create_stand_in_signer([3; 32]);
     let keys = signer.get_node_keys();
     fleet.next_signers.insert(TARGET, signer);
@@ -307,7 +357,7 @@ fn execute_successor_of_command_whose_outcome_has_a_replaced_key() {
     fleet.run_for(12 * HOUR_MS);
     fleet.apply_governance(vec![GovernanceAction::SetSatellite { id: TARGET, keys }]);
     fleet.run_for(4 * HOUR_MS);
-    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
+    (old_disk, predecessor)
 }
 
 fn assert_successor_runs_from_old_disk(fleet: &mut VirtualFleet, old_disk: Disk, predecessor: CommandId) {

@@ -60,7 +60,7 @@ impl Courier {
             held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
                 && self.list_stores(satellite).any(|store| store.has_old_disk_start_after(held))
         };
-        self.find_terminal_report(satellite, command).is_none() && reports.any(may_be_lost)
+        !self.has_conclusive_report(satellite, command) && reports.any(may_be_lost)
     }
 
     /// Requests each missing outcome again, and drops the answers that no held command needs any more.
@@ -71,7 +71,7 @@ impl Courier {
         }
         let mut missing = self.list_predecessors();
         missing.retain(|&(satellite, command)| {
-            self.bundles.find_bundle(command).is_none() && self.find_terminal_report(satellite, command).is_none()
+            self.bundles.find_bundle(command).is_none() && !self.has_conclusive_report(satellite, command)
         });
         self.requested_outcomes.replaced_reports.retain(|key, _| missing.contains(key));
         let verifier = &self.config.verifier;
@@ -92,8 +92,9 @@ impl Courier {
     pub(super) fn list_lost_predecessor_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
         let predecessors = self.list_predecessors().into_iter().filter(move |(target, _)| *target == satellite);
         predecessors.filter_map(move |key @ (_, command)| {
-            let find_requested = || self.requested_outcomes.reports.get(&key)?.as_ref();
-            let held = self.find_terminal_report(satellite, command).or_else(find_requested)?;
+            let requested = self.requested_outcomes.reports.get(&key).into_iter().flatten();
+            let held =
+                requested.chain(self.find_terminal_report(satellite, command)).max_by_key(|held| is_success(held))?;
             let is_on_disk = (held.point.zip(self.get_store(satellite)))
                 .is_some_and(|(point, store)| store.has_kept_disk_since(point.boot));
             (!is_on_disk).then_some(held)
@@ -104,6 +105,11 @@ impl Courier {
     fn list_predecessors(&self) -> BTreeSet<(NodeId, CommandId)> {
         let orders = self.bundles.list_bundles().map(|held| held.get_order());
         orders.filter_map(|order| Some((order.satellite, order.predecessor?))).collect()
+    }
+
+    fn has_conclusive_report(&self, satellite: NodeId, command: CommandId) -> bool {
+        let outcome = self.find_terminal_report(satellite, command).and_then(|held| held.outcome.as_ref());
+        outcome.is_some_and(|outcome| !outcome.kind.may_conceal_outcome())
     }
 
     /// Returns a terminal outcome with its signature. A success precedes what a boot without its record has signed.

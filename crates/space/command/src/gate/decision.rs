@@ -86,15 +86,6 @@ impl Gate {
         Decision::Start(Box::new(Execution { command, order: order.clone(), image, time, max_delay_ms }))
     }
 
-    /// Returns `None` if `order` has no predecessor or that has been executed or forwarded.
-    pub(super) fn check_predecessor(&self, order: &CommandOrder) -> Option<Decision> {
-        match self.state.get_stage(&order.predecessor?) {
-            Some(Stage::Finished { kind, .. }) if kind.is_success() => None,
-            Some(Stage::Finished { .. }) => Some(Decision::Refuse(OutcomeKind::PredecessorFailed)),
-            _ => Some(Decision::Wait),
-        }
-    }
-
     /// Returns the time before which no boot can have started `command`, by its own times and those of all its predecessors.
     pub(super) fn get_runnable_time(&self, command: CommandId) -> MissionTime {
         let mut record = &self.state.records[&command];
@@ -145,7 +136,11 @@ impl Gate {
         {
             Some(OutcomeKind::WrongIncarnation)
         } else if self.clock.has_valid_bounds() && bounds.earliest > order.get_start_deadline() {
-            Some(if order.execute_at.is_some() { OutcomeKind::Missed } else { OutcomeKind::Expired })
+            Some(match order.execute_at {
+                _ if self.has_inconclusive_predecessor(order) => OutcomeKind::PredecessorFailed,
+                Some(_) => OutcomeKind::Missed,
+                None => OutcomeKind::Expired,
+            })
         } else {
             None
         };

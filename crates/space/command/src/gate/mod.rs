@@ -13,6 +13,7 @@ mod clock;
 mod control;
 mod decision;
 mod disk;
+mod predecessor;
 mod state;
 
 pub use disk::GateWrite;
@@ -26,6 +27,7 @@ use control::{Authority, TARGET_TIMEOUT_MS};
 use decision::Decision;
 use disk::DiskStatus;
 use orbital_protocol::*;
+use predecessor::GroundPasses;
 use state::{Category, Record, Stage, compute_runnable_time, get_creation_time, get_issue_time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -106,6 +108,7 @@ pub struct Gate {
     clock: GateClock,
     /// The newest briefing of each peer since the boot, and whether it is fresh.
     briefings: BTreeMap<NodeId, (Briefing, bool)>,
+    ground_passes: GroundPasses,
     disk_status: DiskStatus,
     /// See [`Self::set_unmarked_rejoin`].
     has_unmarked_rejoin: bool,
@@ -142,6 +145,7 @@ impl Gate {
             clock: GateClock::new(now, config.clock_speed, last_write_time),
             config,
             briefings: BTreeMap::new(),
+            ground_passes: GroundPasses::default(),
             disk_status,
             has_unmarked_rejoin: false,
             counter,
@@ -215,6 +219,9 @@ impl Gate {
                 briefing.head_position = briefing.head_position.min(previous.head_position);
             }
             self.briefings.insert(peer, (briefing, is_fresh));
+            if peer.is_center() {
+                self.ground_passes.record_briefing(self.clock.get_time());
+            }
         }
         self.poll_time = MissionTime::ZERO;
     }
@@ -290,7 +297,7 @@ impl Gate {
         let not_after = outcome.time.add_ms(root.registry.parameters.max_command_validity_ms.saturating_mul(2));
         let record = match self.state.records.get(&outcome.command) {
             Some(Record { stage: Stage::Finished { kind, .. }, .. })
-                if *kind != OutcomeKind::EffectUnknown || outcome.kind.is_effect_unknown() =>
+                if !kind.may_conceal_outcome() || outcome.kind.may_conceal_outcome() =>
             {
                 return;
             }

@@ -573,3 +573,42 @@ fn start_burn_that_fell_due_in_a_pause_only_after_a_later_briefing() {
         }
     }
 }
+
+/// Returns a satellite that has ended a burn as `effect-unknown`, that burn, and a successor that has just arrived.
+fn uplink_successor_of_unknown_effect(execute_at: Option<MissionTime>) -> (TestSatellite, CommandId, CommandId) {
+    let order = create_timed_burn(1, from_hours(1), None);
+    let mut satellite = roll_back_after(&order, Some(0));
+    satellite.open_ground_pass();
+    let predecessor = satellite.uplink_order(&order);
+    assert_eq!(satellite.list_outcomes(predecessor).last(), Some(&EffectUnknown));
+    satellite.run_gate_until(from_hours(3));
+    satellite.open_ground_pass();
+    let order = satellite.issue_order(CommandOrder { predecessor: Some(predecessor), execute_at, ..create_burn(2) });
+    let successor = satellite.uplink_order(&order);
+    (satellite, predecessor, successor)
+}
+
+#[test]
+fn start_successor_of_unknown_effect_once_a_gateway_returns_the_success() {
+    for kind in [Executed, Forwarded] {
+        let (mut satellite, command, successor) = uplink_successor_of_unknown_effect(None);
+        satellite.run_gate_until(from_hours(9));
+        satellite.open_ground_pass();
+        let outcome = Outcome { command, center: GATEWAY, satellite: TARGET, kind, time: from_hours(1) };
+        satellite.gate.adopt_outcome(&satellite.ledger.head.state, &outcome);
+        satellite.run_gate_until(from_hours(10));
+        assert_eq!(satellite.list_outcomes(successor), [Accepted, Executed], "kind {kind:?}");
+    }
+}
+
+#[test]
+fn refuse_successor_of_unknown_effect_after_a_whole_ground_pass_or_at_its_deadline() {
+    for execute_at in [None, Some(from_hours(4))] {
+        let (mut satellite, _, successor) = uplink_successor_of_unknown_effect(execute_at);
+        for hour in [5, 7] {
+            satellite.run_gate_until(from_hours(hour));
+            satellite.open_ground_pass();
+        }
+        assert_eq!(satellite.list_outcomes(successor).last(), Some(&PredecessorFailed), "execute_at {execute_at:?}");
+    }
+}
