@@ -92,21 +92,26 @@ class Submitter:
                 may_be_logged = False
 
     def _create_submission(self, entries_json: str) -> Submission:
-        epoch, sequence, tree_size = self._take_next_sequence()
-        signed_bytes, stream_tag = self._sign_submission(epoch, sequence, entries_json)
+        epoch, sequence, tree_size, previous_stream_tag = self._take_next_sequence()
+        while True:
+            signed_bytes, stream_tag = self._sign_submission(epoch, sequence, entries_json)
+            # The process that has logged the previous submission takes a following leaf with that tag for its own.
+            if stream_tag != previous_stream_tag:
+                break
         return Submission(sequence, json.loads(entries_json), Position(epoch, tree_size), signed_bytes, stream_tag)
 
-    def _take_next_sequence(self) -> tuple[int, int, int]:
-        """Return the epoch, the sequence number, and an index below which the log does not hold that number."""
+    def _take_next_sequence(self) -> tuple[int, int, int, int]:
+        """Return the epoch, the sequence number, an index below which the log lacks it, and the previous stream tag."""
         last_result, self._last_result = self._last_result, None
         if last_result is not None and time.monotonic() < last_result[1]:
             last = last_result[0]
-            return last.position.epoch, last.sequence + 1, last.position.entry_index + 1
+            return last.position.epoch, last.sequence + 1, last.position.entry_index + 1, last.stream_tag
         start = self._transport.send_request("GET", f"{self._reader.path}/sequence")
+        previous_stream_tag = start.get("previous_stream_tag", 0)
         if (proof := start["proof"]) is None:
-            return start["epoch"], start["sequence"], 0
+            return start["epoch"], start["sequence"], 0, previous_stream_tag
         require(self._reader.verify_proof(proof).position.epoch == start["epoch"], "proof is for another epoch")
-        return start["epoch"], start["sequence"], proof["tree_size"]
+        return start["epoch"], start["sequence"], proof["tree_size"], previous_stream_tag
 
     def _post_submission(self, path: str, submission: Submission) -> VerifiedEntry:
         body = {"submission_hex": submission.signed_bytes.hex()}

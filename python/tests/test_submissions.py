@@ -186,3 +186,16 @@ def test_return_no_entry_of_other_process_whose_stream_tag_collides(deployment):
     client._submitter._sign_submission = sign_with_colliding_tag
     with pytest.raises(ApiError, match="retry: the result .* is unknown: .*another signature"):
         client.submit_entries([action])
+
+
+def test_start_no_stream_with_tag_of_previous_submission(deployment):
+    rival, client = (deployment.create_client("operator-1") for _ in range(2))
+    action = create_operator_action(secrets.token_hex())
+    colliding_tags = [rival.submit_entries([action]).stream_tag]
+
+    def sign_first_with_colliding_tag(*arguments):
+        signed_bytes, stream_tag = client._sign_submission(*arguments)
+        return signed_bytes, colliding_tags.pop() if colliding_tags else stream_tag
+
+    client._submitter._sign_submission = sign_first_with_colliding_tag
+    client.submit_entries([action])

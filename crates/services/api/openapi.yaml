@@ -175,10 +175,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [epoch, sequence, proof]
+                required: [epoch, sequence, previous_stream_tag, proof]
                 properties:
                   epoch: { $ref: "#/components/schemas/Count" }
                   sequence: { $ref: "#/components/schemas/Count" }
+                  previous_stream_tag:
+                    type: integer
+                    description: The stream tag of the caller's previous submission, or 0. A new stream must have another one.
                   proof:
                     type: [object, "null"]
                     description: The proof of the epoch's last entry, if it has one. Whatever takes `sequence` lies beyond its `tree_size`.

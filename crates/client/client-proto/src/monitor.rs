@@ -52,6 +52,7 @@ fn create_head_query(center: NodeId) -> Query {
         server_wait: Duration::ZERO,
         asks_all: false,
         spans_epochs: false,
+        is_broadcast: false,
     }
 }
 

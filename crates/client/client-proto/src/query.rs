@@ -29,6 +29,8 @@ pub(crate) struct Query {
     pub asks_all: bool,
     /// Whether an answer also needs the earlier epochs of `log`.
     pub spans_epochs: bool,
+    /// Whether every validator is asked at once, so that a silent one adds no delay.
+    pub is_broadcast: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +62,7 @@ impl Query {
             server_wait: Duration::ZERO,
             asks_all: false,
             spans_epochs: false,
+            is_broadcast: false,
         }
     }
 }
@@ -201,6 +204,7 @@ impl Client {
         // An unknown center may be known after the first connection has brought a newer head.
         let initial_count =
             self.list_voters(center, query.log).first().map_or(1, |voters| query.agreement.get_answer_count(voters));
+        let initial_count = if query.is_broadcast { slots.len() } else { initial_count };
         let mut attempts: FuturesUnordered<_> =
             remaining_indexes.by_ref().take(initial_count).map(|index| run_attempt(index, Duration::ZERO)).collect();
         let mut tally = Tally { answers: BTreeMap::new(), failures: BTreeMap::new() };

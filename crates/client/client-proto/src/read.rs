@@ -207,6 +207,25 @@ impl Client {
         }
     }
 
+    /// Returns once a quorum holds `location` on the branch of `certificate`, or the session knows that the log has forked.
+    pub(crate) async fn compare_quorum_trees(
+        &self,
+        certificate: &CheckpointCertificate,
+        location: EntryLocation,
+    ) -> Result<(), ClientError> {
+        let compare_tree = |channel: Arc<Channel>| async move {
+            let batch = self.fetch_entries(channel.clone(), location, 1, CERTIFICATION_WAIT).await?;
+            self.compare_certificates(certificate, &batch.certificate, None, &channel).await
+        };
+        let compare_unless_forked = |channel| async move {
+            match compare_tree(channel).await {
+                Err(_) if self.get_session().has_forked(location.log) => Ok(()),
+                result => result,
+            }
+        };
+        self.query_validators(Query::new(location.log, Agreement::Quorum), compare_unless_forked).await.map(drop)
+    }
+
     /// Asks each validator of `center` for its own, unproven account of its state, by validator number.
     pub async fn get_validator_statuses(
         &self,

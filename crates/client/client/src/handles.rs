@@ -79,9 +79,8 @@ impl Client {
     }
 
     /// See [`proto::Client::open_tagged_submitter`].
-    pub(crate) fn open_tagged_submitter(&self, center: NodeId) -> (Submitter, u32) {
-        let (submitter, stream_tag) = self.0.open_tagged_submitter(center);
-        (Submitter(submitter, self.clone()), stream_tag)
+    pub(crate) fn open_tagged_submitter(&self, center: NodeId) -> Submitter {
+        Submitter(self.0.open_tagged_submitter(center), self.clone())
     }
 }
 

@@ -301,6 +301,12 @@ impl<'a> SubmitConnection<'a> {
                 first_leaf_hash: leaf_hashes[(first_index - run.proof.get_first_index()) as usize],
                 certificate: tree.certificate.clone(),
             };
+            if !self.shared.confirm_receipt(submission, &acknowledgement).await? {
+                return Err(ConnectionEnd::Refused {
+                    sequence: submission.sequence,
+                    refusal: Refusal::SequenceConflict,
+                });
+            }
             self.shared.complete_submission(submission.sequence, Ok(acknowledgement));
             first_index = end_index;
         }

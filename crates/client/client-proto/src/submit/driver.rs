@@ -2,7 +2,7 @@
 
 use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection, ValidatorLink};
 use super::pipeline::Position;
-use super::{Acknowledgement, SharedState, SubmissionLookup};
+use super::{SharedState, SubmissionLookup};
 use crate::channel::{Channel, expect_response};
 use crate::machine::wait_until;
 use crate::query::Agreement;
@@ -10,7 +10,7 @@ use crate::{Client, ClientError};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use orbital_protocol::ledger::{Refusal, Request};
-use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot, Submission};
+use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot};
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -208,7 +208,8 @@ impl<'a> Driver<'a> {
         if unanswered_sequence.is_none() {
             self.signing_head = session.get_head();
         }
-        let last_sequence = newest.map(|(_, leaf)| leaf.sequence).max(unanswered_sequence);
+        let previous_leaf = newest.map(|(_, leaf)| leaf);
+        let last_sequence = previous_leaf.as_ref().map(|leaf| leaf.sequence).max(unanswered_sequence);
         let next_sequence = last_sequence.map_or(0, |sequence| sequence + 1);
         // A gateway is the only user of its key, and it also logs at centers whose validators may not know streams.
         let is_gateway = session
@@ -218,8 +219,14 @@ impl<'a> Driver<'a> {
             .centers
             .keys()
             .any(|center| PrincipalId::from_gateway(*center) == principal);
-        let stream_id = if is_gateway { 0 } else { self.shared.draw_stream_id() };
-        Ok(*pipeline.position.insert(Position { log, client: principal, next_sequence, stream_id }))
+        let stream_id = if is_gateway { 0 } else { self.shared.draw_stream_id(&mut pipeline, log, previous_leaf) };
+        Ok(*pipeline.position.insert(Position {
+            log,
+            client: principal,
+            next_sequence,
+            stream_id,
+            is_confirmed: false,
+        }))
     }
 
     /// Returns the principal of the client's key. Another key of the session can fetch the head that revokes it before
@@ -387,11 +394,6 @@ impl<'a> Driver<'a> {
     async fn resolve_submissions(&self, is_closed_as_planned: bool) -> Result<(), ClientError> {
         let submissions = self.shared.pipeline.lock().list_signed(..);
         let mut unlogged_sequences = Vec::new();
-        // An epoch that has ended may have no quorum to report a signature.
-        let session = self.shared.client.get_session();
-        let is_current = |log: LogId| {
-            session.is_log_open(log) && session.get_current_log(log.center).is_ok_and(|current| current == log)
-        };
         for (index, (submission, _)) in submissions.iter().enumerate() {
             if submission.stream.is_continuation && !unlogged_sequences.is_empty() {
                 unlogged_sequences.push(submission.sequence);
@@ -399,7 +401,7 @@ impl<'a> Driver<'a> {
             }
             match self.shared.client.search_entries(submission, is_closed_as_planned).await? {
                 SubmissionLookup::Logged(acknowledgement)
-                    if is_current(submission.log) && !self.has_own_signature(submission, &acknowledgement).await? =>
+                    if self.shared.has_foreign_signature(submission, &acknowledgement).await? =>
                 {
                     unlogged_sequences.push(submission.sequence)
                 }
@@ -420,13 +422,6 @@ impl<'a> Driver<'a> {
             self.shared.pipeline.lock().requeue_submissions(self.shared.client.get_time(), &unlogged_sequences);
         }
         Ok(())
-    }
-
-    /// Tells `submission` from one of another process with equal entries and an equal tag. No leaf holds the rest of a
-    /// stream's identifier, but the signature covers it.
-    async fn has_own_signature(&self, submission: &Submission, logged: &Acknowledgement) -> Result<bool, ClientError> {
-        let signature = self.shared.client.get_submission_signature(logged.get_location(0)).await?;
-        Ok(signature == self.shared.sign_submission(submission.clone()).signature)
     }
 
     fn has_forked(&self, log: LogId) -> bool {

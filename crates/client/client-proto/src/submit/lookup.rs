@@ -40,14 +40,17 @@ impl Client {
         }
     }
 
-    /// Returns the signature of the submission at `location`. No proof covers it, but the honest validators are a
-    /// majority of any quorum, so theirs is the median.
+    /// Returns the signature of the submission at `location`. No proof covers it, so it takes equal answers of which one
+    /// must be honest. If they differ, the honest validators are a majority of any quorum, so theirs is the median.
     pub async fn get_submission_signature(&self, location: EntryLocation) -> Result<Ed25519Signature, ClientError> {
         let fetch_signature = |channel: Arc<Channel>| async move {
             Ok(expect_response!(channel, Request::GetSubmissionSignature(location), SubmissionSignature))
         };
-        let mut signatures =
-            self.query_validators(Query::new(location.log, Agreement::Quorum), fetch_signature).await?;
+        let create_query = |agreement| Query { is_broadcast: true, ..Query::new(location.log, agreement) };
+        let mut signatures = self.query_validators(create_query(Agreement::OneHonest), fetch_signature).await?;
+        if signatures.iter().any(|signature| *signature != signatures[0]) {
+            signatures = self.query_validators(create_query(Agreement::Quorum), fetch_signature).await?;
+        }
         signatures.sort_unstable();
         Ok(signatures[signatures.len() / 2])
     }

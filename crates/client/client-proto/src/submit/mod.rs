@@ -8,6 +8,7 @@
 mod connection;
 mod driver;
 mod lookup;
+mod ownership;
 mod pipeline;
 mod relay;
 
@@ -98,8 +99,6 @@ struct SharedState {
     center: NodeId,
     /// A relay does not sign, so it can neither choose a sequence number nor move a submission to another epoch.
     is_relay: bool,
-    /// The tag of all of the submitter's streams. Without it, each stream has a random one.
-    stream_tag: Option<u32>,
     pipeline: Mutex<Pipeline>,
     /// Wakes the driver when the pipeline stops being empty.
     work_added: Event,
@@ -117,13 +116,12 @@ impl Client {
         self.start_submitter(SharedState::new(self.clone(), center, limits))
     }
 
-    /// Like [`Self::open_submitter`], and returns the random, nonzero `stream_tag` of all leaves that it will log. A caller
-    /// that stores the tag can tell these leaves from the equal ones of another process with the same key.
-    pub fn open_tagged_submitter(&self, center: NodeId) -> (Submitter, u32) {
-        let stream_tag =
-            SubmissionStream { id: self.get_session().draw_random(), is_continuation: false }.get_tag().max(1);
+    /// Like [`Self::open_submitter`], with one tag for all streams. A caller that stores [`Submitter::get_stream_tag`] can
+    /// tell their leaves from the equal ones of another process with the same key.
+    pub fn open_tagged_submitter(&self, center: NodeId) -> Submitter {
         let shared = SharedState::new(self.clone(), center, SubmitLimits::default());
-        (self.start_submitter(SharedState { stream_tag: Some(stream_tag), ..shared }), stream_tag)
+        shared.pipeline.lock().stream_tag = Some(shared.draw_stream(0).get_tag());
+        self.start_submitter(shared)
     }
 
     fn start_submitter(&self, shared: SharedState) -> Submitter {
@@ -138,6 +136,11 @@ impl Submitter {
     /// Signs `submission`. With the fields of an [`Acknowledgement`], validators recognize the result as a retry.
     pub fn sign_submission(&self, submission: Submission) -> SignedSubmission {
         self.shared.sign_submission(submission)
+    }
+
+    /// Returns the nonzero tag of [`Client::open_tagged_submitter`]. It changes only if another process is seen to use it.
+    pub fn get_stream_tag(&self) -> Option<u32> {
+        self.shared.pipeline.lock().stream_tag
     }
 
     pub fn get_center(&self) -> NodeId {
@@ -222,17 +225,11 @@ impl SharedState {
             client,
             center,
             is_relay: false,
-            stream_tag: None,
             pipeline: Pipeline::new(limits).into(),
             work_added,
             connected,
             last_failure,
         }
-    }
-
-    fn draw_stream_id(&self) -> u64 {
-        let id = self.client.get_session().draw_random::<u64>().max(1);
-        self.stream_tag.map_or(id, |tag| SubmissionStream { id, is_continuation: false }.replace_tag(tag).id)
     }
 
     fn sign_submission(&self, submission: Submission) -> SignedSubmission {

@@ -4,7 +4,7 @@ use super::{Acknowledgement, SubmitLimits};
 use crate::ClientError;
 use crate::channel::Channel;
 use orbital_protocol::ledger::ClientMessage;
-use orbital_protocol::{LogId, PrincipalId, SignedSubmission, Submission, SubmissionStream, codec};
+use orbital_protocol::{Ed25519Signature, LogId, PrincipalId, SignedSubmission, Submission, SubmissionStream, codec};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +28,8 @@ pub(super) struct Position {
     pub next_sequence: u64,
     /// New for each position, so that no submission that was signed for an earlier one can continue this stream.
     pub stream_id: u64,
+    /// Whether validators have confirmed the signature of a submission of this stream.
+    pub is_confirmed: bool,
 }
 
 struct QueuedSubmission {
@@ -68,6 +70,10 @@ pub(super) struct Pipeline {
     byte_count: usize,
     /// Unknown at the start, and after anything that leaves the next sequence number in doubt.
     pub position: Option<Position>,
+    /// The tag of all of the submitter's streams. Without it, each stream has a random one.
+    pub stream_tag: Option<u32>,
+    /// The greatest log and sequence number of a signed submission that has ended, with a known result or without.
+    last_ended: Option<(LogId, u64)>,
     transmission: Option<Transmission>,
     /// How many submissions may await an answer. It doubles per round trip until the first overload, and then follows
     /// additive increase and multiplicative decrease.
@@ -84,6 +90,8 @@ impl Pipeline {
             signed,
             byte_count: 0,
             position: None,
+            stream_tag: None,
+            last_ended: None,
             transmission: None,
             window: INITIAL_WINDOW,
             last_overload_time: None,
@@ -262,9 +270,35 @@ impl Pipeline {
         self.signed.first_key_value().map(|(_, signed)| signed.submission.clone())
     }
 
+    /// Returns `None` while submission `sequence` is being signed, and so has never been sent.
+    pub fn get_signature(&self, sequence: u64) -> Option<Ed25519Signature> {
+        match &**self.signed.get(&sequence)?.message.as_ref()? {
+            ClientMessage::Submit(signed) => Some(signed.signature),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the log is known to hold this stream's submission directly before `submission`. Any other result
+    /// than a receipt resets the position.
+    pub fn follows_own_submission(&self, submission: &Submission) -> bool {
+        self.position.is_some_and(|position| position.is_confirmed && position.stream_id == submission.stream.id)
+            && self.signed.keys().next() == Some(&submission.sequence)
+    }
+
+    pub fn confirm_stream(&mut self, submission: &Submission) {
+        if let Some(position) = &mut self.position {
+            position.is_confirmed |= position.stream_id == submission.stream.id;
+        }
+    }
+
+    pub fn may_have_logged(&self, log: LogId, sequence: u64) -> bool {
+        Some((log, sequence)) <= self.last_ended || self.signed.contains_key(&sequence)
+    }
+
     /// Removes a submission that has a result. The caller calls the completion after it has released the lock.
     pub fn remove_submission(&mut self, sequence: u64) -> Option<Completion> {
         let signed = self.signed.remove(&sequence)?;
+        self.last_ended = self.last_ended.max(Some((signed.submission.log, sequence)));
         self.byte_count -= signed.byte_count;
         if let Some(transmission) =
             self.transmission.as_mut().filter(|transmission| sequence < transmission.next_sequence)
@@ -299,6 +333,8 @@ impl Pipeline {
     pub fn take_signed(&mut self) -> Vec<(Arc<Submission>, Completion)> {
         self.reset_position();
         let signed = std::mem::take(&mut self.signed);
+        let last_signed = signed.last_key_value().map(|(sequence, signed)| (signed.submission.log, *sequence));
+        self.last_ended = self.last_ended.max(last_signed);
         self.byte_count -= signed.values().map(|signed| signed.byte_count).sum::<usize>();
         signed.into_values().map(|signed| (signed.submission, signed.completion)).collect()
     }

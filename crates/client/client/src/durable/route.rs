@@ -19,8 +19,6 @@ const MAX_BOUND_AGE: Duration = Duration::from_secs(5);
 /// the receipt of any new one shows that each of them is either in the log or can never be.
 pub struct SubmissionRoute {
     submitter: Arc<Submitter>,
-    /// The tag in the leaves of `submitter`.
-    pub(super) stream_tag: u32,
     failover_timeout: Duration,
     events: EventSender,
     /// Known after the first answer from the center, with the time of the newest answer.
@@ -29,8 +27,8 @@ pub struct SubmissionRoute {
 
 impl SubmissionRoute {
     pub(super) fn new(client: &Client, center: NodeId, failover_timeout: Duration, events: EventSender) -> Self {
-        let (submitter, stream_tag) = client.open_tagged_submitter(center);
-        Self { submitter: Arc::new(submitter), stream_tag, failover_timeout, events, next_submission: None }
+        let submitter = client.open_tagged_submitter(center);
+        Self { submitter: Arc::new(submitter), failover_timeout, events, next_submission: None }
     }
 
     pub fn get_center(&self) -> NodeId {

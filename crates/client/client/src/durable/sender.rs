@@ -138,7 +138,8 @@ impl SharedSubmitter {
             return Ok(());
         }
         numbers.end = numbers.start + submissions.iter().map(Vec::len).sum::<usize>() as u64;
-        let mut attempt = Attempt { start, numbers, stream_tag: route.stream_tag };
+        let stream_tag = route.get_submitter().get_stream_tag().expect("a route's submitter is tagged");
+        let mut attempt = Attempt { start, numbers, stream_tag };
         let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(attempt.clone()));
         self.outbox.wait_until_durable(change).await?;
         let Some(_sequence_lock) = route.lock_sequence().await else { return Ok(()) };

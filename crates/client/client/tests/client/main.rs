@@ -10,6 +10,7 @@ mod mock;
 mod plan_changes;
 mod reads;
 mod relog;
+mod stream_tags;
 mod submissions;
 mod unreadable_ranges;
 mod witnessed;

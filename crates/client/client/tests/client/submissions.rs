@@ -480,54 +480,6 @@ async fn report_unknown_result_if_role_is_removed_while_submission_is_pending() 
     assert!(matches!(result, Err(ClientError::Refused(Refusal::Invalid(_)))), "{result:?}");
 }
 
-/// Lets another process take the sequence number of a submission, with equal entries and an equal stream tag. Validators
-/// then answer as `behavior` does. Returns the number of logged entries after the receipt.
-async fn count_entries_after_tag_collision(behavior: Behavior) -> usize {
-    let fleet = MockFleet::start_fleet();
-    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-    let capture_submissions: Behavior = Arc::new(move |message, answer_honestly| match message {
-        ClientMessage::Submit(signed) => {
-            sender.send(signed.submission.clone()).unwrap();
-            Vec::new()
-        }
-        _ => answer_honestly(),
-    });
-    fleet.set_behavior(1..=7, capture_submissions);
-    let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
-    let receipt = submitter.submit_entries(create_entries([0]));
-    let mut rival = receiver.recv().await.unwrap();
-    rival.stream.id ^= 1;
-    fleet.lock_world().logs.entry((LOG, 0)).or_default().append_submission(MissionTime::ZERO, &rival);
-    fleet.lock_world().submissions.insert((create_location(0), 0), submitter.sign_submission(rival));
-    fleet.set_behavior(1..=7, behavior);
-    receipt.await.unwrap();
-    fleet.list_entries(LOG).len()
-}
-
-/// The mock compares leaves, and a validator also signatures.
-fn refuse_first_sequence_as_taken() -> Behavior {
-    Arc::new(|message, answer_honestly| match message {
-        ClientMessage::Submit(signed) if signed.submission.sequence == 0 => {
-            refuse_submissions(Refusal::SequenceConflict)(message, answer_honestly)
-        }
-        _ => answer_honestly(),
-    })
-}
-
-#[tokio::test]
-async fn log_equal_entries_of_two_processes_whose_stream_tags_collide() {
-    assert_eq!(count_entries_after_tag_collision(refuse_first_sequence_as_taken()).await, 2);
-}
-
-/// No proof covers more than the tag; see `journal/bug-stream-tag-collision.md`.
-#[tokio::test]
-#[should_panic(expected = "one entry was confirmed to both processes")]
-async fn reject_receipt_for_equal_entry_of_process_whose_stream_tag_collides() {
-    let confirm_equal_leaves: Behavior = Arc::new(|_, answer_honestly| answer_honestly());
-    let entry_count = count_entries_after_tag_collision(confirm_equal_leaves).await;
-    assert_eq!(entry_count, 2, "one entry was confirmed to both processes");
-}
-
 #[tokio::test]
 async fn log_submission_at_current_center_after_many_closed_connections() {
     let fleet = MockFleet::start_fleet();

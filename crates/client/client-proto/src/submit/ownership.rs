@@ -1,0 +1,71 @@
+//! Tells a submitter's leaves from the equal ones of another process with the same key.
+//!
+//! A proof covers only the 24-bit tag of a stream. No stream starts with the tag of the key's previous submission, so a leaf
+//! that directly follows one of a stream, with the same tag, is of that stream. Any other leaf may be of a stream that has
+//! drawn the same tag. Its signature decides, which covers the whole identifier.
+
+use super::pipeline::Pipeline;
+use super::{Acknowledgement, SharedState};
+use crate::ClientError;
+use orbital_protocol::{Entry, Leaf, LogId, Submission, SubmissionStream};
+
+impl SharedState {
+    /// Draws a stream whose tag is neither `excluded_tag` nor 0, which is that of submissions without a stream.
+    pub(super) fn draw_stream(&self, excluded_tag: u32) -> SubmissionStream {
+        loop {
+            let stream = SubmissionStream { id: self.client.get_session().draw_random(), is_continuation: false };
+            if ![0, excluded_tag].contains(&stream.get_tag()) {
+                return stream;
+            }
+        }
+    }
+
+    /// Returns the identifier of a stream that starts after `previous_leaf`, the key's newest in `log`.
+    pub(super) fn draw_stream_id(&self, pipeline: &mut Pipeline, log: LogId, previous_leaf: Option<Leaf>) -> u64 {
+        let stream = self.draw_stream(previous_leaf.as_ref().map_or(0, |leaf| leaf.stream_tag));
+        let Some(tag) = pipeline.stream_tag else { return stream.id };
+        if previous_leaf.is_some_and(|leaf| leaf.stream_tag == tag && !pipeline.may_have_logged(log, leaf.sequence)) {
+            pipeline.stream_tag = Some(stream.get_tag());
+            return stream.id;
+        }
+        stream.replace_tag(tag).id
+    }
+
+    /// Returns whether the leaves of `logged`, which equal those of `submission`, acknowledge it.
+    pub(super) async fn confirm_receipt(
+        &self,
+        submission: &Submission,
+        logged: &Acknowledgement,
+    ) -> Result<bool, ClientError> {
+        // A second copy of an order or an operation has no effect, and an operation may revoke the key that would ask.
+        let is_idempotent = |entry: &Entry| matches!(entry, Entry::Command(_) | Entry::Governance(_));
+        if submission.stream.id == 0
+            || self.pipeline.lock().follows_own_submission(submission)
+            || submission.entries.iter().all(is_idempotent)
+        {
+            return Ok(true);
+        }
+        if self.has_foreign_signature(submission, logged).await? {
+            return Ok(false);
+        }
+        self.pipeline.lock().confirm_stream(submission);
+        Ok(true)
+    }
+
+    /// Returns whether the submission of `logged` has another signature than the pending `submission`.
+    pub(super) async fn has_foreign_signature(
+        &self,
+        submission: &Submission,
+        logged: &Acknowledgement,
+    ) -> Result<bool, ClientError> {
+        // In a forked log, validators answer for different branches.
+        let has_forked = || self.client.get_session().has_forked(submission.log);
+        let location = logged.get_location(0);
+        let own_signature = self.pipeline.lock().get_signature(submission.sequence);
+        if has_forked() || Some(self.client.get_submission_signature(location).await?) == own_signature {
+            return Ok(false);
+        }
+        self.client.compare_quorum_trees(&logged.certificate, location).await?;
+        Ok(!has_forked())
+    }
+}
