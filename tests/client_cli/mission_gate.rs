@@ -573,9 +573,7 @@ fn sign_no_packet_that_is_hazardous_under_pending_table() {
     assert_eq!(list_flags(), [true, false]);
 }
 
-/// No order shows that a gate has signed it; see `journal/bug-gate-signs-under-pending-hazard-table.md`.
 #[test]
-#[should_panic(expected = "one person has released a hazardous packet")]
 fn refuse_single_approval_of_packet_that_gate_signed_before_it_became_hazardous() {
     let cluster = TestCluster::start_cluster("validator,gateway,emulator,satellite-2,satellite-3,satellite-4");
     let gate = TestGate::start_gate(&cluster);
@@ -586,4 +584,5 @@ fn refuse_single_approval_of_packet_that_gate_signed_before_it_became_hazardous(
     apply_action(&cluster, write_stricter_hazard_table(&cluster), 1001);
     let output = cluster.run_client(&format!("command approve {id} --as operator-2"));
     assert!(!output.status.success(), "one person has released a hazardous packet");
+    assert!(get_error(output).contains("has issued the packet as routine"));
 }

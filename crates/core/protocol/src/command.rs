@@ -58,6 +58,8 @@ pub enum CommandError {
     MissingOperator,
     #[error("hazardous command needs a valid signature of an approver other than its operator")]
     MissingApprover,
+    #[error("a mission gate has issued the packet as routine, and it is hazardous now")]
+    NoLongerRoutine,
     #[error("hazardous command needs a root-final proof")]
     NotRootFinal,
     #[error("entry is not a command")]
@@ -182,6 +184,9 @@ impl SignedCommand {
             && !(1..=MAX_BLOB_BYTES).contains(&image.size)
         {
             return Err(CommandError::InvalidImageSize(image.size));
+        }
+        if self.order.is_routine_only() && registry.hazard_table.classify_action(action) == CommandClass::Hazardous {
+            return Err(CommandError::NoLongerRoutine);
         }
         let OrderExtensions { reason, campaign, .. } = &self.order.extensions;
         for (field, size, max_size) in [

@@ -12,6 +12,9 @@ pub const SUCCESS_RETENTION_MS: u64 = 60 * 86_400_000;
 
 pub const MAX_REASON_BYTES: usize = 256;
 
+/// Ends the nonce of an order that is valid only while it is routine. Earlier images could not decode an extension.
+const ROUTINE_ONLY_MARKER: [u8; 6] = *b"no-haz";
+
 /// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
 pub type CommandId = Hash;
 
@@ -292,6 +295,19 @@ impl CommandOrder {
     /// Returns whether the order needs an operator and a different approver under `registry`.
     pub fn needs_two_signers(&self, registry: &Registry) -> bool {
         self.extensions.needs_approver || registry.hazard_table.classify_action(&self.action) == CommandClass::Hazardous
+    }
+
+    /// Returns whether the order is void while it is hazardous, because its first signature is a mission gate's.
+    pub fn is_routine_only(&self) -> bool {
+        self.nonce.ends_with(&ROUTINE_ONLY_MARKER)
+    }
+
+    /// Changes the identifier, unless [`Self::is_routine_only`] returns that value already.
+    pub fn set_routine_only(&mut self, is_routine_only: bool) {
+        if is_routine_only != self.is_routine_only() {
+            let suffix = self.nonce.last_chunk_mut().expect("the marker is shorter than a nonce");
+            *suffix = if is_routine_only { ROUTINE_ONLY_MARKER } else { Default::default() };
+        }
     }
 
     fn create_control_order(&self, nonce: [u8; 16], action: CommandAction) -> Self {

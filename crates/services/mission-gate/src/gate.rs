@@ -330,6 +330,8 @@ impl MissionGate {
             let options = OrderOptions { not_before, not_after, execute_at: None, predecessor: None };
             let mut order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
             order.extensions.issued_at = Some(not_before);
+            let is_routine = !order.needs_two_signers(&client.get_session().get_head().state.registry);
+            order.set_routine_only(is_routine && !self.sign_hazardous_commands);
             let log = LogId { center: self.center, epoch: UNSUBMITTED_EPOCH };
             self.queue.update_state(|update| update.push_command(QueuedCommand { order, source, log }));
         };

@@ -79,7 +79,7 @@ impl CommandIssuer<'_> {
     ) -> Result<(IssueResult, bool), OutboxError> {
         let mut route = self.submitter.lock_route().await;
         if !may_be_submitted {
-            self.update_order(&mut route, number, &mut command).await;
+            self.update_order(&mut route, number, &mut command, pending_class).await;
         } else if let Some(result) = self.recover_command(&mut route, &command).await {
             let was_logged = result.is_ok();
             return Ok((result, was_logged));
@@ -107,9 +107,9 @@ impl CommandIssuer<'_> {
         }
     }
 
-    /// Gives an order that was never submitted the incarnation and the dictionary of the current root head. The head at its
-    /// arrival may be as old as the gate's last orderly stop.
-    async fn update_order(&self, route: &mut SubmissionRoute, number: u64, command: &mut QueuedCommand) {
+    /// Gives an order that was never submitted the incarnation, the dictionary and the class of the current root head. The
+    /// head at its arrival may be as old as the gate's last orderly stop.
+    async fn update_order(&self, route: &mut SubmissionRoute, number: u64, command: &mut QueuedCommand, pending_class: CommandClass) {
         loop {
             let center = route.select_log(false).await.center;
             let refresh_head = async {
@@ -125,6 +125,7 @@ impl CommandIssuer<'_> {
         let mut order = command.order.clone();
         order.incarnation = state.get_incarnation(order.satellite);
         order.extensions.dictionary = state.registry.extensions.find_dictionary_digest(&order.action);
+        order.set_routine_only(!self.sign_hazardous_commands && self.is_routine(command, pending_class));
         if order != command.order {
             command.order = order;
             self.queue.update_state(|update| update.set_command(number, command.clone()));
@@ -133,6 +134,10 @@ impl CommandIssuer<'_> {
 
     fn classify_command(&self, command: &QueuedCommand) -> CommandClass {
         self.client.get_session().get_head().state.registry.hazard_table.classify_action(&command.order.action)
+    }
+
+    fn is_routine(&self, command: &QueuedCommand, pending_class: CommandClass) -> bool {
+        [self.classify_command(command), pending_class] == [CommandClass::Routine; 2]
     }
 
     /// Returns the failure of a hazardous command that may be in a log to which the route no longer leads.
@@ -159,8 +164,7 @@ impl CommandIssuer<'_> {
             self.queue.wait_until_commands_durable().await?;
             let submitter = route.get_submitter();
             // The sender of a packet may be an approver, so the gate's key must not count as one of two people.
-            let is_signed = self.sign_hazardous_commands
-                || [self.classify_command(&command), pending_class] == [CommandClass::Routine; 2];
+            let is_signed = self.sign_hazardous_commands || self.is_routine(&command, pending_class);
             let submit_order = async {
                 match is_signed {
                     true => submitter.issue_command(command.order.clone()).await,
