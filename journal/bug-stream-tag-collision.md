@@ -6,12 +6,11 @@
 
 **Cause.** Validators refuse the loser, because its signature differs. The loser does not trust one validator, looks at the leaves, and finds its own tag and entries.
 
-**Fix.** After such a refusal in the current epoch, the Rust client also asks a quorum for the logged signature, which covers all 64 bits of the stream, and signs again if it is not its own.
+**First fix.** After such a refusal, the Rust client also asks a quorum for the logged signature, which covers all 64 bits of the stream, and signs again if it is not its own.
 
 Python asks its server for that signature. If it differs, the result is unknown: signing again on one server's word would let that server cause a duplicate.
 
-**What remains.** No proof covers a signature. A collision still merges two submissions if a faulty validator or HTTP server confirms it, and in Rust after the end of an epoch or the
-restart of a durable submitter. A wider tag would change every leaf, which satellites on 10e8ad4 decode. Without one, Python has no fix: both submissions give the same leaves and so the same proofs, and its only server knows both signatures.
+That left a faulty validator's receipt for the other process's entry, and the lookup after the end of an epoch.
 
 **An attempt.** The commit "Try confirming each receipt's signature with a quorum" asks for the last signature of every committed run. With it the open test's two entries are logged, and the other mock tests of submission pass.
 It was measured with `nominal.toml` cut to 5,000 entries/s, 20 clients, no reads and 6 s, with `--no-root`, in a development build on an overloaded machine, alternately:
@@ -22,8 +21,25 @@ It was measured with `nominal.toml` cut to 5,000 entries/s, 20 clients, no reads
 | With | 67, 70, 74 | 569, 208, 126 | 0.21 |
 
 The next commit removes it. Every valid receipt would also need a quorum that is still up, which no fault test was run against, and the other triggers would remain.
-Not built: confirm only a stream's first submission that way, and derive the tag of its later ones from that sequence number.
 
-**Cost.** One query for each submission that such a lookup finds. Those that have lost their number need none.
+**Second fix.** No stream starts with the tag of another process's directly preceding submission. A leaf that directly follows a stream's own, with its tag, is then that stream's, and its receipt needs no request.
+Any other receipt is confirmed by its signature: a stream's first, one that overtakes its predecessor's, and a relayed one. The lookup after the end of an epoch is too.
 
-**Tests.** `log_equal_entries_of_two_processes_whose_stream_tags_collide` and `test_return_no_entry_of_other_process_whose_stream_tag_collides`. `reject_receipt_for_equal_entry_of_process_whose_stream_tag_collides` is expected to fail.
+- All validators are asked at once, and three equal answers suffice, so two silent ones add no delay. If answers differ, the majority of five decides.
+- Validators on another branch also report another signature, and signing again would log the entries twice. So a quorum's trees are compared with the receipt first.
+- Commands and governance operations are not confirmed. Their second copy has no effect, and an operation can revoke the key that would ask.
+- A durable submitter keeps one tag for all its streams, and changes it once it sees another process use it.
+
+**Wrong guess.** Deriving later tags from the first sequence number is unnecessary, and validators of 59c83e23 would refuse a continuation with another identifier.
+
+**What remains,** each in one of 16.8 million races of equal entries:
+
+- A durable submitter restarts or changes its center before the result, and finds the other process's leaves by its stored tag. Comparing signatures needs the whole identifier, which each lost race draws anew. Storing it first would
+  add a sync to each race. Deriving it from the sequence number would let an abandoned continuation become valid again. Neither was built.
+- A faulty HTTP server confirms it. Python has no fix: both submissions give the same leaves and so the same proofs, and its only server knows both signatures. A wider tag would change every leaf, which satellites on 10e8ad4 decode.
+- A faulty validator confirms it, and the other process is of 59c83e23, which does not avoid the previous tag.
+
+**Cost.** One round trip and seven small requests for a stream's first receipt. That is every `orbital submit` and every submission over HTTP, except commands.
+
+**Tests.** `crates/client/client/tests/client/stream_tags.rs`, `test_return_no_entry_of_other_process_whose_stream_tag_collides` and `test_start_no_stream_with_tag_of_previous_submission`.
+`log_equal_entry_after_restart_of_durable_submitter_whose_stream_tag_collides` is expected to fail.

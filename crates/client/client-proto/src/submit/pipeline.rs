@@ -187,7 +187,7 @@ impl Pipeline {
         }
         let position = self.position.as_mut()?;
         let QueuedSubmission { submission, byte_count, completion, .. } = self.queued.pop_front()?;
-        let Position { log, client, next_sequence: sequence, stream_id } = *position;
+        let Position { log, client, next_sequence: sequence, stream_id, .. } = *position;
         let stream = SubmissionStream { id: stream_id, is_continuation: stream_id != 0 && !self.signed.is_empty() };
         position.next_sequence += 1;
         let submission = Arc::new(Submission { log, client, sequence, stream, entries: submission.entries });
