@@ -109,7 +109,13 @@ impl CommandIssuer<'_> {
 
     /// Gives an order that was never submitted the incarnation, the dictionary and the class of the current root head. The
     /// head at its arrival may be as old as the gate's last orderly stop.
-    async fn update_order(&self, route: &mut SubmissionRoute, number: u64, command: &mut QueuedCommand, pending_class: CommandClass) {
+    async fn update_order(
+        &self,
+        route: &mut SubmissionRoute,
+        number: u64,
+        command: &mut QueuedCommand,
+        pending_class: CommandClass,
+    ) {
         loop {
             let center = route.select_log(false).await.center;
             let refresh_head = async {

@@ -42,6 +42,16 @@ fn reject_hazardous_command_without_second_operator() {
 }
 
 #[test]
+fn reject_hazardous_packet_that_mission_gate_has_issued_as_routine() {
+    let mut satellite = TestSatellite::new();
+    let mut order = create_burn(1);
+    order.set_routine_only(true);
+    let bundle = satellite.ledger.log_command(satellite.ledger.keys.sign_command(order, &BOTH_OPERATORS));
+    let bundle = satellite.ledger.finalize_bundle(&bundle);
+    satellite.assert_ignored(&bundle, CommandError::NoLongerRoutine);
+}
+
+#[test]
 fn reject_command_that_compromised_center_logs_without_operator() {
     let mut satellite = TestSatellite::new();
     let bundle = satellite.ledger.log_order(&create_routine(1), &[]);
