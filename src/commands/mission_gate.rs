@@ -1,13 +1,17 @@
 //! `orbital mission-gate`: the gate between a mission control system and the ledger.
 
 use super::client_session::{ClientArguments, ClientSession};
+use super::output_queue::OutputQueue;
 use orbital_client::DurableEvent;
 use orbital_config::ConfigFile;
 use orbital_mission_gate::{GateConfig, GateEvent, MissionGate};
 use orbital_protocol::CommandClass;
-use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
+
+/// How long the exit waits for the reader of each output stream.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Take bare CCSDS packets over UDP and TCP: issue each telecommand, and log a digest of each telemetry packet.
 #[derive(clap::Args)]
@@ -20,31 +24,52 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    orbital_config::initialize_logging();
+    let log_output = OutputQueue::start_writer(std::io::stderr(), |line_count| format_gap(false, line_count));
+    let log_writer = log_output.clone();
+    orbital_config::initialize_logging_with(move || log_writer.clone());
     let config = GateConfig::read_file(&arguments.config)?;
-    arguments.client.run_session_from_saved_head(async |session| {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let clock = session.profile.read_clock()?;
-        let data_directory = &session.profile.data_directory;
-        let gate = MissionGate::bind_ports(config, &session.client, session.center, clock, data_directory).await?;
-        let config = gate.get_config();
-        print_line(session, &serde_json::json!({"event": "listening", "ports": config}), &format_ports(&config));
-        let shutdown = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-        };
-        gate.serve_ports(shutdown, &|event| print_line(session, event, &format_event(event))).await
-    })
+    let result = arguments.client.run_session_from_saved_head(async |session| {
+        let is_json = session.is_json;
+        let output = OutputQueue::start_writer(std::io::stdout(), move |line_count| format_gap(is_json, line_count));
+        let result = run_gate(session, config, &output).await;
+        if !output.wait_until_written(OUTPUT_TIMEOUT) {
+            log_output.push_text("warning: standard output is blocked, and lacks the last events\n".into());
+        }
+        result
+    });
+    log_output.wait_until_written(OUTPUT_TIMEOUT);
+    result
 }
 
-/// Prints one JSON object per line with --json. A closed output does not stop the gate.
-fn print_line(session: &ClientSession, value: &impl serde::Serialize, text: &str) {
+async fn run_gate(session: &ClientSession, config: GateConfig, output: &OutputQueue) -> anyhow::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let clock = session.profile.read_clock()?;
+    let data_directory = &session.profile.data_directory;
+    let gate = MissionGate::bind_ports(config, &session.client, session.center, clock, data_directory).await?;
+    let config = gate.get_config();
+    print_line(session, output, &serde_json::json!({"event": "listening", "ports": config}), &format_ports(&config));
+    let shutdown = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    gate.serve_ports(shutdown, &|event| print_line(session, output, event, &format_event(event))).await
+}
+
+/// Prints one JSON object per line with --json. A closed or blocked output does not stop the gate.
+fn print_line(session: &ClientSession, output: &OutputQueue, value: &impl serde::Serialize, text: &str) {
     let line =
         if session.is_json { &serde_json::to_string(value).expect("an event has only string keys") } else { text };
-    let _output_is_closed = writeln!(std::io::stdout(), "{line}");
+    output.push_text(format!("{line}\n").into());
+}
+
+fn format_gap(is_json: bool, line_count: u64) -> String {
+    match is_json {
+        true => serde_json::json!({"event": "output-dropped", "line_count": line_count}).to_string(),
+        false => format!("DROPPED: {line_count} lines of this output, because it was blocked"),
+    }
 }
 
 fn format_ports(config: &GateConfig) -> String {

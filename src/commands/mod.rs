@@ -45,6 +45,7 @@ mod entry_text;
 mod history_file;
 mod input;
 mod order_text;
+mod output_queue;
 mod period_arguments;
 mod progress;
 

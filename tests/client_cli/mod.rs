@@ -11,6 +11,7 @@ mod governance_preconditions;
 mod history;
 mod history_timing;
 mod mission_gate;
+mod mission_gate_output;
 mod plan_updates;
 mod planner_service;
 mod receipts;

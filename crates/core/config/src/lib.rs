@@ -34,7 +34,7 @@ pub use keys::{
     KeySeed, generate_key_files, read_key_file, read_public_keys, read_secret_keys, read_token_file, write_key_file,
     write_token_file,
 };
-pub use logging::initialize_logging;
+pub use logging::{initialize_logging, initialize_logging_with};
 pub use nodes::{
     ArchiveConfig, ClientProfile, CounterConfig, EmulatorConfig, ForwardingConfig, GatewayAddress, GatewayConfig,
     LinkConditions, Maintenance, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, StationsConfig,
