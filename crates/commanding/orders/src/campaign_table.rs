@@ -47,13 +47,14 @@ pub(crate) fn split_row(table: &Table, row: &Row) -> Result<(toml::Table, RowArg
     let mut cells = Vec::new();
     for (column, text) in table.list_fields(row).filter(|(_, text)| !text.is_empty()) {
         let (name, unit) = split_unit(column);
-        if let Some(field) = find_field(name) {
+        let field = find_field(name);
+        list_numbers(field, text).into_iter().try_for_each(|number| row.check_unambiguous(column, number))?;
+        if let Some(field) = field {
             let earlier = fields.insert(field.into(), parse_field(field, unit, text)?);
             if earlier.is_some() {
                 return Err(format!("the header has the column {column:?} twice"));
             }
         } else {
-            row.check_unambiguous(column, text)?;
             cells.push(ArgumentCell {
                 name: name.trim_start_matches("arguments.").into(),
                 unit: unit.map(str::to_owned),
@@ -64,6 +65,19 @@ pub(crate) fn split_row(table: &Table, row: &Row) -> Result<(toml::Table, RowArg
     }
     let field_names = fields.keys().cloned().collect();
     Ok((fields, RowArguments { cells, field_names }))
+}
+
+/// Lists the parts of a cell that may be read as numbers. `field` is `None` for an argument.
+fn list_numbers<'a>(field: Option<&str>, text: &'a str) -> Vec<&'a str> {
+    match field {
+        None => vec![text],
+        // Orbital itself prints times in these two notations with three decimals.
+        Some(_) if text.contains(':') || text.starts_with("T+") => Vec::new(),
+        Some("not_before" | "not_after" | "execute_at" | "valid_for" | "tolerance") => {
+            text.split(|letter: char| letter.is_alphabetic() || letter.is_whitespace()).collect()
+        }
+        Some(_) => Vec::new(),
+    }
 }
 
 fn find_field(column: &str) -> Option<&'static str> {
