@@ -11,4 +11,4 @@ The alert omits such a center, as `--keep-commands` does.
 
 **Cost.** None.
 
-**Test.** `retire_center_without_wan_and_rotate_key_afterwards`.
+**Tests.** `retire_center_without_wan_and_rotate_key_afterwards` and `test_count_no_removed_center_as_unread_without_wan`.

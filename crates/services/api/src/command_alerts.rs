@@ -67,7 +67,6 @@ pub(crate) async fn refresh_command_alerts(state: Arc<ServerState>) {
 
 async fn collect_alerts(state: &ServerState) -> CommandAlerts {
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
-    unread_logs.retain(|unread| !unread.is_remainder_read);
     let catalog = state.commands.lock_catalog().await;
     add_evicted_logs(&mut unread_logs, &catalog);
     let now = state.clock.get_time();
@@ -82,7 +81,9 @@ async fn collect_alerts(state: &ServerState) -> CommandAlerts {
     let results =
         forecast_reports(state, &select_round_robin(&reports[due_count..], get_author, MAX_FORECAST_COUNT)).await;
     let head = state.client.get_session().get_head();
-    unread_logs.retain(|unread| unread.has_active_holder(&head.state.registry));
+    let may_lack_commands =
+        |unread: &UnreadLog| !unread.is_remainder_read || state.client.get_session().is_log_open(unread.log);
+    unread_logs.retain(|unread| may_lack_commands(unread) && unread.has_active_holder(&head.state.registry));
     let unread_centers = UnreadLog::list_centers(&unread_logs);
     let mut alerts = CommandAlerts { items: Vec::new(), unread_centers, probabilities: Vec::new() };
     for report in &reports {
