@@ -17,6 +17,9 @@
 
 The HTTP server already answered `retry` for a failed proof of a logged submission. The console repeats the same order, which runs once.
 
+**Two omissions,** found by an independent tester (a model), by reading. Python passed on `retry` and connection errors without saying that earlier orders were logged; they are `partly-logged` too.
+The command line printed `ground-final` after any failed read, although a fork may have followed the receipt; it prints `logged`, and `status` is `null`.
+
 **Tests.** `report_order_as_logged_although_its_status_cannot_be_read`, `count_logged_commands_of_campaign_whose_later_submission_is_refused` in Rust and Python, and
 `test_report_no_refusal_of_logged_submission_whose_lookup_fails`. The first one gave the tester's message through proxies; the hanging archive was not repeated.
 

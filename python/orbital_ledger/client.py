@@ -438,7 +438,7 @@ class Client:
             "reason": reason,
             "action": action,
         }
-        return order | {"not_after": self._orders.compute_window_end(order, valid_for_ms is None)}
+        return order | {"not_after": self._orders.compute_window_end(order, valid_for_ms is None, overview["time_ms"])}
 
     def _select_time(self, name: str, utc: datetime | str | None, time_ms: int | None) -> int | None:
         if utc is not None and time_ms is not None:
@@ -479,12 +479,13 @@ class Client:
         for submission in submissions:
             try:
                 results.append(self._submitter.submit_entries(path, submission))
-            except ApiError as error:
-                if not results or is_temporary(error):
+            except (httpx.TransportError, ApiError) as error:
+                if not results:
                     raise
                 logged_count = sum(map(len, submissions[: len(results)]))
                 message = f"the first {logged_count} of {len(commands)} orders are logged, and can take effect"
-                raise ApiError("partly-logged", f"{message}; the next ones failed: {error}") from error
+                result = "may be logged too" if is_temporary(error) else "failed"
+                raise ApiError("partly-logged", f"{message}; the next ones {result}: {error}") from error
         return results
 
     def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> tuple[bytes, int]:

@@ -56,9 +56,9 @@ class OrderCodec:
         self._native.load_dictionaries(json.dumps(orders), self._download_dictionary)
         return [json.loads(self._native.decode_order(json.dumps(order))) for order in orders]
 
-    def compute_window_end(self, order: Json, has_default_window: bool) -> int:
-        """Return a not_after that leaves time to start at execute_at, or raise ValueError."""
-        return self._native.compute_window_end(json.dumps(order), has_default_window)
+    def compute_window_end(self, order: Json, has_default_window: bool, now_ms: int) -> int:
+        """Return a not_after that leaves time to start at execute_at. Raise ValueError if the order cannot start."""
+        return self._native.compute_window_end(json.dumps(order), has_default_window, now_ms)
 
     def draft_campaign(self, path: str | os.PathLike[str], owner: int) -> tuple[list[Json], list[bytes]]:
         """Return the orders of a campaign file, and the images that they load."""

@@ -11,8 +11,8 @@ from orbital_ledger import ApiError, Client
 
 
 def test_refuse_late_approval_on_every_route(deployment: Deployment, operator: Client) -> None:
-    start_ms = operator.get_overview()["time_ms"]
-    command_id = operator.issue_command(3, BURN, now_ms=start_ms, execute_at_ms=start_ms, tolerance_ms=0)
+    order = operator.preview_command(3, BURN).order
+    command_id = operator._issue_order(order | {"execute_at": order["not_before"], "tolerance_ms": 0})
     with deployment.create_client("operator-2") as approver:
         status = approver.get_command(command_id)
         action = status.actions["approve"]
@@ -88,3 +88,16 @@ def test_leave_timed_command_time_to_start(operator: Client) -> None:
     with pytest.raises(ValueError, match="leaves no time to start"):
         operator.issue_command(3, BURN, now_ms=now_ms, execute_at_ms=end_ms, valid_for_ms=end_ms - now_ms)
     assert operator.preview_command(3, BURN, now_ms=now_ms, execute_at_ms=end_ms).order["not_after"] == end_ms + 60_000
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({"now_ms": 0, "valid_for_ms": 1}, "the validity window ends at"),
+        ({"now_ms": 0, "execute_at_ms": 0, "tolerance_ms": 0, "valid_for_ms": 20 * 86_400_000}, "must start by"),
+        ({"now_ms": 1_800_000_000_000}, "over 10 years from now"),
+    ],
+)
+def test_refuse_order_that_has_ended_or_starts_at_unix_time(operator: Client, options, expected: str) -> None:
+    with pytest.raises(ValueError, match=expected):
+        operator.issue_command(3, BURN, **options)

@@ -157,7 +157,10 @@ def test_report_no_refusal_of_logged_submission_whose_lookup_fails(operator, mon
         operator.submit_entries([create_operator_action("logged")])
 
 
-def test_count_logged_commands_of_campaign_whose_later_submission_is_refused(private_deployment, tmp_path):
+@pytest.mark.parametrize(
+    "error", [ApiError("forbidden", "the role was removed"), ApiError("retry", "no quorum"), httpx.ReadError("reset")]
+)
+def test_count_logged_commands_of_campaign_whose_later_submission_is_refused(private_deployment, tmp_path, error):
     operator = private_deployment.create_client("operator-1")
     steps = (f"[[step]]\npacket = '1010c0000f9f{index:08000x}'\n" for index in range(100))
     path = tmp_path / "large.toml"
@@ -167,11 +170,13 @@ def test_count_logged_commands_of_campaign_whose_later_submission_is_refused(pri
     def refuse_second_submission(request):
         if request.method == "POST":
             submissions.add(request.content)
+            # It applies from the next submission on.
+            operator._transport.timeout_s = 0
         if len(submissions) > 1:
-            raise ApiError("forbidden", "the role was removed")
+            raise error
 
     operator._http.event_hooks["request"].append(refuse_second_submission)
-    with pytest.raises(ApiError, match=r"partly-logged: the first \d+ of 100 orders are logged.*forbidden"):
+    with pytest.raises(ApiError, match=rf"partly-logged: the first \d+ of 100 orders are logged.*{error}"):
         operator.issue_campaign(path)
 
 

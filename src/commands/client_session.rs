@@ -8,7 +8,7 @@ use orbital_client::{Client, ClientError, Submitter, Timeouts};
 use orbital_config::{ClientProfile, ConfigFile, UtcScale};
 use orbital_contact_plan::NodeNames;
 use orbital_orders::{Dictionaries, DraftContext};
-use orbital_protocol::{CommandId, CommandOrder, EntryStatus, LogId, MissionTime, NodeId, Role};
+use orbital_protocol::{CommandId, CommandOrder, LogId, MissionTime, NodeId, Role};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -231,8 +231,8 @@ impl ClientSession {
             return Err(if is_read_failure { error.context(describe_unread_status(noun, id)) } else { error });
         }
         eprintln!("warning: {}: {error:#}", describe_unread_status(noun, id));
-        let value = serde_json::json!({"id": id, "status": EntryStatus::GroundFinal, "stage": null});
-        self.print_result(&value, format!("{}\n  {noun}  {id}", EntryStatus::GroundFinal))
+        let value = serde_json::json!({"id": id, "status": null, "stage": null});
+        self.print_result(&value, format!("logged\n  {noun}  {id}"))
     }
 
     /// Prints `value` with --json, and `text` otherwise.

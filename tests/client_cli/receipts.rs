@@ -68,7 +68,9 @@ fn start_proxies(cluster: &TestCluster, has_receipt: &Arc<AtomicBool>) {
 }
 
 fn parse_id(output: Output) -> String {
-    serde_json::from_str::<Value>(&get_stdout(output)).unwrap()["id"].as_str().unwrap().to_owned()
+    let result: Value = serde_json::from_str(&get_stdout(output)).unwrap();
+    assert!(result["status"].is_null(), "a fork may have followed the receipt: {result}");
+    result["id"].as_str().unwrap().to_owned()
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use crate::verifier::{Genesis, Verifier, create_proof_error};
 use crate::{create_value_error, format_json, parse_json};
-use orbital_orders::{CampaignFile, Dictionaries, DraftContext, UtcScale, reserve_start_time};
+use orbital_orders::{
+    CampaignFile, Dictionaries, DraftContext, TimeArgument, UtcScale, check_deadlines, reserve_start_time,
+};
 use orbital_protocol::*;
 use pyo3::prelude::*;
 
@@ -59,9 +61,17 @@ impl OrderCodec {
         Ok(format_json(&self.dictionaries.decode_order(&self.head.state.registry, &parse_json("order", order_json)?)))
     }
 
-    fn compute_window_end(&self, order_json: &str, has_default_window: bool) -> PyResult<u64> {
+    fn compute_window_end(&self, order_json: &str, has_default_window: bool, now_ms: u64) -> PyResult<u64> {
         let mut order = parse_json("order", order_json)?;
         reserve_start_time(&mut order, has_default_window, self.utc).map_err(create_value_error)?;
+        let now = MissionTime(now_ms);
+        check_deadlines(&order, now, self.utc).map_err(create_value_error)?;
+        if TimeArgument::Mission(order.not_before).resolve_time(self.utc, now).is_err() {
+            return Err(create_value_error(format!(
+                "the validity window starts at {}, over 10 years from now; now_ms counts from the mission's start",
+                self.utc.format_time(order.not_before)
+            )));
+        }
         Ok(order.not_after.0)
     }
 

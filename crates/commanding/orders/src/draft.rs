@@ -66,12 +66,11 @@ impl DraftContext {
 
     /// Restates the protocol's errors about times in UTC.
     fn check_order(&self, order: &CommandOrder) -> Result<(), OrderError> {
-        let [start, end, deadline, now] = [order.not_before, order.not_after, order.get_start_deadline(), self.now]
-            .map(|time| self.utc.format_time(time));
+        let [start, end] = [order.not_before, order.not_after].map(|time| self.utc.format_time(time));
         Err(OrderError::InvalidInput(
             match SignedCommand::create_unsigned(order.clone()).check_limits(&self.state.registry) {
-                _ if order.not_after <= self.now => {
-                    format!("the validity window ends at {end}, but the mission time is already {now}")
+                result if result.is_ok() || order.not_after <= self.now => {
+                    return check_deadlines(order, self.now, self.utc);
                 }
                 Err(CommandError::InvalidWindow { max_validity_ms, .. }) => {
                     format!(
@@ -85,13 +84,22 @@ impl DraftContext {
                         self.utc.format_time(time)
                     )
                 }
-                Ok(()) if order.get_start_deadline() < self.now => {
-                    format!("the command must start by {deadline}, but the mission time is already {now}")
-                }
                 result => return Ok(result?),
             },
         ))
     }
+}
+
+/// Fails if `order` can no longer start at `now`.
+pub fn check_deadlines(order: &CommandOrder, now: MissionTime, utc: UtcScale) -> Result<(), OrderError> {
+    let limit = if order.not_after <= now {
+        format!("the validity window ends at {}", utc.format_time(order.not_after))
+    } else if order.get_start_deadline() < now {
+        format!("the command must start by {}", utc.format_time(order.get_start_deadline()))
+    } else {
+        return Ok(());
+    };
+    Err(OrderError::InvalidInput(format!("{limit}, but the mission time is already {}", utc.format_time(now))))
 }
 
 /// The window's end cuts a timed command's tolerance short, which may leave no less than the default tolerance. Extends a

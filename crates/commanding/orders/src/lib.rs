@@ -9,7 +9,7 @@ mod time_argument;
 
 pub use campaign_file::CampaignFile;
 pub use dictionaries::Dictionaries;
-pub use draft::{DraftContext, Schedule, check_packet, reserve_start_time};
+pub use draft::{DraftContext, Schedule, check_deadlines, check_packet, reserve_start_time};
 pub use orbital_contact_plan::UtcScale;
 pub use orbital_xtce::{Arguments, CommandSummary, DecodedCommand, Decoding, Dictionary};
 pub use time_argument::{TimeArgument, parse_time};
