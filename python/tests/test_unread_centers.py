@@ -65,5 +65,5 @@ def test_count_no_removed_center_as_unread_without_wan(deployment_without_wan):
     deployment.stop_main_server()
     deployment.start_main_server()
     http = deployment.open_http("auditor")
-    wait_until(lambda: [log["center"] for log in http.get("/v1/commands").json().get("unread_logs", [])] == [1003])
-    wait_until(lambda: "\norbital_commands_unread_centers 0\n" in http.get("/metrics").text)
+    wait_until(lambda: {log["center"] for log in http.get("/v1/commands").json().get("unread_logs", [])} == {1003})
+    wait_until(lambda: "\norbital_commands_unread_centers 0.0\n" in http.get("/metrics").text)

@@ -1,4 +1,4 @@
-"""Subscriptions at a closed epoch whose root-final entries no center holds."""
+"""Subscriptions and searches at a closed epoch whose root-final entries no center holds."""
 
 import json
 import shutil
@@ -9,15 +9,18 @@ from conftest import CENTER, wait_until
 from orbital_ledger import ApiError, create_operator_action
 
 
-def test_resume_subscription_after_lost_epoch(private_deployment):
-    deployment = private_deployment
+def close_first_epoch(deployment):
+    """Return its root-final closing entry."""
     operator = deployment.create_client("operator-1")
     operator.submit_entries([create_operator_action("lost")])
     deployment.replace_validators()
     closing = next(entry for entry in operator.subscribe_entries() if entry.entry["kind"] == "closing")
     operator.wait_until_ruled(closing)
     operator.submit_entries([create_operator_action("kept")])
-    deployment.stop_main_server()
+    return closing
+
+
+def delete_first_epoch(deployment):
     deployment.run_orbital("cluster", "down")
     epoch_directories = list(deployment.directory.glob(f"cluster/validator-{CENTER}-*/data/epoch-0"))
     assert len(epoch_directories) == 7
@@ -25,6 +28,28 @@ def test_resume_subscription_after_lost_epoch(private_deployment):
         shutil.rmtree(directory)
     deployment.run_orbital("cluster", "up")
     wait_until(lambda: deployment.run_orbital("submit", "action", "restarted", check=False).returncode == 0)
+
+
+def test_search_past_epoch_that_is_lost_after_it_was_indexed(private_deployment):
+    size = close_first_epoch(private_deployment).position.entry_index + 1
+    # A new server indexes the epoch as root-final at once.
+    private_deployment.stop_main_server()
+    private_deployment.start_main_server()
+    http = private_deployment.open_http("auditor")
+    path = f"/v1/centers/{CENTER}/entries?kind=operator-action"
+    wait_until(lambda: http.get(path).json().get("is_complete"))
+    delete_first_epoch(private_deployment)
+    page = wait_until(lambda: (response := http.get(path)).is_success and response.json())
+    assert (bool(page["items"]), page["is_current"], page["is_complete"]) == (True, False, False)
+    gauge = f'orbital_center_unavailable_entries{{center="{CENTER}"}} {size}.0\n'
+    wait_until(lambda: gauge in http.get("/metrics").text)
+
+
+def test_resume_subscription_after_lost_epoch(private_deployment):
+    deployment = private_deployment
+    closing = close_first_epoch(deployment)
+    deployment.stop_main_server()
+    delete_first_epoch(deployment)
     deployment.start_main_server()
 
     auditor = deployment.create_client("auditor")

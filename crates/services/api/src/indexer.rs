@@ -3,10 +3,12 @@
 use crate::blocking::run_blocking;
 use crate::branch_indexer::BranchIndexer;
 use crate::error::{ApiError, ApiResult};
+use crate::readable_prefix::find_unavailable_end;
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
 use orbital_protocol::LogId;
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
+use parking_lot::Mutex;
 use std::{
     ops::Range,
     path::Path,
@@ -26,6 +28,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// While the log has no further entry, the end of the index is compared with it at this interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+const AVAILABILITY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum IndexerError {
@@ -71,6 +74,8 @@ pub(crate) struct Indexer {
     repair_index: AtomicU64,
     /// Whether the last attempt to extend the index failed.
     is_stalled: AtomicBool,
+    /// The center has lost, or withholds, the indexed root-final entries from here on.
+    unavailable_index: Mutex<Option<u64>>,
 }
 
 impl Indexer {
@@ -84,7 +89,9 @@ impl Indexer {
             is_confirmed: false.into(),
             repair_index: u64::MAX.into(),
             is_stalled: false.into(),
+            unavailable_index: Mutex::default(),
         });
+        tokio::spawn(Arc::clone(&indexer).follow_availability(client.clone()));
         tokio::spawn(Arc::clone(&indexer).follow_log(client));
         Ok(indexer)
     }
@@ -97,6 +104,7 @@ impl Indexer {
             let indexed_size = self.get_valid_size(client);
             let is_contested = client.get_session().is_contested(self.log);
             let state = match log_size {
+                _ if self.unavailable_index.lock().is_some() => IndexState::Stalled,
                 _ if is_contested => self.branches.get_state(client),
                 Ok(Ok(log_size)) if indexed_size >= log_size && self.needs_comparison(indexed_size) => {
                     IndexState::CatchingUp { log_size }
@@ -123,6 +131,7 @@ impl Indexer {
         indexed_size: u64,
     ) -> ApiResult<Vec<u64>> {
         let size_before = self.index.get_size();
+        let indexes = indexes.start..self.limit_to_available(indexes.end);
         let result = self.index.find_entries(filter, indexes, order, limit);
         if let Err(SearchError::CorruptBlock { first_index, .. }) = result {
             self.repair_index.fetch_min(first_index, Ordering::Relaxed);
@@ -136,10 +145,24 @@ impl Indexer {
     /// Returns the number of indexed entries, without those that may belong to a branch that lost. An epoch can be cut
     /// off, and be ruled to end on another branch, without any evidence of a fork.
     fn get_valid_size(&self, client: &Client) -> u64 {
-        if client.get_session().may_have_branches(self.log) {
-            self.index.get_final_size()
-        } else {
-            self.index.get_size()
+        let may_have_branches = client.get_session().may_have_branches(self.log);
+        self.limit_to_available(if may_have_branches { self.index.get_final_size() } else { self.index.get_size() })
+    }
+
+    /// Returns how many of the first `size` indexed entries the center is not known to have lost.
+    pub fn limit_to_available(&self, size: u64) -> u64 {
+        self.unavailable_index.lock().map_or(size, |index| index.min(size))
+    }
+
+    async fn follow_availability(self: Arc<Self>, client: Client) {
+        loop {
+            let previous_result = *self.unavailable_index.lock();
+            if let Ok(index) =
+                find_unavailable_end(&client, self.log, self.index.get_final_size(), previous_result).await
+            {
+                *self.unavailable_index.lock() = index;
+            }
+            sleep(AVAILABILITY_INTERVAL).await;
         }
     }
 

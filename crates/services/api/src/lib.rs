@@ -19,6 +19,7 @@ mod metrics;
 mod overview;
 mod passed_checks;
 mod position;
+mod readable_prefix;
 mod routes;
 mod server;
 mod state;

@@ -280,7 +280,7 @@ async fn measure_root_lag(state: &ServerState, current_log: LogId, is_anchored: 
 
 async fn count_unavailable(client: &Client, indexer: &Indexer) -> Option<u64> {
     let final_size = client.get_session().get_root_final_size(indexer.log);
-    let missing_count = final_size.saturating_sub(indexer.index.get_final_size());
+    let missing_count = final_size.saturating_sub(indexer.limit_to_available(indexer.index.get_final_size()));
     if missing_count == 0 {
         return Some(0);
     }
