@@ -201,6 +201,9 @@ impl Fixture {
         let setup = NodeSetup::new(GATEWAY, genesis, scheme, signer, Arc::default(), entropy);
         let mut gateway = GatewayNode::new(now, setup, Records::default());
         self.submit_order(&mut gateway, now, self.order.clone());
+        for validator in (1..=5).map(ValidatorId) {
+            gateway.handle_validator_message(now, TestFleet::LOG, validator, ToGateway::CancellationsRepeated);
+        }
         gateway
     }
 

@@ -64,6 +64,30 @@ async fn send_sixteen_megabytes_of_open_commands_on_one_connection() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn confirm_repetition_to_the_own_gateway_after_the_last_cancellation() {
+    const CANCELLATION_COUNT: usize = 200;
+    let center = TestCenter::start_processes().await;
+    let client = FleetSpec::FIRST_OPERATOR;
+    let entries = Vec::from_iter((0..CANCELLATION_COUNT as u128).map(|nonce| {
+        let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, nonce).create_cancellation([0; 16]);
+        Entry::Command(Box::new(center.fleet.sign_command(order, &[client])))
+    }));
+    let submission = Submission { log: LOG, client, sequence: 0, stream: Default::default(), entries };
+    let signed = submission.sign(&center.fleet.context, &*center.fleet.create_signer(KeyOwner::Principal(client)));
+    center.connect_client(client, 1).await.submit_signed(&signed).await.unwrap();
+    let mut connection = accept_validator(&center).await;
+    let mut indexes = BTreeSet::new();
+    loop {
+        match read_message(&mut connection).await {
+            ToGateway::Command(bundle) => _ = indexes.insert(bundle.index),
+            ToGateway::CancellationsRepeated => break,
+            _ => {}
+        }
+    }
+    assert_eq!(indexes.len(), CANCELLATION_COUNT);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn give_the_head_to_a_gateway_with_an_old_registry_and_then_repeat_an_operation() {
     let mut center = TestCenter::start_processes().await;
     let gateway = TestGateway::start(&center);

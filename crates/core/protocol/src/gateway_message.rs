@@ -21,6 +21,9 @@ pub enum ToGateway {
     /// For the center's own gateway, if its head has an older registry. Without a WAN it would otherwise judge commands and
     /// operations under that registry until its next pass.
     Head(Box<RootUpdate>),
+    /// For the center's own gateway: the validator has caught up with its peers, and each of its open cancellations has
+    /// preceded this message on the connection.
+    CancellationsRepeated,
 }
 
 impl ToGateway {
@@ -193,6 +196,8 @@ pub enum StallCause {
     GatewayFull,
     /// After each of two uplinks, the target has neither listed the command nor signed anything about it.
     NotStored,
+    /// The target has no space for the image of this load, whose transfer cannot wait until another load has run.
+    ImageNotStored,
     /// The target has started from an old disk since the predecessor ended, and that outcome has a replaced key.
     PredecessorUnverifiable,
     /// One of [`LinkReport::pending_rejoins`] voids the command. A client derives this cause.
@@ -202,7 +207,7 @@ pub enum StallCause {
 impl StallCause {
     /// Returns whether the stall ends once capacity is free.
     pub fn is_capacity_limit(self) -> bool {
-        matches!(self, Self::NotAdmitted | Self::GatewayFull | Self::NotStored)
+        matches!(self, Self::NotAdmitted | Self::GatewayFull | Self::NotStored | Self::ImageNotStored)
     }
 }
 

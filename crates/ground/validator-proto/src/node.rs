@@ -35,6 +35,8 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     has_root_changed: bool,
     /// The gateways whose last head was older than that of `root`, each with whether its registry was too.
     lagging_gateways: BTreeMap<NodeId, bool>,
+    /// The own gateway has asked for a repetition since the last [`ToGateway::CancellationsRepeated`].
+    is_repetition_unconfirmed: bool,
     gateway_survey: GatewaySurvey,
     succession: Succession,
     epochs: BTreeMap<LogId, Epoch<Log, ReplyAddress>>,
@@ -59,6 +61,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             root_stage: StageSlot::new(root_stage),
             has_root_changed: true,
             lagging_gateways: BTreeMap::new(),
+            is_repetition_unconfirmed: false,
             gateway_survey: GatewaySurvey::default(),
             succession: Succession::new(clocks.monotonic_time),
             epochs: BTreeMap::new(),
@@ -234,6 +237,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 return;
             }
             FromGateway::RepeatCommands => {
+                self.is_repetition_unconfirmed |= gateway == self.config.center;
                 return self.epochs.values_mut().for_each(|epoch| epoch.repeat_gateway_messages(gateway));
             }
             FromGateway::Evidence(evidence) => (Some(evidence.get_log()), FinalityInput::Evidence(evidence)),
@@ -337,6 +341,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             self.request_copies();
         }
         if self.view.is_some() || self.has_adopted_stored_heads() {
+            self.confirm_repetition();
             self.poll_epochs();
             self.poll_succession();
         }
@@ -423,6 +428,23 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         let mut logs = head.state.chain.logs.keys().filter(|log| log.center == self.config.center);
         head.state.registry.centers.contains_key(&self.config.center)
             && logs.all(|log| self.epochs.get(log).is_some_and(|epoch| !epoch.view.get_head().is_newer_than(head)))
+    }
+
+    /// Call it before new jobs start, since a finality stage under load is idle at no other time.
+    fn confirm_repetition(&mut self) {
+        let center = self.config.center;
+        if !self.is_repetition_unconfirmed || self.has_gateway_backlog(center) {
+            return;
+        }
+        let current_log = self.root.snapshot.state.registry.get_current_log(center);
+        let mut own_epochs = self.epochs.values().filter(|epoch| epoch.view.log.center == center);
+        if current_log.is_some_and(|log| self.epochs.contains_key(&log))
+            && own_epochs.all(|epoch| epoch.is_indexed && epoch.finality.is_idle() && !epoch.is_behind_peers())
+            && self.lagging_gateways.get(&center) != Some(&true)
+        {
+            self.is_repetition_unconfirmed = false;
+            self.effects.gateway_messages.push((Some(center), ToGateway::CancellationsRepeated));
+        }
     }
 
     fn advance_gateway_survey(&mut self) {

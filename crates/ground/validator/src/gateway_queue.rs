@@ -18,6 +18,8 @@ pub(crate) struct GatewayQueue {
     messages: VecDeque<Frame>,
     message_bytes: usize,
     cancellations: BundleQueue,
+    /// [`ToGateway::CancellationsRepeated`], which follows `cancellations`.
+    confirmation: Option<Frame>,
     commands: BundleQueue,
 }
 
@@ -33,6 +35,7 @@ impl GatewayQueue {
                 };
                 queue.push_bundle(bundle.leaf.client, (bundle.get_checkpoint().log, bundle.index), frame);
             }
+            ToGateway::CancellationsRepeated => self.confirmation = Some(frame),
             _ => {
                 self.message_bytes += frame.get_byte_count();
                 self.messages.push_back(frame);
@@ -48,7 +51,10 @@ impl GatewayQueue {
 
     pub fn pop_frame(&mut self) -> Option<Frame> {
         let message = self.messages.pop_front().inspect(|frame| self.message_bytes -= frame.get_byte_count());
-        message.or_else(|| self.cancellations.pop_bundle()).or_else(|| self.commands.pop_bundle())
+        message
+            .or_else(|| self.cancellations.pop_bundle())
+            .or_else(|| self.confirmation.take())
+            .or_else(|| self.commands.pop_bundle())
     }
 }
 

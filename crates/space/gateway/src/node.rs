@@ -1,6 +1,7 @@
 //! The gateway as a state machine.
 
 use crate::accounting::{Accounting, list_receipt_messages};
+use crate::catch_up::CatchUp;
 use crate::pass_log::PassLog;
 use crate::validator_feed::ValidatorFeed;
 use crate::vote_status::{VoteMonitor, list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
@@ -16,13 +17,12 @@ use std::sync::Arc;
 /// Per peer and poll, so that a large blob does not fill the driver's send queue.
 const MAX_WAN_MESSAGE_COUNT: usize = 128;
 const WAN_BACKLOG_DELAY_MS: u64 = 1000;
-/// After a start, validators have this long to connect and to deliver the cancellations that the gateway has missed.
-const RECONNECTION_TIMEOUT_WALL_MS: f64 = 2000.0;
 
 pub struct GatewayNode {
     relay: Relay,
     sequencer: Sequencer,
     accounting: Accounting,
+    catch_up: CatchUp,
     feed: ValidatorFeed,
     pass_log: PassLog,
     vote_monitor: VoteMonitor,
@@ -37,9 +37,8 @@ impl GatewayNode {
         let sequencer_config =
             SequencerConfig { node: setup.node, entropy: setup.entropy, clock_speed: setup.clock_speed };
         let sequencer = Sequencer::new(sequencer_config, records.take_record(RecordName::Sequencer));
-        let reconnection_timeout_ms = (RECONNECTION_TIMEOUT_WALL_MS * setup.clock_speed) as u64;
-        let mut relay = Relay::new(now, setup, votes, &mut records);
-        relay.get_courier_mut().withhold_restored_commands(now.add_ms(reconnection_timeout_ms));
+        let catch_up = CatchUp::new(setup.node, setup.clock_speed);
+        let relay = Relay::new(now, setup, votes, &mut records);
         let accounting = Accounting::new(&relay, &mut records);
         let pass_log = PassLog::new(now, relay.get_setup().node, &mut records);
         Self {
@@ -47,6 +46,7 @@ impl GatewayNode {
             wan_deadline: None,
             unreadable_records: records.into_unreadable_records(),
             accounting,
+            catch_up,
             pass_log,
             vote_monitor: VoteMonitor::default(),
             relay,
@@ -76,6 +76,18 @@ impl GatewayNode {
         messages
     }
 
+    fn insert_bundle(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, bundle: Arc<CommandBundle>) {
+        let courier = self.relay.get_courier_mut();
+        let previous_revision = courier.get_revision();
+        if let Err(error) = courier.insert_bundle(now, Source::Validator(log, validator), bundle.clone()) {
+            tracing::warn!(%log, %validator, %error, "did not store a command");
+        }
+        let is_cancellation = bundle.get_command().is_ok_and(|signed| signed.order.compute_cancelled_id().is_some());
+        if is_cancellation && courier.get_revision() != previous_revision {
+            self.catch_up.record_cancellation(now, bundle.leaf.time);
+        }
+    }
+
     fn submit_item(&mut self, now: MissionTime, item: Item) {
         self.relay.get_replica_mut().submit_item(now, item);
         self.feed.schedule_scan(now);
@@ -100,6 +112,7 @@ impl RadioNode for GatewayNode {
         let deadlines = [
             self.feed.get_deadline(),
             self.wan_deadline,
+            self.catch_up.get_deadline(),
             self.sequencer.get_deadline(),
             self.accounting.outbox.get_deadline(),
         ];
@@ -111,6 +124,8 @@ impl GatewayMachine for GatewayNode {
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects {
         self.relay.get_courier_mut().set_exhausted_shares(self.accounting.outbox.get_exhausted_shares());
         self.relay.process_input(now);
+        let store_status = self.catch_up.poll_status(now, &self.relay.get_root_state().registry);
+        self.relay.get_courier_mut().set_store_status(store_status);
         let heard_satellites = self.relay.take_heard_satellites();
         self.pass_log.observe_passes(now, self.relay.get_plans().get_current_plan(), heard_satellites);
         self.vote_monitor.observe_votes(now, self.relay.get_replica());
@@ -184,12 +199,8 @@ impl GatewayMachine for GatewayNode {
                 .relay
                 .get_replica_mut()
                 .handle_unauthenticated_message(now, &orbital_root::Message::Jump(update.into())),
-            ToGateway::Command(bundle) => {
-                let source = Source::Validator(log, validator);
-                if let Err(error) = self.relay.get_courier_mut().insert_bundle(now, source, Arc::from(bundle)) {
-                    tracing::warn!(%log, %validator, %error, "did not store a command");
-                }
-            }
+            ToGateway::Command(bundle) => self.insert_bundle(now, log, validator, Arc::from(bundle)),
+            ToGateway::CancellationsRepeated => self.catch_up.record_confirmation(now, log, validator),
             ToGateway::FinalEntries { record, leaves } => {
                 if let Err(error) = self.accounting.handle_final_entries(now, &mut self.relay, &record, &leaves) {
                     tracing::warn!(%log, %validator, %error, "rejected a proof of root finality");

@@ -1,6 +1,6 @@
 //! Schedules the briefings of each pass, and keeps those of peers.
 
-use orbital_command::courier::{Briefing, CommandList, Courier, SessionKind};
+use orbital_command::courier::{Briefing, CommandList, Courier, SessionKind, StoreStatus};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::BTreeMap;
 
@@ -12,6 +12,7 @@ const TWO_WAY_INTERVAL_MS: u64 = 900_000;
 struct SentBriefing {
     time: MissionTime,
     commands: CommandList,
+    store_status: StoreStatus,
     /// The revision of the courier with which `commands` was last compared.
     courier_revision: u64,
     /// See [`Courier::create_partial_briefing`].
@@ -57,8 +58,14 @@ impl Briefings {
             SessionKind::TwoWayPass => TWO_WAY_INTERVAL_MS,
             SessionKind::Wan => return None,
         };
+        let store_status = courier.get_store_status();
+        if matches!(store_status, StoreStatus::CatchingUp { .. }) {
+            return None;
+        }
         let courier_revision = courier.get_revision();
-        if let Some(sent) = last_briefing {
+        if let Some(sent) = last_briefing
+            && sent.store_status == store_status
+        {
             if let Some(briefing) = sent.partial_briefing.take() {
                 return Some(Briefing { time: now, ..briefing });
             }
@@ -72,7 +79,7 @@ impl Briefings {
         let briefing = courier.create_briefing(now, peer, head_position);
         let partial_briefing = courier.create_partial_briefing(peer, &briefing);
         let commands = briefing.commands.clone();
-        *last_briefing = Some(SentBriefing { time: now, commands, courier_revision, partial_briefing });
+        *last_briefing = Some(SentBriefing { time: now, commands, store_status, courier_revision, partial_briefing });
         Some(briefing)
     }
 

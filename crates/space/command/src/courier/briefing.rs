@@ -1,7 +1,7 @@
 //! The first message of a pass.
 
 use super::bundles::HeldBundle;
-use super::{Courier, Tag};
+use super::{Courier, StoreStatus, Tag};
 use crate::gate::get_command;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -130,6 +130,9 @@ impl Courier {
     /// who have the most, so that they delay only the commands that they may cancel anyway.
     pub fn create_partial_briefing(&self, peer: NodeId, briefing: &Briefing) -> Option<Briefing> {
         let CommandList::Uncancelled(uncancelled) = &briefing.commands else { return None };
+        if self.store_status != StoreStatus::Current {
+            return None;
+        }
         let context = self.config.verifier.get_context();
         let mut listed = Vec::new();
         let mut by_operator = BTreeMap::<PrincipalId, Vec<_>>::new();
@@ -177,7 +180,7 @@ impl Courier {
     fn create_command_list(&self, peer: NodeId) -> CommandList {
         let cancellations = self.list_cancellations(peer);
         let tags = encode_cancellations(peer, cancellations.iter());
-        if tags.len() <= MAX_TAG_COUNT {
+        if tags.len() <= MAX_TAG_COUNT && self.store_status == StoreStatus::Current {
             return CommandList::Cancelled(tags);
         }
         let cancelled = BTreeSet::from_iter(cancellations.iter().map(|listed| listed.command));
@@ -233,7 +236,8 @@ impl Courier {
             }
         }
         let accepted = self.list_outcomes(target).map(|outcome| outcome.command).filter(move |command| {
-            self.bundles.find_bundle(*command).is_none()
+            self.store_status == StoreStatus::Current
+                && self.bundles.find_bundle(*command).is_none()
                 && self.find_kind(target, *command).is_some_and(|kind| !kind.is_terminal())
         });
         ranked.into_iter().map(|(_, command)| command).chain(accepted)

@@ -10,6 +10,18 @@ use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Whether a gateway has the cancellations that were logged before its start. A satellite cannot tell, and counts as current.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StoreStatus {
+    /// The node sends no briefing, and no command that was logged up to `start_time`, whatever its source.
+    CatchingUp {
+        start_time: MissionTime,
+    },
+    /// The validators have not answered in time. A briefing excludes a cancellation only of the commands in the store.
+    Unconfirmed,
+    Current,
+}
+
 /// Authorized cancellations without their proofs, because the store was full or the proof does not verify yet.
 pub struct UnstoredCancellations {
     max_count_per_operator: usize,
@@ -79,10 +91,13 @@ impl Courier {
         self.has_unsaved_cancellation
     }
 
-    /// On a gateway, at its start: a command that was logged earlier may have been cancelled meanwhile, in any log. It is sent
-    /// only from `deadline` on, whether it comes from the disk, a validator or a peer.
-    pub fn withhold_restored_commands(&mut self, deadline: MissionTime) {
-        self.startup_period = Some(self.last_maintenance..deadline);
+    pub fn get_store_status(&self) -> StoreStatus {
+        self.store_status
+    }
+
+    pub fn set_store_status(&mut self, status: StoreStatus) {
+        self.revision += u64::from(self.store_status != status);
+        self.store_status = status;
     }
 
     /// Returns whether `target`, a copy of `command`, could overtake a cancellation. The gate may need the command to judge
@@ -174,8 +189,16 @@ impl Courier {
             && !self.find_kind(satellite, command).is_some_and(OutcomeKind::is_terminal)
     }
 
+    /// Lists the targets that lack a command which [`StoreStatus::CatchingUp`] withholds. A later command would overtake it.
+    pub(super) fn list_targets_awaiting_catch_up(&self) -> BTreeSet<NodeId> {
+        (self.bundles.list_entries())
+            .filter(|(command, held)| self.is_withheld_at_startup(held) && !self.is_on_board(**command, held))
+            .map(|(_, held)| held.get_order().satellite)
+            .collect()
+    }
+
     fn is_withheld_at_startup(&self, held: &HeldBundle) -> bool {
-        self.startup_period.as_ref().is_some_and(|period| held.bundle.leaf.time <= period.start)
+        matches!(self.store_status, StoreStatus::CatchingUp { start_time } if held.bundle.leaf.time <= start_time)
             && !held.get_order().action.is_control()
     }
 

@@ -37,6 +37,7 @@ mod triggers;
 
 pub use briefing::{Briefing, CommandList};
 pub use bundles::{Priority, Source};
+pub use cancellations::StoreStatus;
 pub use chain::{ChainConfig, OutcomeChainState};
 pub use message::{CourierMessage, ForwardedReport, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
@@ -63,7 +64,6 @@ use session::CourierSession;
 use stalls::Stalls;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 /// A command without an outcome for this long goes to every peer, and its image does too.
@@ -160,8 +160,7 @@ pub struct Courier {
     /// A held command has an unstored cancellation, which the node has not requested again yet.
     lacks_cancellation: bool,
     has_unsaved_cancellation: bool,
-    /// See [`Self::withhold_restored_commands`].
-    startup_period: Option<Range<MissionTime>>,
+    store_status: StoreStatus,
     stalls: Stalls,
     requested_outcomes: RequestedOutcomes,
     reports: BTreeMap<StoreId, ReportStore>,
@@ -213,7 +212,7 @@ impl Courier {
             unstored_cancellations: UnstoredCancellations::new(limits.unstored_cancellation_count),
             lacks_cancellation: false,
             has_unsaved_cancellation: false,
-            startup_period: None,
+            store_status: StoreStatus::Current,
             stalls: Stalls::default(),
             requested_outcomes: RequestedOutcomes::default(),
             reports: stored.reports,

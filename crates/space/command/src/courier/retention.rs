@@ -14,9 +14,6 @@ impl Courier {
     /// Drops what has expired. It may be called at any time.
     pub fn handle_timeout(&mut self, now: MissionTime) {
         let has_stepped_back = now < self.last_maintenance;
-        if self.startup_period.take_if(|period| !period.contains(&now)).is_some() {
-            self.revision += 1;
-        }
         if self.is_reauthorization_due {
             self.reauthorize_bundles(now);
         }
@@ -43,8 +40,7 @@ impl Courier {
     }
 
     pub fn get_deadline(&self) -> MissionTime {
-        let release_time = self.startup_period.as_ref().map_or(MissionTime::MAX, |period| period.end);
-        self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS).min(release_time)
+        self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)
     }
 
     /// An accepted software load stays wherever its image is still needed.

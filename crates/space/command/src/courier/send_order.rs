@@ -69,7 +69,11 @@ impl Courier {
         let harmful = if peer.is_satellite() { self.list_harmful_cancellations(now, peer) } else { BTreeSet::new() };
         let inventory = session.peer_inventory_time.map(|_| &session.inventory);
         session.triggers = self.list_withheld_triggers(peer, &session.known, inventory);
+        let awaiting_targets = self.list_targets_awaiting_catch_up();
+        let may_overtake =
+            |order: &CommandOrder| awaiting_targets.contains(&order.satellite) && !order.action.is_control();
         (self.bundles.list_entries())
+            .filter(|(_, held)| peer.is_center() || !may_overtake(held.get_order()))
             .filter(|(command, held)| !harmful.contains(&(**command, held.copy_tag)))
             .filter(|(command, held)| !session.known.contains(&self.bundles.get_exchange_tag(**command, held)))
             .filter(|(command, held)| {

@@ -349,20 +349,24 @@ fn keep_deferred_cancellation_and_request_the_commands_that_were_dropped() {
 }
 
 #[test]
-fn withhold_only_commands_logged_before_the_start_until_timeout() {
-    let mut ledger = Ledger::new();
-    let burns = [0, 1].map(|time_ms| {
-        ledger.time = MissionTime(time_ms);
-        ledger.finalize_order(&create_burn(time_ms.into()))
-    });
-    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burns[0]]);
-    gateway.withhold_restored_commands(MissionTime(2000));
-    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::new());
-    assert_eq!(poll_indexes(&mut gateway, TARGET), [0; 0]);
-    gateway.insert_bundle(START, Source::Validator(TestFleet::LOG, ValidatorId(1)), burns[1].clone()).unwrap();
-    assert_eq!(poll_indexes(&mut gateway, TARGET), [1]);
-    gateway.handle_timeout(gateway.get_deadline());
-    assert_eq!((poll_indexes(&mut gateway, TARGET), gateway.get_deadline()), (vec![0], from_minutes(10)));
+fn withhold_new_command_after_a_start_only_behind_an_earlier_one_that_its_target_lacks() {
+    for is_on_board in [true, false] {
+        let mut ledger = Ledger::new();
+        let burns = [0, 1].map(|time_ms| {
+            ledger.time = MissionTime(time_ms);
+            ledger.finalize_order(&create_burn(time_ms.into()))
+        });
+        let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burns[0]]);
+        report_acceptances(&ledger, &mut gateway, create_current_boot(), is_on_board.then_some(&burns[0]).as_slice());
+        gateway.set_store_status(StoreStatus::CatchingUp { start_time: START });
+        open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::new());
+        assert_eq!(poll_indexes(&mut gateway, TARGET), [0; 0]);
+        gateway.insert_bundle(START, Source::Validator(TestFleet::LOG, ValidatorId(1)), burns[1].clone()).unwrap();
+        let early_indexes = poll_indexes(&mut gateway, TARGET);
+        gateway.set_store_status(StoreStatus::Unconfirmed);
+        let expected = if is_on_board { [vec![1], vec![0]] } else { [vec![], vec![0, 1]] };
+        assert_eq!([early_indexes, poll_indexes(&mut gateway, TARGET)], expected);
+    }
 }
 
 #[test]
@@ -396,13 +400,13 @@ fn send_no_burn_after_a_start_before_the_cancellation_of_another_center_arrives(
         let burn = ledger.finalize_order(&create_burn(1));
         let mut gateway = create_filled_courier(&ledger, GATEWAY, is_stored.then_some(&burn).as_slice());
         let now = MissionTime(1000);
-        gateway.withhold_restored_commands(now.add_ms(2000));
+        gateway.set_store_status(StoreStatus::CatchingUp { start_time: START });
         open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, Vec::new());
         gateway.insert_bundle(now, Source::Validator(TestFleet::LOG, ValidatorId(1)), burn).unwrap();
         assert_eq!(poll_indexes(&mut gateway, TARGET), [0; 0], "is_stored {is_stored}");
         let source = Source::Validator(LogId { center: NodeId(1002), epoch: 0 }, ValidatorId(1));
         gateway.insert_bundle(now, source, log_cancellation(&mut ledger, &create_burn(1), BOTH_OPERATORS[0])).unwrap();
-        gateway.handle_timeout(gateway.get_deadline());
+        gateway.set_store_status(StoreStatus::Current);
         assert_eq!(poll_indexes(&mut gateway, TARGET), [1], "is_stored {is_stored}");
     }
 }

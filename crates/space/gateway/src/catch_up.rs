@@ -1,0 +1,98 @@
+//! Decides when a gateway that has started has the cancellations that its disk may lack.
+
+use orbital_command::courier::StoreStatus;
+use orbital_protocol::{LogId, MissionTime, NodeId, Registry, ValidatorId};
+use std::collections::BTreeSet;
+
+/// The validators of other centers confirm nothing, and have this long to connect.
+const RECONNECTION_TIMEOUT_WALL_MS: f64 = 2000.0;
+/// A backlog counts as delivered once none of its cancellations has arrived for this long.
+const IDLE_TIMEOUT_WALL_MS: f64 = 1000.0;
+/// After this time the gateway delivers its commands, although its center may be down.
+const CATCH_UP_TIMEOUT_WALL_MS: f64 = 30_000.0;
+
+pub struct CatchUp {
+    center: NodeId,
+    clock_speed: f64,
+    /// `None` before the first poll. Until then the gateway verifies its store, and no validator can connect.
+    status: Option<StoreStatus>,
+    /// The store is not current before this time.
+    idle_deadline: Option<MissionTime>,
+    catch_up_deadline: Option<MissionTime>,
+    confirming_validators: BTreeSet<(LogId, ValidatorId)>,
+}
+
+impl CatchUp {
+    pub fn new(center: NodeId, clock_speed: f64) -> Self {
+        let confirming_validators = BTreeSet::new();
+        let deadline = Some(MissionTime::MAX);
+        Self {
+            center,
+            clock_speed,
+            status: None,
+            idle_deadline: deadline,
+            catch_up_deadline: deadline,
+            confirming_validators,
+        }
+    }
+
+    /// Call it for each [`orbital_protocol::ToGateway::CancellationsRepeated`].
+    pub fn record_confirmation(&mut self, now: MissionTime, log: LogId, validator: ValidatorId) {
+        if log.center == self.center && self.confirming_validators.insert((log, validator)) {
+            self.extend_idle_deadline(now);
+        }
+    }
+
+    /// Call it for each verified cancellation that the store has lacked.
+    pub fn record_cancellation(&mut self, now: MissionTime, logged_at: MissionTime) {
+        if matches!(self.status, Some(StoreStatus::CatchingUp { start_time }) if logged_at <= start_time) {
+            self.extend_idle_deadline(now);
+        }
+    }
+
+    pub fn poll_status(&mut self, now: MissionTime, registry: &Registry) -> StoreStatus {
+        self.idle_deadline = self.update_deadline(now, self.idle_deadline, RECONNECTION_TIMEOUT_WALL_MS);
+        self.catch_up_deadline = self.update_deadline(now, self.catch_up_deadline, CATCH_UP_TIMEOUT_WALL_MS);
+        let mut status = self.status.unwrap_or(StoreStatus::CatchingUp { start_time: now });
+        if status == StoreStatus::Current || (self.idle_deadline.is_none() && self.has_quorum(registry)) {
+            self.idle_deadline = None;
+            self.catch_up_deadline = None;
+            status = StoreStatus::Current;
+        } else if self.catch_up_deadline.is_none() {
+            status = StoreStatus::Unconfirmed;
+        }
+        if self.status.replace(status) != Some(status) {
+            tracing::info!(center = %self.center, ?status, "the status of the command store has changed");
+        }
+        status
+    }
+
+    pub fn get_deadline(&self) -> Option<MissionTime> {
+        self.idle_deadline.into_iter().chain(self.catch_up_deadline).min()
+    }
+
+    /// Returns `None` once `deadline` has passed. Its bound takes effect at the first poll, and after a step back of the clock.
+    fn update_deadline(
+        &self,
+        now: MissionTime,
+        deadline: Option<MissionTime>,
+        max_wall_ms: f64,
+    ) -> Option<MissionTime> {
+        let deadline = deadline?.min(self.add_wall_ms(now, max_wall_ms));
+        (deadline > now).then_some(deadline)
+    }
+
+    fn extend_idle_deadline(&mut self, now: MissionTime) {
+        self.idle_deadline = self.idle_deadline.max(Some(self.add_wall_ms(now, IDLE_TIMEOUT_WALL_MS)));
+    }
+
+    fn add_wall_ms(&self, time: MissionTime, wall_ms: f64) -> MissionTime {
+        time.add_ms((wall_ms * self.clock_speed) as u64)
+    }
+
+    fn has_quorum(&self, registry: &Registry) -> bool {
+        let Some(current_log) = registry.get_current_log(self.center) else { return false };
+        let count = self.confirming_validators.iter().filter(|(log, _)| *log == current_log).count();
+        registry.get_validators(current_log).is_some_and(|validators| count >= validators.get_quorum_size())
+    }
+}
