@@ -167,7 +167,12 @@ impl GatewayMachine for GatewayNode {
         match message {
             WanMessage::Relay(message) => self.relay.handle_message(now, peer, message, true),
             WanMessage::Sequencer(message) => self.sequencer.handle_message(peer, message),
-            WanMessage::Delivery { center, delivery } => self.accounting.outbox.queue_copy(peer, center, delivery),
+            WanMessage::Delivery { center, delivery } => {
+                if matches!(delivery.event, DeliveryEvent::Uplinked { .. }) {
+                    self.relay.get_courier_mut().mark_uplinked(delivery.command);
+                }
+                self.accounting.outbox.queue_copy(peer, center, delivery);
+            }
             WanMessage::DeliveryLogged(delivery) => self.accounting.outbox.remove_copy(peer, delivery),
         }
         self.feed.schedule_scan(now);

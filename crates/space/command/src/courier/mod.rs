@@ -11,6 +11,7 @@ mod briefing;
 mod bundles;
 mod cancellations;
 mod chain;
+mod control_records;
 mod copies;
 mod earlier_images;
 mod eviction;
@@ -52,6 +53,7 @@ use blobs::BlobStore;
 use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES};
 use cancellations::UnstoredCancellations;
 use chain::OutcomeChain;
+use control_records::ControlRecord;
 use intake::FailureKind;
 use key_operations::DeferredOperations;
 use orbital_contact_plan::ContactPlan;
@@ -161,6 +163,9 @@ pub struct Courier {
     lacks_cancellation: bool,
     has_unsaved_cancellation: bool,
     store_status: StoreStatus,
+    control_records: Vec<ControlRecord>,
+    /// On a gateway: the held commands that it knows to have reached some satellite since its start.
+    uplinked_commands: BTreeSet<CommandId>,
     stalls: Stalls,
     requested_outcomes: RequestedOutcomes,
     reports: BTreeMap<StoreId, ReportStore>,
@@ -213,6 +218,8 @@ impl Courier {
             lacks_cancellation: false,
             has_unsaved_cancellation: false,
             store_status: StoreStatus::Current,
+            control_records: stored.control_records,
+            uplinked_commands: BTreeSet::new(),
             stalls: Stalls::default(),
             requested_outcomes: RequestedOutcomes::default(),
             reports: stored.reports,
@@ -397,6 +404,7 @@ impl Courier {
                 .collect(),
             reports: self.reports.clone(),
             uploads: self.blobs.get_uploads().clone(),
+            control_records: self.control_records.clone(),
         })
     }
 

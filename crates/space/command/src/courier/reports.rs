@@ -159,6 +159,9 @@ impl Courier {
         let command = held.outcome.as_ref().map(|outcome| outcome.command);
         self.reports.entry(id).or_default().insert_report(held);
         if let Some(command) = command {
+            if self.find_kind(id.satellite, command).is_some_and(OutcomeKind::is_terminal) {
+                self.insert_control_record(id.satellite, command);
+            }
             let retired =
                 self.bundles.list_copies(command).filter(|held| self.is_retired(command, get_command(&held.bundle)));
             for tag in Vec::from_iter(retired.map(|held| held.copy_tag)) {

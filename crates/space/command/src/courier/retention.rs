@@ -31,6 +31,8 @@ impl Courier {
         self.request_dropped_bundles(has_stepped_back);
         self.remove_ended_stalls(now);
         self.maintain_reports(now);
+        self.remove_expired_control_records(now);
+        self.uplinked_commands.retain(|command| self.bundles.find_bundle(*command).is_some());
         self.request_missing_outcomes();
         self.update_needed_blobs(now);
         self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());

@@ -66,7 +66,11 @@ impl Courier {
         peer: NodeId,
         session: &mut CourierSession,
     ) -> Vec<(CommandId, HeldBundle)> {
-        let harmful = if peer.is_satellite() { self.list_harmful_cancellations(now, peer) } else { BTreeSet::new() };
+        let harmful = if peer.is_satellite() {
+            self.list_harmful_cancellations(now, peer, &session.inventory)
+        } else {
+            BTreeSet::new()
+        };
         let inventory = session.peer_inventory_time.map(|_| &session.inventory);
         session.triggers = self.list_withheld_triggers(peer, &session.known, inventory);
         let awaiting_targets = self.list_targets_awaiting_catch_up();

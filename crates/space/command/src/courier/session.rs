@@ -26,7 +26,7 @@ const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
 const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
 /// No further message of cancellations precedes the root's head. The peer may need that head to verify them, and an earlier
 /// image drops all data of a peer after 32 failures.
-const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
+pub(super) const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SessionKind {
@@ -227,6 +227,7 @@ impl Courier {
         let known = session.known.clone();
         let inventory = session.inventory.clone();
         self.record_listed_commands(peer, &inventory);
+        self.mark_listed_commands_uplinked(peer, &inventory);
         self.handle_report_tags(now, peer, &known);
     }
 
@@ -390,6 +391,7 @@ impl Courier {
                         if session.kind == SessionKind::TwoWayPass && get_command(bundle).order.satellite == peer {
                             self.stalls.record_uplink(*command);
                         }
+                        self.mark_uplinked(*command);
                         let event = DeliveryEvent::Uplinked { satellite: peer };
                         let delivery = Delivery { command: *command, event, time: now };
                         let center = bundle.get_checkpoint().log.center;

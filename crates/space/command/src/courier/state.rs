@@ -2,6 +2,7 @@
 
 use super::blobs::Upload;
 use super::bundles::HeldBundle;
+use super::control_records::ControlRecord;
 use super::report_store::{HeldReport, ReportStore};
 use super::reports::StoreId;
 use super::{FORWARDING_PERIOD_MS, Report, Share, Tag};
@@ -16,6 +17,9 @@ pub struct CourierState {
     pub(super) bundles: Vec<HeldBundle>,
     pub(super) reports: BTreeMap<StoreId, ReportStore>,
     pub(super) uploads: BTreeMap<BlobId, Upload>,
+    /// Empty on a satellite, whose fallback image could not decode it.
+    #[borsh(serialize_with = "codec::serialize_suffix", deserialize_with = "codec::deserialize_suffix")]
+    pub(super) control_records: Vec<ControlRecord>,
 }
 
 /// The record of format version 1.
@@ -43,6 +47,6 @@ impl CourierStateV1 {
             store.insert_report(HeldReport::new(now, Arc::new(Report::Unchained(signed)), FORWARDING_PERIOD_MS));
         }
         let uploads = self.uploads.into_iter().map(|(id, time)| (id, Upload { time, share: Share::Superseded }));
-        CourierState { bundles: self.bundles, reports, uploads: uploads.collect() }
+        CourierState { bundles: self.bundles, reports, uploads: uploads.collect(), control_records: Vec::new() }
     }
 }
