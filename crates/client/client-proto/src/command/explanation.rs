@@ -284,6 +284,9 @@ impl Explainer<'_> {
                 "It was sent in two passes, and the satellite has not kept it. Its store holds too many commands that are \
                  due earlier, or it cannot verify this one yet, or both passes ended early."
             }
+            StallCause::ImageNotStored => {
+                "The satellite has no space for its image, because the images of other loads fill its store."
+            }
             StallCause::GatewayFull => {
                 "A gateway holds too many commands of its operator, and takes those that are due first."
             }

@@ -18,12 +18,22 @@ pub struct Upload {
     pub share: Share,
 }
 
+/// The need of one load for space in the store.
+#[derive(Clone, Copy)]
+pub struct ImageClaim {
+    pub image: BlobId,
+    /// The transfer cannot wait until another load has run.
+    pub is_urgent: bool,
+}
+
 pub struct BlobStore {
     max_bytes: u64,
     has_backups: bool,
     blobs: BTreeMap<BlobId, Blob>,
-    /// The registry's blobs, then the images of held commands, most important first, as far as they fit in `max_bytes`.
+    /// The registry's blobs, then the images of held commands in the order of their transfer, as far as they fit in `max_bytes`.
     needed: Vec<BlobId>,
+    /// The images of urgent claims that do not fit.
+    displaced: BTreeSet<BlobId>,
     /// Blobs that a client has uploaded ahead of their command, to this gateway or to another.
     uploads: BTreeMap<BlobId, Upload>,
     changed: BTreeSet<BlobId>,
@@ -43,7 +53,15 @@ impl BlobStore {
             }
             blobs.insert(blob.get_id(), blob);
         }
-        Self { max_bytes: limits.blob_bytes, has_backups, blobs, needed: Vec::new(), uploads, changed }
+        Self {
+            max_bytes: limits.blob_bytes,
+            has_backups,
+            blobs,
+            needed: Vec::new(),
+            displaced: BTreeSet::new(),
+            uploads,
+            changed,
+        }
     }
 
     pub fn get_blob(&self, id: BlobId) -> Option<&Blob> {
@@ -57,6 +75,10 @@ impl BlobStore {
     /// Lists the incomplete blobs that this node needs, each with its number of missing chunks.
     pub fn list_requests(&self) -> Vec<(BlobId, u32)> {
         self.list_incomplete_blobs(self.needed.iter())
+    }
+
+    pub fn list_displaced_images(&self) -> impl Iterator<Item = BlobId> {
+        self.displaced.iter().copied()
     }
 
     /// Lists the incomplete copies of other gateways' uploads, as far as [`Self::list_requests`] omits them.
@@ -86,21 +108,30 @@ impl BlobStore {
         requests.filter(|(_, missing_count)| *missing_count > 0).collect()
     }
 
-    /// Deletes every blob that is neither in `registered`, nor among the first `images` that fit, nor an upload.
+    /// Deletes every blob that is neither in `registered`, nor among the first `claims` that fit, nor an upload.
+    /// `images` has those of `claims`, in the order of their transfer.
     /// `registered` is not charged, so that a satellite always has space for the largest images of two sets of signers.
-    pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, images: Vec<BlobId>) {
+    pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, claims: &[ImageClaim], images: Vec<BlobId>) {
         let named = BTreeSet::from_iter(registered.iter().chain(&images));
         for id in self.needed.iter().filter(|id| !named.contains(id)) {
             self.uploads.entry(*id).and_modify(|upload| upload.share = ENDED_SHARE);
         }
         self.needed = registered;
         let mut free_bytes = self.max_bytes;
-        for id in images {
-            if u64::from(id.size) <= free_bytes && !self.needed.contains(&id) {
-                free_bytes -= u64::from(id.size);
-                self.needed.push(id);
+        let mut selected = BTreeSet::new();
+        self.displaced.clear();
+        for &ImageClaim { image, is_urgent } in claims {
+            if selected.contains(&image) || self.needed.contains(&image) {
+                continue;
+            }
+            if u64::from(image.size) <= free_bytes {
+                free_bytes -= u64::from(image.size);
+                selected.insert(image);
+            } else if is_urgent {
+                self.displaced.insert(image);
             }
         }
+        self.needed.extend(images.into_iter().filter(|image| selected.remove(image)));
         for &id in &self.needed {
             self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
         }

@@ -81,29 +81,4 @@ impl Courier {
         });
         ranked.max().map_or(new_key, |(_, key)| key)
     }
-
-    /// Returns the latest start time of `held` and its predecessors, so that no successor displaces its predecessor. It is
-    /// `None` if one of them is neither here nor on board. `due_times` caches the results.
-    pub(super) fn compute_due_time(
-        &self,
-        command: CommandId,
-        held: &HeldBundle,
-        due_times: &mut BTreeMap<CommandId, Option<MissionTime>>,
-    ) -> Option<MissionTime> {
-        let mut order = held.get_order();
-        let mut latest_time = order.get_start_time();
-        let due_time = loop {
-            let Some(predecessor) = order.predecessor else { break Some(latest_time) };
-            if let Some(known_time) = due_times.get(&predecessor) {
-                break known_time.map(|time| time.max(latest_time));
-            }
-            let Some(held) = self.bundles.find_bundle(predecessor) else {
-                break self.has_outcome(order.satellite, predecessor).then_some(latest_time);
-            };
-            order = held.get_order();
-            latest_time = latest_time.max(order.get_start_time());
-        };
-        due_times.insert(command, due_time);
-        due_time
-    }
 }

@@ -1,87 +1,183 @@
-//! Selects the blobs that a node keeps, in the order in which it requests them.
+//! Selects the blobs that a node keeps, and the order of their transfer.
 
+use super::blobs::ImageClaim;
 use super::bundles::HeldBundle;
-use super::send_order::MAX_UNTIMED_DELAY_MS;
+use super::due_times::compute_untimed_deadline;
 use super::{Courier, interleave_shares, is_overdue};
-use crate::HOUR_MS;
 use crate::gate::get_command;
+use crate::{Blob, HOUR_MS};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A load claims its signers' share from this long before it is due. Until then it displaces no image that is due earlier.
-const SHARE_LEAD_MS: u64 = 48 * HOUR_MS;
+/// A load claims its signers' share at most this long before its transfer must begin.
+const MAX_SHARE_LEAD_MS: u64 = 48 * HOUR_MS;
+/// It does so at least this long before, because the selection is renewed only every 10 minutes.
+const MIN_SHARE_LEAD_MS: u64 = HOUR_MS / 3;
 
-/// A held software load, with the time by which it or a successor should run.
-type RankedLoad<'a> = (MissionTime, CommandId, &'a HeldBundle);
+/// When a command should run.
+#[derive(Clone, Copy)]
+struct RunTime {
+    /// For an untimed command that can start, it advances with the clock.
+    deadline: MissionTime,
+    /// As of when the command became due.
+    fixed_deadline: MissionTime,
+    is_timed: bool,
+}
+
+/// A held software load.
+struct RankedLoad<'a> {
+    command: CommandId,
+    held: &'a HeldBundle,
+    image: BlobId,
+    /// The [`RunTime::fixed_deadline`] of the load, or of a more urgent successor.
+    deadline: MissionTime,
+}
 
 impl Courier {
-    /// Selects images round-robin by set of signers. By operator, two signers would get two shares by swapping roles.
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
         let node = self.config.node;
         let mut load_signers = std::mem::take(&mut self.load_signers);
         load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         let (own, mut carried): (Vec<_>, Vec<_>) =
-            self.list_loads_by_deadline(now).into_iter().partition(|(.., held)| held.get_order().satellite == node);
-        carried.retain(|(.., held)| now <= held.get_order().not_after && (node.is_center() || is_overdue(now, held)));
-        for (_, command, held) in own.iter().chain(&carried) {
+            self.rank_loads(now, node).into_iter().partition(|load| load.held.get_order().satellite == node);
+        carried
+            .retain(|load| now <= load.held.get_order().not_after && (node.is_center() || is_overdue(now, load.held)));
+        for RankedLoad { command, held, .. } in own.iter().chain(&carried) {
             load_signers.entry(*command).or_insert_with(|| {
                 let context = self.config.verifier.get_context();
                 get_command(&held.bundle).list_valid_signers(context, &self.root.registry).map(|(id, _)| id).collect()
             });
         }
-        let mut images = Vec::new();
-        for loads in [own, carried] {
-            let (near, distant) =
-                loads.split_at(loads.partition_point(|(time, ..)| *time <= now.add_ms(SHARE_LEAD_MS)));
-            let near = interleave_shares(near.iter().map(|load| (&load_signers[&load.1], load)));
-            images.extend(near.into_iter().chain(distant).filter_map(|(.., held)| held.get_image()));
-        }
+        let claims = [&own, &carried].map(|loads| self.list_image_claims(now, loads, &load_signers)).concat();
+        let transfer_order = Vec::from_iter(own.iter().chain(&carried).map(|load| load.image));
         self.load_signers = load_signers;
         let plan = Some(self.root.registry.contact_plan);
         let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
         let dictionaries = self.root.registry.extensions.dictionaries.iter().copied();
         let dictionaries = dictionaries.filter(|dictionary| node.is_center() && dictionary.size <= MAX_BLOB_BYTES);
-        self.blobs.set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), images);
+        self.blobs.set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), &claims, transfer_order);
     }
 
-    /// Each load precedes its successors.
-    fn list_loads_by_deadline(&self, now: MissionTime) -> Vec<RankedLoad<'_>> {
+    /// Lists the held loads of `target` in the order of their images' transfer.
+    pub(super) fn list_loads(&self, now: MissionTime, target: NodeId) -> impl Iterator<Item = &HeldBundle> {
+        let loads = self.rank_loads(now, target).into_iter().map(|load| load.held);
+        loads.filter(move |held| held.get_order().satellite == target)
+    }
+
+    /// Orders the images of `loads` by their right to the store. The urgent ones go round-robin by set of signers: by operator,
+    /// two signers would get two shares by swapping roles. The others can wait until a load has run, and displace nothing.
+    fn list_image_claims(
+        &self,
+        now: MissionTime,
+        loads: &[RankedLoad<'_>],
+        load_signers: &BTreeMap<CommandId, BTreeSet<PrincipalId>>,
+    ) -> Vec<ImageClaim> {
+        let node = self.config.node;
+        let release_time = self.find_next_release_time(now, loads);
+        let is_urgent = |load: &&RankedLoad<'_>| {
+            load.deadline <= release_time
+                || (load.held.get_order().satellite == node
+                    && self.router.find_transfer_start(now, node, load.image.size, load.deadline) <= release_time)
+        };
+        let mut urgent_commands = BTreeSet::new();
+        for load in loads.iter().filter(is_urgent) {
+            self.list_required_loads(load.command, load.deadline, &mut urgent_commands);
+        }
+        let (urgent, mut deferrable): (Vec<_>, Vec<_>) =
+            loads.iter().partition(|load| urgent_commands.contains(&load.command));
+        deferrable.sort_by_key(|load| {
+            let blob = self.blobs.get_blob(load.image);
+            blob.is_none_or(|blob| blob.get_missing_count() == Blob::count_chunks(load.image))
+        });
+        let urgent = interleave_shares(urgent.into_iter().map(|load| (&load_signers[&load.command], load)));
+        let urgent = urgent.into_iter().map(|load| ImageClaim { image: load.image, is_urgent: true });
+        urgent.chain(deferrable.into_iter().map(|load| ImageClaim { image: load.image, is_urgent: false })).collect()
+    }
+
+    /// Returns when the next timed load of this node frees its space, within the bounds of a share's lead.
+    fn find_next_release_time(&self, now: MissionTime, loads: &[RankedLoad<'_>]) -> MissionTime {
+        let orders = loads.iter().map(|load| load.held.get_order());
+        let waiting = orders.filter(|order| {
+            order.satellite == self.config.node && now <= order.get_start_deadline().add_ms(MIN_SHARE_LEAD_MS)
+        });
+        let time = waiting.filter_map(|order| order.execute_at).min().unwrap_or(MissionTime::MAX);
+        time.clamp(now.add_ms(MIN_SHARE_LEAD_MS), now.add_ms(MAX_SHARE_LEAD_MS))
+    }
+
+    /// Lists the loads in the order of their transfer, by the passes of `target`. Each load precedes its successors.
+    fn rank_loads(&self, now: MissionTime, target: NodeId) -> Vec<RankedLoad<'_>> {
         if self.bundles.list_bundles().all(|held| held.get_image().is_none()) {
             return Vec::new();
         }
+        let mut commands = self.list_run_times(now);
+        let start_times = self.schedule_timed_transfers(now, target, &commands);
+        commands.sort_by_key(|(command, time)| *start_times.get(command).unwrap_or(&time.deadline));
         let mut visited = BTreeSet::new();
-        let mut loads = Vec::new();
-        for (deadline, command) in self.list_run_deadlines(now) {
-            let first_index = loads.len();
-            let mut next = Some(command);
-            while let Some(command) = next
-                && visited.insert(command)
-                && let Some(held) = self.bundles.find_bundle(command)
-            {
-                if held.get_image().is_some() {
-                    loads.push((deadline, command, held));
-                }
-                next = held.get_order().predecessor;
-            }
-            loads[first_index..].reverse();
+        let list_loads = |(command, time): (CommandId, RunTime)| {
+            self.list_required_loads(command, time.fixed_deadline, &mut visited)
+        };
+        commands.into_iter().flat_map(list_loads).collect()
+    }
+
+    /// Returns when the transfer for each timed command of `target` must begin, so that it ends before the next one's begins.
+    fn schedule_timed_transfers(
+        &self,
+        now: MissionTime,
+        target: NodeId,
+        commands: &[(CommandId, RunTime)],
+    ) -> BTreeMap<CommandId, MissionTime> {
+        let mut visited = BTreeSet::new();
+        let mut transfers = Vec::new();
+        for &(command, time) in commands.iter().filter(|(_, time)| time.is_timed) {
+            let loads = self.list_required_loads(command, time.fixed_deadline, &mut visited).into_iter();
+            let loads = loads.filter(|load| load.held.get_order().satellite == target);
+            transfers.extend(loads.map(|load| (command, load)));
         }
+        let mut start_time = MissionTime::MAX;
+        let mut start_times = BTreeMap::new();
+        for (command, load) in transfers.into_iter().rev() {
+            start_time = self.router.find_transfer_start(now, target, load.image.size, load.deadline.min(start_time));
+            start_times.insert(command, start_time);
+        }
+        start_times
+    }
+
+    /// Lists the loads among `command` and its predecessors that are not in `visited`, predecessors first, and adds them to it.
+    fn list_required_loads(
+        &self,
+        command: CommandId,
+        deadline: MissionTime,
+        visited: &mut BTreeSet<CommandId>,
+    ) -> Vec<RankedLoad<'_>> {
+        let mut loads = Vec::new();
+        let mut next = Some(command);
+        while let Some(command) = next
+            && visited.insert(command)
+            && let Some(held) = self.bundles.find_bundle(command)
+        {
+            loads.extend(held.get_image().map(|image| RankedLoad { command, held, image, deadline }));
+            next = held.get_order().predecessor;
+        }
+        loads.reverse();
         loads
     }
 
-    /// Lists the loads and the commands with a predecessor, by the time at which each should run, and then in ledger order.
-    fn list_run_deadlines(&self, now: MissionTime) -> Vec<(MissionTime, CommandId)> {
+    /// Lists the loads and the commands with a predecessor, by [`RunTime::deadline`] and then in ledger order.
+    fn list_run_times(&self, now: MissionTime) -> Vec<(CommandId, RunTime)> {
         let mut commands = Vec::from_iter(self.bundles.list_entries());
         commands.retain(|(_, held)| held.get_image().is_some() || held.get_order().predecessor.is_some());
         commands.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
         let mut due_times = BTreeMap::new();
-        let mut deadlines = Vec::from_iter(commands.into_iter().map(|(command, held)| {
+        let mut run_times = Vec::from_iter(commands.into_iter().map(|(command, held)| {
             let order = held.get_order();
-            let due_time = self.compute_due_time(*command, held, &mut due_times).unwrap_or(order.get_start_time());
-            let deadline =
-                if order.execute_at.is_some() { due_time } else { due_time.max(now).add_ms(MAX_UNTIMED_DELAY_MS) };
-            (deadline.min(order.not_after), *command)
+            let due_time = self.estimate_due_time(*command, held, &mut due_times);
+            let is_timed = order.execute_at.is_some();
+            let [deadline, fixed_deadline] = [due_time.max(now), due_time.max(held.received_at)].map(|ready_time| {
+                if is_timed { due_time.min(order.not_after) } else { compute_untimed_deadline(ready_time, order) }
+            });
+            (*command, RunTime { deadline, fixed_deadline, is_timed })
         }));
-        deadlines.sort_by_key(|(deadline, _)| *deadline);
-        deadlines
+        run_times.sort_by_key(|(_, time)| time.deadline);
+        run_times
     }
 }

@@ -80,7 +80,8 @@ pub enum CourierMessage {
         is_starting: bool,
     },
     /// Replaces the list of blobs that the sender needs, each with the number of chunks that it lacks. On the WAN, a
-    /// number of 0 offers an upload; earlier releases ignore it.
+    /// number of 0 offers an upload. From a satellite, it reports an urgent image for which that has no space. Earlier releases
+    /// ignore both.
     BlobRequests(Vec<(BlobId, u32)>),
     /// The recipient's own outcomes that its inventory lacked.
     ReturnedOutcomes(Vec<ForwardedReport>),

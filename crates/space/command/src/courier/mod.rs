@@ -13,6 +13,7 @@ mod cancellations;
 mod chain;
 mod control_records;
 mod copies;
+mod due_times;
 mod earlier_images;
 mod eviction;
 mod exchange;

@@ -13,6 +13,8 @@ const WINDOW_MS: u64 = 36 * HOUR_MS;
 const WINDOW_REFRESH_MS: u64 = 12 * HOUR_MS;
 /// A carrier must beat this ground pass of the target. With 2, one missed pass costs nothing.
 const GROUND_PASS_RANK: usize = 2;
+/// A transfer without a planned pass begins this long before its deadline.
+const UNPLANNED_TRANSFER_MS: u64 = 12 * HOUR_MS;
 
 pub struct Router {
     plan: Arc<ContactPlan>,
@@ -51,6 +53,31 @@ impl Router {
         let contacts = self.plan.get_contacts_from(now.add_ms(1)).iter();
         let mut contacts = contacts.take_while(|contact| contact.start < now.add_ms(WINDOW_MS));
         contacts.find(|contact| contact.receiver == target && contact.sender.is_center()).map(|pass| pass.end)
+    }
+
+    /// Returns the start of the last planned uplink from which `target` can get twice `size` bytes by `deadline`, with one
+    /// pass to spare. If the remaining uplinks carry less, it is that of the first.
+    pub fn find_transfer_start(
+        &self,
+        now: MissionTime,
+        target: NodeId,
+        size: u32,
+        deadline: MissionTime,
+    ) -> MissionTime {
+        let contacts = self.plan.get_contacts();
+        let started = &contacts[..contacts.partition_point(|contact| contact.start < deadline)];
+        let uplinks = started.iter().rev().filter(|contact| contact.receiver == target && contact.sender.is_center());
+        let mut remaining_bytes = 2 * u64::from(size);
+        let mut start = MissionTime(deadline.0.saturating_sub(UNPLANNED_TRANSFER_MS));
+        for pass in uplinks.take_while(|pass| pass.end > now) {
+            start = pass.start;
+            if remaining_bytes == 0 {
+                break;
+            }
+            let duration_s = pass.end.min(deadline).get_ms_since(pass.start) / 1000;
+            remaining_bytes = remaining_bytes.saturating_sub(duration_s.saturating_mul(pass.bytes_per_s.into()));
+        }
+        start
     }
 
     /// Returns whether the carrier of `routes` can reach `target` before the `antennas` are likely to.

@@ -1,17 +1,15 @@
 //! Selects what a session sends, and orders it.
 
 use super::bundles::{HeldBundle, Priority};
+use super::due_times::compute_untimed_deadline;
 use super::queue::{Item, Rank};
 use super::session::CourierSession;
 use super::{Courier, OVERDUE_MS, SessionKind, Tag, is_overdue};
-use crate::HOUR_MS;
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A command that starts on arrival follows the timed ones that are due within this time, which may have no later pass.
-pub(super) const MAX_UNTIMED_DELAY_MS: u64 = 12 * HOUR_MS;
 /// After this many two-way passes with its target, an overdue command without a time no longer exceeds a pass's limit.
 const MAX_URGENT_PASS_COUNT: usize = 2;
 
@@ -55,7 +53,7 @@ impl Courier {
         }
         session.remove_items_beyond_budget();
         if session.kind == SessionKind::OneWayPass {
-            self.infer_blob_requests(peer, session);
+            self.infer_blob_requests(now, peer, session);
         }
     }
 
@@ -99,16 +97,16 @@ impl Courier {
         mut candidates: Vec<(CommandId, HeldBundle)>,
     ) -> Vec<(CommandId, HeldBundle)> {
         candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-        let operator_deadlines = self.compute_send_deadlines(now, &candidates, |held| held.operator);
-        let target_deadlines = self.compute_send_deadlines(now, &candidates, |_| ());
+        let deadlines = self.compute_send_deadlines(now, &candidates);
         let mut ranked = Vec::from_iter(candidates.into_iter().enumerate().map(|(index, candidate)| {
             let (_, held) = &candidate;
             let is_awaited = session.triggers.awaits_cancellation(held.get_order());
             let urgency = (is_awaited, self.is_command_at_peer(peer, session, held), held.is_attached);
             // The commands of a dead satellite stay overdue for days, and must not take the budget from newer ones.
             let is_flooded = held.get_order().satellite != peer && is_overdue(now, held);
-            let create_key = |deadline| (Reverse(urgency), is_flooded, deadline, index);
-            (create_key(operator_deadlines[index]), create_key(target_deadlines[index]), candidate)
+            let [operator_key, merge_key] =
+                deadlines[index].map(|deadline| (Reverse(urgency), is_flooded, deadline, index));
+            (operator_key, merge_key, candidate)
         }));
         ranked.sort_by_key(|(operator_key, ..)| *operator_key);
         // A command inherits the least `merge_key` of those that follow it, so the stable sort keeps each sequence.
@@ -125,40 +123,34 @@ impl Courier {
 
     /// Returns the time by which to send each of `candidates`, which are in ledger order. A full store drops what is needed
     /// last, so sending that first could fill every pass. Commands without a later planned pass get equal times.
-    /// A command inherits deadlines only from those with the same target and result of `get_group`.
-    fn compute_send_deadlines<Group: Ord>(
+    /// The first time of each pair inherits from the commands of the same operator and target, and the second from all of the target.
+    fn compute_send_deadlines(
         &self,
         now: MissionTime,
         candidates: &[(CommandId, HeldBundle)],
-        get_group: impl Fn(&HeldBundle) -> Group,
-    ) -> Vec<MissionTime> {
-        let mut due_times = BTreeMap::new();
-        let start_times = candidates.iter().map(|(command, held)| {
+    ) -> Vec<[MissionTime; 2]> {
+        let mut cached_times = BTreeMap::new();
+        let due_times = Vec::from_iter(candidates.iter().map(|(command, held)| {
             let order = held.get_order();
-            if order.action.is_control() || self.root.registry.is_recovery_order(order) {
-                return now;
-            }
-            // The target may hold the outcome of a predecessor that this node lacks.
-            self.compute_due_time(*command, held, &mut due_times).unwrap_or(order.get_start_time())
-        });
-        let mut deadlines = Vec::from_iter(start_times);
+            let is_immediate = order.action.is_control() || self.root.registry.is_recovery_order(order);
+            if is_immediate { now } else { self.estimate_due_time(*command, held, &mut cached_times) }
+        }));
         let mut min_deadlines = BTreeMap::new();
         let mut pass_times = BTreeMap::new();
-        for ((_, held), deadline) in candidates.iter().zip(&mut deadlines).rev() {
-            let order = held.get_order();
-            let target = order.satellite;
-            let min_deadline =
-                min_deadlines.entry((target, get_group(held))).or_insert(now.add_ms(MAX_UNTIMED_DELAY_MS));
-            // A command that starts on arrival precedes every later one of its group for its target.
-            if *deadline <= now {
-                // One that can no longer start is sent only for its outcome, which is not urgent.
-                let last_start_time = order.get_start_deadline();
-                *deadline = if last_start_time < now { *min_deadline } else { last_start_time.min(*min_deadline) };
-            }
-            *min_deadline = (*deadline).min(*min_deadline);
+        let mut deadlines = Vec::new();
+        for ((_, held), due_time) in candidates.iter().zip(due_times).rev() {
+            let target = held.get_order().satellite;
+            let starts_on_arrival = due_time <= now;
+            let deadline = if starts_on_arrival { compute_untimed_deadline(now, held.get_order()) } else { due_time };
             let pass_time = pass_times.entry(target).or_insert_with(|| self.router.find_next_ground_pass(now, target));
-            *deadline = pass_time.unwrap_or(now).max(*deadline);
+            deadlines.push([Some(held.operator), None].map(|operator| {
+                let min_deadline = min_deadlines.entry((target, operator)).or_insert(deadline);
+                *min_deadline = deadline.min(*min_deadline);
+                // A command that starts on arrival precedes every later one of its group.
+                pass_time.unwrap_or(now).max(if starts_on_arrival { *min_deadline } else { deadline })
+            }));
         }
+        deadlines.reverse();
         deadlines
     }
 

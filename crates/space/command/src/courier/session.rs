@@ -63,7 +63,7 @@ pub struct CourierSession {
     pub(super) known: BTreeSet<Tag>,
     /// The peer's requests. A count decreases with each chunk sent.
     blob_requests: Vec<(BlobId, u32)>,
-    /// Each blob of the last [`CourierMessage::BlobRequests`], and whether it was an offer.
+    /// Each blob of the last [`CourierMessage::BlobRequests`], and whether its count was 0.
     announced_blobs: Vec<(BlobId, bool)>,
     pub(super) queue: SendQueue,
     /// As of `queue_revision`.
@@ -232,6 +232,7 @@ impl Courier {
     }
 
     pub(super) fn handle_blob_requests(&mut self, now: MissionTime, peer: NodeId, mut requests: Vec<(BlobId, u32)>) {
+        self.record_displaced_images(peer, &requests);
         self.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         let is_offer = |(_, missing_count): &mut (BlobId, u32)| session.kind == SessionKind::Wan && *missing_count == 0;
@@ -280,6 +281,8 @@ impl Courier {
     ) -> Option<CourierMessage> {
         if std::mem::take(&mut session.is_inventory_due) {
             session.inventory_time = now;
+            // The peer forgets the displaced images at each inventory.
+            session.announced_blobs.retain(|(_, has_zero_count)| !has_zero_count);
             session.is_head_due = session.kind == SessionKind::TwoWayPass && peer.is_center();
             return Some(self.create_inventory(now, peer, session.kind));
         }
@@ -356,8 +359,8 @@ impl Courier {
     }
 
     /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.
-    pub(super) fn infer_blob_requests(&self, peer: NodeId, session: &mut CourierSession) {
-        let loads = self.bundles.list_bundles().filter(|held| held.get_order().satellite == peer);
+    pub(super) fn infer_blob_requests(&self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
+        let loads = self.list_loads(now, peer);
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
         let images = loads.filter_map(|held| Some((held.get_image()?, held.received_at)));
         for (id, received_at) in images.chain(plan.map(|plan| (plan, MissionTime::ZERO))) {
@@ -431,6 +434,9 @@ impl Courier {
         if session.kind == SessionKind::Wan {
             requests.extend(self.blobs.list_copy_requests());
             requests.extend(self.blobs.list_offers(now).map(|id| (id, 0)));
+        } else {
+            let displaced = self.blobs.list_displaced_images();
+            requests.extend(displaced.filter(|id| self.bundles.has_load(self.config.node, *id)).map(|id| (id, 0)));
         }
         let ids: Vec<_> = requests.iter().map(|(id, missing_count)| (*id, *missing_count == 0)).collect();
         if session.kind == SessionKind::OneWayPass || ids == session.announced_blobs {

@@ -15,6 +15,8 @@ pub struct Stalls {
     listing_counts: BTreeMap<CommandId, (StallCause, u32)>,
     /// The commands that were sent to their targets since those targets' last inventories.
     uplinked_commands: BTreeSet<CommandId>,
+    /// Per target, the loads for whose images it had no space in its last pass.
+    displaced_loads: BTreeMap<NodeId, BTreeSet<CommandId>>,
 }
 
 impl Stalls {
@@ -34,7 +36,10 @@ impl Courier {
         let unstored = self.stalls.unstored.iter().filter(|(command, (target, _))| {
             self.bundles.find_bundle(**command).is_none() && !self.has_outcome(*target, **command)
         });
+        let displaced = self.stalls.displaced_loads.values().flatten();
+        let displaced = displaced.filter(|command| self.bundles.find_bundle(**command).is_some());
         (listed.map(|(command, (cause, _))| (*command, *cause)))
+            .chain(displaced.map(|command| (*command, StallCause::ImageNotStored)))
             .chain(unstored.map(|(command, _)| (*command, StallCause::GatewayFull)))
             .chain(self.list_unverifiable_successors().map(|command| (command, StallCause::PredecessorUnverifiable)))
             .take(LinkReport::MAX_STALLED_COUNT)
@@ -47,10 +52,20 @@ impl Courier {
         }
     }
 
+    /// See [`super::CourierMessage::BlobRequests`].
+    pub(super) fn record_displaced_images(&mut self, peer: NodeId, requests: &[(BlobId, u32)]) {
+        let loads = self.bundles.list_entries().filter(|(_, held)| {
+            held.get_order().satellite == peer && held.get_image().is_some_and(|image| requests.contains(&(image, 0)))
+        });
+        self.stalls.displaced_loads.insert(peer, loads.map(|(command, _)| *command).collect());
+    }
+
     pub(super) fn record_listed_commands(&mut self, peer: NodeId, inventory: &BTreeSet<Tag>) {
         if !self.config.node.is_center() {
             return;
         }
+        // A target without requests sends no list of them.
+        self.stalls.displaced_loads.remove(&peer);
         let held_for_peer = self.bundles.list_entries().filter(|(_, held)| held.get_order().satellite == peer);
         for (command, tag) in BTreeMap::from_iter(held_for_peer.map(|(command, held)| (*command, held.tag))) {
             let is_listed = inventory.contains(&tag);

@@ -453,9 +453,7 @@ fn collect_image_of_timed_load_in_its_last_twelve_hours_before_that_of_any_untim
     assert_eq!(list_requested_images_at(from_hours(9), ContactPlan::default()), [1, 0]);
 }
 
-/// See `journal/bug-untimed-image-starves-timed-load.md`.
 #[test]
-#[should_panic(expected = "the untimed image takes the last pass")]
 fn collect_image_of_timed_load_first_in_a_last_pass_over_twelve_hours_before_it() {
     let passes = [1, 30].map(from_hours).map(|start| Contact {
         start,

@@ -1,0 +1,129 @@
+//! Which images a target keeps, and the order of their transfer.
+
+use crate::courier::create_courier;
+use crate::{ledger::*, satellite::GATEWAY};
+use orbital_command::{Blob, courier::*};
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_protocol::*;
+
+const START: MissionTime = MissionTime::ZERO;
+const OWNER: PrincipalId = BOTH_OPERATORS[0];
+
+struct Fixture {
+    ledger: Ledger,
+    target: Courier,
+    gateway: Courier,
+}
+
+impl Fixture {
+    /// The plan has an uplink of 480 kB at minute 30 of every hour.
+    fn new() -> Self {
+        let mut ledger = Ledger::new();
+        ledger.add_third_operator();
+        let plan = ContactPlan::new((0..100).map(|hour| {
+            let start = from_hours(hour).add_ms(1_800_000);
+            Contact { start, end: start.add_ms(240_000), sender: GATEWAY, receiver: TARGET, bytes_per_s: 2000 }
+        }));
+        let [target, gateway] = [TARGET, GATEWAY].map(|node| create_courier(&ledger, node, plan.clone()));
+        Self { ledger, target, gateway }
+    }
+
+    /// Gives both nodes a load, and the gateway its image.
+    fn add_load(&mut self, number: u8, size: u32, hour: Option<u64>, operator: PrincipalId) -> (CommandId, BlobId) {
+        let image = self.gateway.upload_blob(START, operator, &vec![number; size as usize]).unwrap();
+        let order = CommandOrder {
+            action: CommandAction::SoftwareLoad { image },
+            execute_at: hour.map(from_hours),
+            not_after: from_hours(100),
+            ..create_burn(0)
+        };
+        let bundle = self.ledger.log_order(&order, &[operator, BOTH_OPERATORS[1]]);
+        let bundle = self.ledger.finalize_bundle(&bundle);
+        for courier in [&mut self.target, &mut self.gateway] {
+            courier.insert_bundle(START, Source::Local, bundle.clone()).unwrap();
+        }
+        (order.compute_id(), image)
+    }
+
+    fn transfer_image(&mut self, image: BlobId) {
+        let blob = Blob::from_bytes(&self.gateway.read_blob(image).unwrap()).unwrap();
+        for index in (0..Blob::count_chunks(image)).rev() {
+            let message = CourierMessage::Chunk { blob: image, index, chunk: blob.get_chunk(index).unwrap().clone() };
+            self.target.handle_message(START, GATEWAY, message, true);
+        }
+    }
+
+    /// Fills the target's store with two complete images of `OWNER`, and returns the second load.
+    fn fill_store(&mut self, hours: [u64; 2]) -> (CommandId, BlobId) {
+        let loads = [0, 1].map(|index| self.add_load(index as u8, MAX_BLOB_BYTES, Some(hours[index]), OWNER));
+        loads.iter().for_each(|(_, image)| self.transfer_image(*image));
+        loads[1]
+    }
+}
+
+#[test]
+fn keep_complete_image_against_a_load_that_can_wait_for_free_space() {
+    for (hour, operator) in [(Some(44), THIRD_OPERATOR), (None, THIRD_OPERATOR), (Some(7), OWNER)] {
+        let mut fixture = Fixture::new();
+        let (_, image) = fixture.fill_store([3, 8]);
+        fixture.add_load(2, 1000, hour, operator);
+        assert!(fixture.target.read_blob(image).is_some(), "hour {hour:?}");
+    }
+}
+
+#[test]
+fn displace_image_beyond_its_share_for_a_load_that_cannot_wait() {
+    let mut fixture = Fixture::new();
+    fixture.fill_store([3, 8]);
+    let (_, image) = fixture.add_load(2, 1 << 20, Some(7), THIRD_OPERATOR);
+    assert_eq!(fixture.target.list_missing_blobs(), [image]);
+}
+
+#[test]
+fn report_load_whose_image_is_displaced_as_stalled() {
+    let mut fixture = Fixture::new();
+    let (load, _) = fixture.fill_store([3, 3]);
+    fixture.add_load(2, 1000, Some(3), THIRD_OPERATOR);
+    fixture.add_load(3, MAX_BLOB_BYTES, Some(99), OWNER);
+    fixture.target.open_session(START, GATEWAY, SessionKind::TwoWayPass);
+    fixture.gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
+    let inventory = fixture.gateway.poll_message(START, TARGET, Urgency::Normal).unwrap();
+    fixture.target.handle_message(START, GATEWAY, inventory, true);
+    while let Some(message) = fixture.target.poll_message(START, GATEWAY, Urgency::Normal) {
+        fixture.gateway.handle_message(START, TARGET, message, true);
+    }
+    assert_eq!(Vec::from_iter(fixture.gateway.list_stalled_commands().into_iter().map(|stall| stall.0)), [load]);
+    fixture.gateway.handle_message(START, TARGET, CourierMessage::BlobRequests(Vec::new()), true);
+    assert_eq!(fixture.gateway.list_stalled_commands(), []);
+}
+
+#[test]
+fn collect_second_timed_image_before_an_untimed_one_of_other_signers() {
+    let mut fixture = Fixture::new();
+    let (_, untimed) = fixture.add_load(0, 7 << 20, None, THIRD_OPERATOR);
+    let [first, second] = [1, 2].map(|number| fixture.add_load(number, 40_000, Some(3), OWNER).1);
+    assert_eq!(fixture.target.list_missing_blobs(), [first, second, untimed]);
+}
+
+#[test]
+fn collect_timed_images_by_due_time_once_they_need_the_remaining_passes() {
+    for (size, is_urgent) in [(40_000, false), (7 << 20, true)] {
+        let mut fixture = Fixture::new();
+        let (_, untimed) = fixture.add_load(0, 1 << 20, None, OWNER);
+        let (_, second) = fixture.add_load(1, size, Some(30), OWNER);
+        let (_, first) = fixture.add_load(2, 40_000, Some(25), OWNER);
+        let expected = if is_urgent { [first, second, untimed] } else { [untimed, first, second] };
+        assert_eq!(fixture.target.list_missing_blobs(), expected, "size {size}");
+    }
+}
+
+#[test]
+fn send_image_of_timed_load_first_in_a_one_way_pass() {
+    let mut fixture = Fixture::new();
+    (0..8).for_each(|number| _ = fixture.add_load(number, 1000, None, OWNER));
+    let (_, timed) = fixture.add_load(8, 1000, Some(3), OWNER);
+    fixture.gateway.open_session(START, TARGET, SessionKind::OneWayPass);
+    let first_image = std::iter::from_fn(|| fixture.gateway.poll_message(START, TARGET, Urgency::Normal))
+        .find_map(|message| if let CourierMessage::Chunk { blob, .. } = message { Some(blob) } else { None });
+    assert_eq!(first_image, Some(timed));
+}
