@@ -230,15 +230,12 @@ fn repeat_no_command_from_a_validator_that_has_not_fetched_the_later_log() {
 }
 
 /// No log of which the mirror has a full copy gets the outcome.
-/// See `journal/bug-validator-without-later-log-repeats-commands.md`.
 #[test]
-#[should_panic(expected = "a gateway holds an executed command")]
 fn repeat_no_command_from_the_mirror_of_a_retired_center_in_a_fleet_of_six() {
     assert_mirror_repeats_no_command(None);
 }
 
 #[test]
-#[should_panic(expected = "a gateway holds an executed command")]
 fn repeat_no_command_from_the_restarted_mirror_of_a_retired_center() {
     assert_mirror_repeats_no_command(Some(DiskState::Intact));
 }

@@ -109,6 +109,7 @@ impl Courier {
     /// Verifies the held and the deferred bundles again, after a change of the root state or the key history.
     pub(super) fn reauthorize_bundles(&mut self, now: MissionTime) {
         self.is_reauthorization_due = false;
+        self.requested_outcomes.is_request_due = true;
         self.verify_bundles();
         if self.deferred.has_dropped_bundles() {
             self.events.push_back(Event::BundlesDropped);
@@ -131,7 +132,8 @@ impl Courier {
     fn store_bundle(&mut self, now: MissionTime, command: CommandId, held: HeldBundle) -> Result<(), BundleError> {
         let copy_tag = held.copy_tag;
         let target = held.get_order().compute_target_id();
-        self.requested_outcomes.is_request_due |= held.get_order().predecessor.is_some();
+        self.requested_outcomes.is_request_due |=
+            held.get_order().predecessor.is_some() || self.is_center_retired(&held);
         self.bundles.insert_bundle(command, held);
         if let Some(target) = target {
             self.unstored_cancellations.remove_cancellation(target, copy_tag);

@@ -1,7 +1,9 @@
 //! Returns to a satellite the outcomes that its commands wait for, and that it may have lost with its disk.
 //!
 //! A gateway keeps only the newest outcomes. It requests an older one from its center's validators, whose logs have all.
+//! It does so too for a command of a retired center, whose sender may hold no log with the outcome.
 
+use super::bundles::HeldBundle;
 use super::report_store::HeldReport;
 use super::reports::StoreId;
 use super::{Courier, Event, Report};
@@ -9,14 +11,14 @@ use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// On a gateway: the predecessors that it holds neither as a command nor as a signed outcome.
+/// On a gateway: the predecessors that it holds neither as a command nor as a signed outcome, and the commands of retired centers.
 #[derive(Default)]
 pub struct RequestedOutcomes {
     /// By target and predecessor. `None` until a validator has answered.
     reports: BTreeMap<(NodeId, CommandId), Option<HeldReport>>,
     /// The answers that have a replaced key. No satellite adopts them.
     replaced_reports: BTreeMap<(NodeId, CommandId), HeldReport>,
-    /// A successor has arrived since the last request.
+    /// A command that needs a request has arrived since the last request.
     pub is_request_due: bool,
 }
 
@@ -25,6 +27,11 @@ impl Courier {
     pub fn insert_requested_report(&mut self, now: MissionTime, report: &Report) {
         let Some(outcome) = report.get_outcome().filter(|outcome| outcome.kind.is_terminal()) else { return };
         let key = (report.get_satellite(), outcome.command);
+        if self.bundles.find_bundle(outcome.command).is_some_and(|held| self.is_center_retired(held))
+            && let Err(error) = self.insert_report(now, report.clone())
+        {
+            tracing::debug!(command = %outcome.command, %error, "ignored a logged outcome");
+        }
         let Some(known) = self.requested_outcomes.reports.get_mut(&key) else { return };
         if known.as_ref().map(is_success) >= Some(outcome.kind.is_success()) {
             return;
@@ -80,6 +87,8 @@ impl Courier {
                 .iter()
                 .all(|report| report.to_entry().verify_satellite_signature(verifier) == Ok(KeyStatus::Current))
         };
+        let of_retired_centers = self.bundles.list_entries().filter(|(_, held)| self.is_center_retired(held));
+        missing.extend(of_retired_centers.map(|(command, held)| (held.get_order().satellite, *command)));
         let reports = &mut self.requested_outcomes.reports;
         reports.retain(|key, held| missing.contains(key) && held.as_ref().is_none_or(has_current_key));
         missing.retain(|key| reports.entry(*key).or_default().is_none());
@@ -99,6 +108,11 @@ impl Courier {
                 .is_some_and(|(point, store)| store.has_kept_disk_since(point.boot));
             (!is_on_disk).then_some(held)
         })
+    }
+
+    pub(super) fn is_center_retired(&self, held: &HeldBundle) -> bool {
+        let current_log = self.root.registry.get_current_log(held.get_center());
+        current_log.is_some_and(|log| self.root.get_active_validators(log).is_none())
     }
 
     /// Lists the predecessor of each held command, with its target.
