@@ -4,7 +4,7 @@
 //! here once, behind every other message and every cancellation, and their authors take turns.
 
 use orbital_net::{Frame, SendError};
-use orbital_protocol::{CommandAction, LogId, PrincipalId, ToGateway};
+use orbital_protocol::{CommandAction, CommandBundle, LogId, PrincipalId, Registry, ToGateway};
 use std::collections::{BTreeMap, VecDeque};
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -25,7 +25,7 @@ pub(crate) struct GatewayQueue {
 
 impl GatewayQueue {
     /// `frame` encodes `message`. The queue is full only if the gateway has long stopped reading.
-    pub fn push_message(&mut self, message: &ToGateway, frame: Frame) -> Result<(), SendError> {
+    pub fn push_message(&mut self, registry: &Registry, message: &ToGateway, frame: Frame) -> Result<(), SendError> {
         match message {
             ToGateway::Command(bundle) => {
                 let action = bundle.get_command().map(|signed| &signed.order.action);
@@ -33,7 +33,7 @@ impl GatewayQueue {
                     Ok(CommandAction::Cancel { .. }) => &mut self.cancellations,
                     _ => &mut self.commands,
                 };
-                queue.push_bundle(bundle.leaf.client, (bundle.get_checkpoint().log, bundle.index), frame);
+                queue.push_bundle(get_author(registry, bundle), (bundle.get_checkpoint().log, bundle.index), frame);
             }
             ToGateway::CancellationsRepeated => self.confirmation = Some(frame),
             _ => {
@@ -55,6 +55,17 @@ impl GatewayQueue {
             .or_else(|| self.cancellations.pop_bundle())
             .or_else(|| self.confirmation.take())
             .or_else(|| self.commands.pop_bundle())
+    }
+}
+
+/// An approved command is submitted by its approver, and must keep its order among those of its first signer. Any signature
+/// beyond the two that authorize it may be forged, so such a copy is charged to its submitter.
+fn get_author(registry: &Registry, bundle: &CommandBundle) -> PrincipalId {
+    match bundle.get_command() {
+        Ok(signed) if signed.signatures.len() == 2 && signed.order.needs_two_signers(registry) => {
+            signed.signatures[0].0
+        }
+        _ => bundle.leaf.client,
     }
 }
 
@@ -94,5 +105,41 @@ impl BundleQueue {
         let frame = self.frames.remove(&location).expect("a queued location has a frame");
         self.byte_count -= frame.get_byte_count();
         Some(frame)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::{FillerLog, TestFleet};
+    use orbital_protocol::*;
+
+    /// Queues a command per list of signers, submitted by the last of them. Returns their indexes in the order of sending.
+    fn list_sent_indexes(apid: u16, signer_lists: &[[u32; 2]]) -> Vec<usize> {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let mut log = FillerLog::default();
+        let mut queue = GatewayQueue::default();
+        let encode_index = |index: usize| Frame::encode_message(&vec![0u8; index]);
+        for signers in signer_lists.iter().map(|signers| signers.map(PrincipalId)) {
+            let command = fleet.sign_command(TestFleet::create_order(NodeId(1), apid, 0), &signers);
+            let leaf = TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command)));
+            let index = log.append_leaf(Leaf { client: signers[1], ..leaf });
+            let receipt = fleet.sign_receipt(Checkpoint::read(&log, TestFleet::LOG, index + 1).unwrap(), 1..=5);
+            let bundle = TestFleet::create_bundle(&log, index, CommandFinality::GroundFinal(receipt));
+            let message = ToGateway::Command(Box::new(bundle));
+            queue.push_message(&fleet.genesis.registry, &message, encode_index(index as usize)).unwrap();
+        }
+        let frames = std::iter::from_fn(|| queue.pop_frame());
+        frames.map(|frame| frame.get_byte_count() - encode_index(0).get_byte_count()).collect()
+    }
+
+    #[test]
+    fn send_burns_of_one_operator_in_ledger_order_whoever_approves_them() {
+        assert_eq!(list_sent_indexes(BURN_APID, &[[1, 2], [1, 2], [1, 3], [4, 2]]), [0, 3, 1, 2]);
+    }
+
+    #[test]
+    fn charge_routine_command_to_its_submitter_whichever_signer_it_names_first() {
+        assert_eq!(list_sent_indexes(HOUSEKEEPING_APID, &[[1, 2], [1, 2], [1, 3]]), [0, 2, 1]);
     }
 }

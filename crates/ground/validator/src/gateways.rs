@@ -3,7 +3,7 @@
 use crate::{gateway_queue::GatewayQueue, node::Node};
 use orbital_config::{CONFIG_POLL_INTERVAL, ConfigWatcher, ValidatorConfig};
 use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, Service};
-use orbital_protocol::{FromGateway, NodeId, Signer, ToGateway};
+use orbital_protocol::{FromGateway, NodeId, Registry, Signer, ToGateway};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
@@ -53,11 +53,11 @@ pub(crate) struct Gateways(RwLock<BTreeMap<NodeId, GatewayLink>>);
 
 impl Gateways {
     /// Sends `message` to the gateway of `center`, or to all.
-    pub fn send_message(&self, center: Option<NodeId>, message: &ToGateway) {
+    pub fn send_message(&self, registry: &Registry, center: Option<NodeId>, message: &ToGateway) {
         let frame = Frame::encode_message(message);
         for (_, link) in self.0.read().iter().filter(|(id, _)| center.is_none_or(|center| center == **id)) {
             let mut queue = link.outbox.queue.lock();
-            match queue.as_mut().map(|queue| queue.push_message(message, frame.clone())) {
+            match queue.as_mut().map(|queue| queue.push_message(registry, message, frame.clone())) {
                 Some(Ok(())) => link.outbox.arrival.notify_one(),
                 Some(Err(_)) => {
                     *queue = None;

@@ -123,7 +123,7 @@ impl Driver {
             self.apply_log_effect(log, effect)?;
         }
         for (gateway, message) in effects.gateway_messages {
-            self.node.gateways.send_message(gateway, &message);
+            self.node.gateways.send_message(&self.node.get_snapshot().state.registry, gateway, &message);
         }
         for (reply_address, reply) in effects.replies {
             reply_address.send_reply(reply);
