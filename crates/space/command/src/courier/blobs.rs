@@ -24,6 +24,8 @@ pub struct ImageClaim {
     pub image: BlobId,
     /// The transfer cannot wait until another load has run.
     pub is_urgent: bool,
+    /// When this node received the load.
+    pub received_at: MissionTime,
 }
 
 pub struct BlobStore {
@@ -34,6 +36,8 @@ pub struct BlobStore {
     needed: Vec<BlobId>,
     /// The images of urgent claims that do not fit.
     displaced: BTreeSet<BlobId>,
+    /// The latest [`ImageClaim::received_at`] of each image.
+    claim_times: BTreeMap<BlobId, MissionTime>,
     /// Blobs that a client has uploaded ahead of their command, to this gateway or to another.
     uploads: BTreeMap<BlobId, Upload>,
     changed: BTreeSet<BlobId>,
@@ -59,6 +63,7 @@ impl BlobStore {
             blobs,
             needed: Vec::new(),
             displaced: BTreeSet::new(),
+            claim_times: BTreeMap::new(),
             uploads,
             changed,
         }
@@ -114,13 +119,21 @@ impl BlobStore {
     pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, claims: &[ImageClaim], images: Vec<BlobId>) {
         let named = BTreeSet::from_iter(registered.iter().chain(&images));
         for id in self.needed.iter().filter(|id| !named.contains(id)) {
-            self.uploads.entry(*id).and_modify(|upload| upload.share = ENDED_SHARE);
+            // An upload that follows the last load is for another one, which may await its approval.
+            if let Some(upload) = self.uploads.get_mut(id)
+                && self.claim_times.get(id).is_none_or(|time| upload.time <= *time)
+            {
+                upload.share = ENDED_SHARE;
+            }
         }
         self.needed = registered;
         let mut free_bytes = self.max_bytes;
         let mut selected = BTreeSet::new();
         self.displaced.clear();
-        for &ImageClaim { image, is_urgent } in claims {
+        self.claim_times.clear();
+        for &ImageClaim { image, is_urgent, received_at } in claims {
+            let claim_time = self.claim_times.entry(image).or_default();
+            *claim_time = received_at.max(*claim_time);
             if selected.contains(&image) || self.needed.contains(&image) {
                 continue;
             }

@@ -48,14 +48,15 @@ impl Courier {
                 get_command(&held.bundle).list_valid_signers(context, &self.root.registry).map(|(id, _)| id).collect()
             });
         }
-        let claims = [&own, &carried].map(|loads| self.list_image_claims(now, loads, &load_signers)).concat();
-        let transfer_order = Vec::from_iter(own.iter().chain(&carried).map(|load| load.image));
+        let claims = [&own, &carried].map(|loads| self.list_image_claims(now, loads, &load_signers));
+        let carried_images = claims[1].iter().map(|claim| claim.image);
+        let transfer_order = Vec::from_iter(own.iter().map(|load| load.image).chain(carried_images));
         self.load_signers = load_signers;
         let plan = Some(self.root.registry.contact_plan);
         let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
         let dictionaries = self.root.registry.extensions.dictionaries.iter().copied();
         let dictionaries = dictionaries.filter(|dictionary| node.is_center() && dictionary.size <= MAX_BLOB_BYTES);
-        self.blobs.set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), &claims, transfer_order);
+        self.blobs.set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), &claims.concat(), transfer_order);
     }
 
     /// Lists the held loads of `target` in the order of their images' transfer.
@@ -90,8 +91,12 @@ impl Courier {
             blob.is_none_or(|blob| blob.get_missing_count() == Blob::count_chunks(load.image))
         });
         let urgent = interleave_shares(urgent.into_iter().map(|load| (&load_signers[&load.command], load)));
-        let urgent = urgent.into_iter().map(|load| ImageClaim { image: load.image, is_urgent: true });
-        urgent.chain(deferrable.into_iter().map(|load| ImageClaim { image: load.image, is_urgent: false })).collect()
+        let create_claim = |load: &RankedLoad<'_>| ImageClaim {
+            image: load.image,
+            is_urgent: urgent_commands.contains(&load.command),
+            received_at: load.held.received_at,
+        };
+        urgent.into_iter().chain(deferrable).map(create_claim).collect()
     }
 
     /// Returns when the next timed load of this node frees its space, within the bounds of a share's lead.

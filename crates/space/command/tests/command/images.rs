@@ -1,6 +1,6 @@
 //! Which images a target keeps, and the order of their transfer.
 
-use crate::courier::create_courier;
+use crate::courier::{create_courier, sign_outcome};
 use crate::{ledger::*, satellite::GATEWAY};
 use orbital_command::{Blob, courier::*};
 use orbital_contact_plan::{Contact, ContactPlan};
@@ -126,4 +126,33 @@ fn send_image_of_timed_load_first_in_a_one_way_pass() {
     let first_image = std::iter::from_fn(|| fixture.gateway.poll_message(START, TARGET, Urgency::Normal))
         .find_map(|message| if let CourierMessage::Chunk { blob, .. } = message { Some(blob) } else { None });
     assert_eq!(first_image, Some(timed));
+}
+
+/// Returns whether an image outlasts a load and a full store, if it is uploaded for a second load at `upload_hour`.
+fn is_image_of_unapproved_load_kept(upload_hour: u64) -> bool {
+    let Fixture { mut ledger, mut gateway, .. } = Fixture::new();
+    let image = gateway.upload_blob(START, OWNER, b"image").unwrap();
+    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(0) };
+    for hour in 1..=3 {
+        if hour == upload_hour {
+            gateway.upload_blob(from_hours(hour), OWNER, b"image").unwrap();
+        } else if hour == 2 {
+            gateway.insert_bundle(from_hours(hour), Source::Local, ledger.finalize_order(&order)).unwrap();
+        }
+    }
+    gateway.insert_report(from_hours(4), sign_outcome(&ledger, TARGET, TARGET, order.compute_id())).unwrap();
+    assert!((0u32..).any(|number| gateway.upload_blob(from_hours(4), THIRD_OPERATOR, &number.to_le_bytes()).is_err()));
+    gateway.read_blob(image).is_some()
+}
+
+#[test]
+fn keep_image_that_is_uploaded_again_after_the_arrival_of_its_first_load() {
+    assert!(is_image_of_unapproved_load_kept(3));
+}
+
+/// See journal/bug-unapproved-load-loses-image.md.
+#[test]
+#[should_panic(expected = "the image of the unapproved load is evicted")]
+fn keep_image_that_is_uploaded_again_before_the_arrival_of_its_first_load() {
+    assert!(is_image_of_unapproved_load_kept(1), "the image of the unapproved load is evicted");
 }
