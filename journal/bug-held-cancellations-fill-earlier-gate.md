@@ -1,4 +1,4 @@
-# Cancelled campaigns fill the gate of an earlier image (open)
+# Cancelled campaigns filled the gate of an earlier image
 
 **Found by** an independent tester (a model), on real processes, without any fault.
 
@@ -14,4 +14,20 @@
 
 **Rejected,** by reading. Exempting only what this gateway has uplinked: another may have done so. A sound limit needs every gateway's durable statement that it has not sent the command and never will. No message carries that.
 
-**Tests,** in `orbital-command`. `leave_records_of_earlier_image_free_although_cancelled_commands_are_held` is expected to fail. `send_earlier_image_the_cancellation_of_a_command_that_only_a_carrier_lists` fails with either attempt.
+**Fix.** A gateway counts the gate's records per operator: those of ended cancellations in its stored state, and then the held ones in ledger order, whether or not they were sent.
+No outcome in transit is thus missing, and gateways select the same cancellations. The last records are [reserved](../docs/upgrade.md) by the risk that the command runs:
+an uplink, another gateway's copy of one, or any satellite's inventory shows that it has left the ground.
+
+The old limit also withheld cancellations that the satellite could apply. It counted other operators' cancellations and pruned records, and ignored that the target listed the command.
+Without a WAN, that listing can be all that a gateway knows of it.
+
+**Why no complete fix exists.** The image is fixed, and records at most 1,024 cancellations of one operator's commands that it has not seen. If carriers hold more,
+and meet the target before the ground, any selection leaves some command uncancelled. The ground cannot know of a later cancellation either, so a reserve for a burn
+must withhold an earlier one that would have fitted.
+
+**Limit.** A gateway forgets uplinks at a restart, and the count with its disk; it then counts the outcomes that peers still carry.
+
+**Cost.** From one operator's 897th such cancellation on, the status shows no outcome until records are pruned. A gateway stores 79 bytes per cancellation for such a satellite, at the end of its `courier` record.
+
+**Tests,** in `orbital-command`: `leave_records_of_earlier_image_free_although_cancelled_commands_are_held`, `count_records_of_earlier_image_per_operator_across_a_restart_until_they_are_pruned`,
+`use_reserved_records_of_earlier_image_for_commands_that_have_left_the_ground`, and the expected failure `cancel_more_carried_commands_than_an_earlier_image_can_record`.

@@ -12,6 +12,6 @@
 
 **Rejected,** by reading. Sorting by the latest start time of the predecessors: an untimed load would still precede every timed one. Never deleting a complete image: two signers could fill the store for a month.
 
-**Limit.** Within those 48 hours, signers who use more than their share can still lose an image to others, and the forecast does not show that.
+**Remainder.** Within those 48 hours, signers could still lose an image to others, until [a later fix](bug-image-order-ignores-passes.md).
 
 **Cost.** An untimed load follows the timed ones of its first 12 hours ([later changed](bug-untimed-image-starves-timed-load.md) to the next 12). Behind a full store, an image's transfer begins at most 48 hours early.

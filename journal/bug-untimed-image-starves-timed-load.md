@@ -8,10 +8,9 @@
 
 **Fix.** The 12 hours count from now once the load can start, as for commands. The end of its window still bounds the deadline.
 
-**Open.** A timed load precedes untimed ones only in its last 12 hours. If their passes cannot carry its image, it is still missed.
-I rejected putting every timed load first, by reading: loads that are due in weeks could fill the store and block an untimed one. A fix needs the planned capacity before each deadline, and was not tried.
+**Remainder.** A timed load preceded untimed ones only in its last 12 hours, whose passes may not carry its image.
+I rejected putting every timed load first, by reading: loads that are due in weeks could fill the store and block an untimed one. [A later fix](bug-image-order-ignores-passes.md) uses the planned capacity.
 
 **Cost.** Timed loads can delay an untimed one throughout its window, and displace its partial image from a full store.
 
-**Tests.** `collect_image_of_timed_load_in_its_last_twelve_hours_before_that_of_any_untimed_one` in `orbital-command`, and the expected failure
-`collect_image_of_timed_load_first_in_a_last_pass_over_twelve_hours_before_it`.
+**Tests.** `collect_image_of_timed_load_in_its_last_twelve_hours_before_that_of_any_untimed_one` in `orbital-command`.
