@@ -82,9 +82,7 @@ impl GatewayView<'_> {
         let awaits_admission = matches!(stage, CommandStage::AwaitingUplink | CommandStage::Uplinked);
         let stalls = self.link_reports.values().flatten().flat_map(|report| &report.stalled_commands);
         let causes = stalls.filter(|(stalled, _)| *stalled == command).map(|(_, cause)| *cause);
-        causes
-            .filter(|cause| awaits_admission || !cause.is_capacity_limit() || *cause == StallCause::ImageNotStored)
-            .min()
+        causes.filter(|cause| awaits_admission || !cause.is_capacity_limit()).min()
     }
 
     /// A recovery command and a cancellation apply in any incarnation.

@@ -205,9 +205,9 @@ pub enum StallCause {
 }
 
 impl StallCause {
-    /// Returns whether the stall ends once capacity is free.
+    /// Returns whether the stall precedes the command's admission, and ends once capacity is free.
     pub fn is_capacity_limit(self) -> bool {
-        matches!(self, Self::NotAdmitted | Self::GatewayFull | Self::NotStored | Self::ImageNotStored)
+        matches!(self, Self::NotAdmitted | Self::GatewayFull | Self::NotStored)
     }
 }
 
