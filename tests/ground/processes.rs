@@ -4,7 +4,7 @@ use super::{center::*, load::*};
 use orbital_client::EntryLocation;
 use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_net::ledger::{ClientMessage, Refusal, Request, Response};
-use orbital_protocol::FleetSpec;
+use orbital_protocol::{Checkpoint, CheckpointCertificate, FleetSpec, ForkEvidence, Hash};
 use orbital_workload::copy_directory;
 use std::{process::Command, time::Duration};
 
@@ -97,6 +97,30 @@ async fn serve_no_stale_status_after_pause() {
     (1..=6).for_each(|number| center.supervisor.resume_process(get_process_id(number)).unwrap());
     let response = wait_for_value("an answer", async || reader.send_request(request.clone()).await.ok()).await;
     assert_eq!(response, Response::Location(Some(EntryLocation { log: LOG, index: 0 })));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deny_no_submission_of_a_forked_log_before_its_ruling() {
+    let mut center = TestCenter::start_processes().await;
+    center.kill_process(7);
+    let mut writer = center.connect_client(CLIENTS[0], 2).await;
+    assert_eq!(writer.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 0, 1, 0)).await, Ok(0));
+    (1..=6).for_each(|number| center.kill_process(number));
+    center.start_process(7);
+
+    let [smaller, larger] = [1, 2].map(|byte| {
+        let checkpoint = Checkpoint { log: LOG, size: 2, root: Hash([byte; 32]) };
+        CheckpointCertificate::Receipt(center.fleet.sign_receipt(checkpoint, 1..=5))
+    });
+    let mut reader = center.connect_client(FleetSpec::AUDITOR, 7).await;
+    reader
+        .send_request(Request::ReportEvidence(Box::new(ForkEvidence { smaller, larger, prefix: None })))
+        .await
+        .unwrap();
+    let request = Request::FindSubmission { log: LOG, client: CLIENTS[0], sequence: Some(0) };
+    let find_answer =
+        async || Some(reader.send_request(request.clone()).await).filter(|answer| *answer != Err(Refusal::NotReady));
+    assert_eq!(wait_for_value("an answer without a lease", find_answer).await, Err(Refusal::Forked));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

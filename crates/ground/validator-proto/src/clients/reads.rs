@@ -115,8 +115,11 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
         let log = epoch.log;
         let reader = epoch.active_branch.reader.clone();
         // Another branch of an undecided tail may hold the submission, and may be root-final.
+        // So may one of a fork that the root has not closed. That log has no lease either, and gets no closing entry.
+        let is_frozen = epoch.get_root_log().status.is_active() && !epoch.prover.is_acknowledging();
         let absence = match epoch.get_root_log().is_tail_undecided() {
             true => Err(Refusal::Unavailable),
+            false if is_frozen && sequence.is_some() && client != PrincipalId::LEDGER => Err(Refusal::Forked),
             false => Ok(Response::Location(None)),
         };
         let Some(sequence) = sequence.or(reader.get_next_sequence(client).checked_sub(1)) else {
