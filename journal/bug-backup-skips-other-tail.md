@@ -9,8 +9,8 @@
 **Fix.** A shorter tail is compared with the archive's bytes. In a closed epoch, a tail that differs is stored as a losing branch, also by the validator's archiver. In an active one the backup fails.
 Every epoch is attempted before the first error is returned.
 
-**Second form,** found by another tester (a model): a branch that ends below the location's anchor still passed for a lag. Its last record is now compared, and a difference fails the backup
-(`fail_a_backup_whose_location_has_a_longer_anchor_of_another_branch`). Branches that were built to end with the same record at the same offset and time still pass.
+**Second form,** found by another tester (a model): a branch that ends below the location's anchor still passed for a lag. A comparison of its last record made the backup fail
+(`fail_a_backup_whose_location_has_a_longer_anchor_of_another_branch`). Branches that end with the same record still passed, so [whole roots are compared](bug-backup-hides-losses.md).
 
 **Rejected.** Replacing the archive's tail would drop its witnessed anchor. Storing a branch of an active epoch would upload a growing log again at each receipt, and keep a restored validator out of consensus.
 

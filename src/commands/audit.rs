@@ -61,7 +61,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let mut mirror_reports = Vec::new();
     let archive_location = if copy.is_archive() { Some(&*arguments.source) } else { arguments.archive.as_deref() };
-    for mirror in copy.open_mirrors(archive_location, &head)? {
+    let verifier = super::store::create_verifier(&genesis);
+    copy.audit_archived_branches(verifier.get_context(), &head);
+    for mut mirror in copy.open_mirrors(archive_location, &head)? {
+        mirror.audit_archived_branches(verifier.get_context(), &head);
         copy.omissions.extend(mirror.omissions.iter().map(|omission| format!("mirror-{}/{omission}", mirror.center)));
         mirror_reports.extend(mirror.audit_logs(&genesis, Some(head.clone()), |_, _| Ok(()))?.0);
     }

@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 use orbital_audit::{Auditor, Cause, Finding, LogCopy, LogReport};
 use orbital_protocol::{Genesis, LogId, LoggedOperation, NodeId, Receipt, RootAnchor, RootSnapshot, StandardScheme};
-use orbital_storage::archive::{LogArchive, ObjectStore};
+use orbital_storage::archive::{LogArchive, ObjectStore, is_receipt_lost};
 use orbital_storage::log::{LogInspection, inspect_log};
 use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
@@ -25,7 +25,7 @@ pub struct CenterCopy {
     pub center: NodeId,
     /// By epoch. One that is empty or lost has none.
     pub logs: BTreeMap<u32, LogCopy>,
-    /// Describes what an archive lacks of `logs`: absent epochs, and records that no head or tail covers.
+    /// Describes what an archive lacks of `logs`: absent epochs, damaged objects, and records that no head or tail covers.
     pub omissions: Vec<String>,
     /// The unverified root heads that were stored with the logs.
     pub heads: Vec<RootSnapshot>,
@@ -35,6 +35,8 @@ pub struct CenterCopy {
     pub receipts: BTreeMap<LogId, Receipt>,
     /// The stored receipts that do not match their epoch's active branch, by epoch.
     unmatched_receipts: Vec<(u32, Receipt)>,
+    /// The offset of the first record after each archived anchor, by epoch.
+    tail_offsets: BTreeMap<u32, u64>,
     /// Unverified governance operations of other centers.
     pub operations: Vec<LoggedOperation>,
     /// `None` for an archive.
@@ -86,6 +88,7 @@ impl CenterCopy {
             witnessed_anchors: Vec::new(),
             receipts: BTreeMap::new(),
             unmatched_receipts: Vec::new(),
+            tail_offsets: BTreeMap::new(),
             operations: Vec::new(),
             data_directory: None,
             is_mirror: false,
@@ -107,6 +110,21 @@ impl CenterCopy {
     /// Fails if some records of the copy were left out.
     pub fn check_omissions(&self) -> anyhow::Result<()> {
         ensure!(self.omissions.is_empty(), "{}", self.omissions.join("; "));
+        Ok(())
+    }
+
+    /// Turns each archived tail that has a damaged record into an omission, so that the records before it pass the audit.
+    pub fn omit_damaged_tails(&mut self) -> Result<(), StorageError> {
+        for (epoch, &offset) in &self.tail_offsets {
+            if let Some(LogCopy::Archive { archive, log, byte_count }) = self.logs.get_mut(epoch)
+                && !archive.are_records_intact(offset..*byte_count)?
+            {
+                *byte_count = offset;
+                self.receipts.remove(log);
+                self.witnessed_anchors.retain(|anchor| anchor.get_checkpoint().log != *log);
+                self.omissions.push(format!("epoch-{epoch} has damaged records after its anchor"));
+            }
+        }
         Ok(())
     }
 
@@ -334,14 +352,19 @@ impl CenterCopy {
                 absent_epochs.push(epoch);
             }
             if epoch <= last_epoch || has_objects {
-                last_epoch = last_epoch.max(epoch).max(self.add_archived_log(archive, epoch)?);
+                let claimed_epoch = epoch + u32::from(archive.has_successor()?);
+                last_epoch = last_epoch.max(claimed_epoch).max(self.add_archived_log(archive, epoch)?);
             }
             epoch += 1;
         }
         // The head of an earlier epoch need not show that a later one has entries, so an empty epoch has objects too.
         let Some(center) = self.find_center() else { return Ok(()) };
         for epoch in absent_epochs.into_iter().filter(|epoch| *epoch <= last_epoch) {
-            if !self.heads.iter().any(|head| is_retirement_epoch(head, LogId { center, epoch })) {
+            // Release 59c83e23 wrote none, and a removed center cannot repeat its backup.
+            let was_never_written =
+                self.heads.iter().any(|head| head.state.may_be_retirement_epoch(LogId { center, epoch }))
+                    && !LogArchive::new(objects.clone(), epoch - 1).has_successor()?;
+            if !was_never_written {
                 self.omissions.push(format!("epoch-{epoch} is absent: it was deleted or is not uploaded yet"));
             }
         }
@@ -350,11 +373,12 @@ impl CenterCopy {
 
     /// Returns the center's newest epoch according to the head of `archive`, or 0.
     fn add_archived_log(&mut self, archive: LogArchive, epoch: u32) -> anyhow::Result<u32> {
-        self.operations.extend(archive.read_operations()?);
+        let operations = self.omit_damaged_object(archive.read_operations())?;
+        self.operations.extend(operations);
         // A running archiver writes the head before the tail that extends it, and the witnessed anchor last.
-        let witnessed_anchor = archive.read_witnessed_anchor()?;
-        let tail = archive.read_tail()?;
-        let Some(head) = archive.read_head()? else {
+        let witnessed_anchor = self.omit_damaged_object(archive.read_witnessed_anchor())?;
+        let mut tail = self.omit_damaged_object(archive.read_tail())?;
+        let Some(head) = self.omit_damaged_object(archive.read_head())? else {
             if archive.has_tail_object()? || archive.has_record_byte(0)? {
                 self.omissions
                     .push(format!("epoch-{epoch} has records and no head, which was deleted or is not uploaded yet"));
@@ -369,9 +393,15 @@ impl CenterCopy {
         if has_deleted_tail {
             self.omissions.push(format!("epoch-{epoch} has records after its anchor, and its tail was deleted"));
         }
+        if tail.take_if(|tail| is_receipt_lost(&tail.receipt)).is_some_and(|tail| tail.end_offset > head.end_offset) {
+            self.omissions.push(format!(
+                "epoch-{epoch} has records with no receipt, since its head or tail was lost; back up a validator that has them"
+            ));
+        }
         let tail = tail.filter(|tail| tail.end_offset >= head.end_offset);
         let byte_count = tail.as_ref().map_or(head.end_offset, |tail| tail.end_offset);
         self.receipts.extend(tail.map(|tail| (head.log, tail.receipt)));
+        self.tail_offsets.insert(epoch, head.end_offset);
         self.logs.insert(epoch, LogCopy::Archive { archive, log: head.log, byte_count });
         let epoch_count =
             head.snapshot.state.registry.centers.get(&head.log.center).map_or(0, |center| center.epochs.len());
@@ -379,14 +409,12 @@ impl CenterCopy {
         self.witnessed_anchors.extend(witnessed_anchor);
         Ok(epoch_count.saturating_sub(1).try_into()?)
     }
-}
 
-/// Returns whether `log` is the epoch that a retirement opens and closes at once, which cannot have entries.
-fn is_retirement_epoch(head: &RootSnapshot, log: LogId) -> bool {
-    let registry = &head.state.registry;
-    registry.is_center_retired(log.center)
-        && registry.get_current_log(log.center) == Some(log)
-        && head.state.chain.logs.get(&log).is_some_and(|state| state.get_size() == 0)
+    fn omit_damaged_object<T: Default>(&mut self, result: Result<T, StorageError>) -> Result<T, StorageError> {
+        let Err(error @ StorageError::Corrupt { .. }) = result else { return result };
+        self.omissions.push(error.to_string());
+        Ok(T::default())
+    }
 }
 
 /// A store finds its operations through the index of control entries, which stay local when a segment is released.

@@ -1,11 +1,12 @@
 //! `orbital store`: backs up and restores a validator's logs.
 
+use super::archived_branches::visit_branches;
 use super::center_copy::{CenterCopy, open_object_store};
 use anyhow::{Context, bail, ensure};
 use orbital_audit::{Cause, LogCopy, LogReport};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
-use orbital_protocol::{Genesis, LogId, NodeId, Receipt, RootSnapshot, RootVerifier, StandardScheme};
-use orbital_storage::archive::LogArchive;
+use orbital_protocol::{Genesis, LogId, NodeId, RootSnapshot, RootVerifier, StandardScheme};
+use orbital_storage::archive::{LogArchive, is_receipt_lost};
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogReader, LogRecord, StorageError};
@@ -101,17 +102,19 @@ fn back_up_logs(
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
     let genesis = config.node.read_genesis()?;
-    upload_logs(&copy, &genesis, location, false)?;
-    let reports = match audit_backup(&genesis, location) {
-        Ok(reports) => reports,
-        Err(error) => {
-            eprintln!("warning: repairing the backup: {error:#}");
-            // An altered store must not replace what is left of the backup.
-            require_unaltered(&copy, &genesis).context("the validator's own log is altered; back up another")?;
-            upload_logs(&copy, &genesis, location, true)?;
-            audit_backup(&genesis, location).context("the backup cannot be repaired from this validator")?
-        }
-    };
+    let mut upload_errors = upload_logs(&copy, &genesis, location, false)?;
+    let mut audit_result = audit_backup(&genesis, location);
+    if let Err(error) = &audit_result {
+        upload_errors.iter().for_each(|error| eprintln!("warning: {error:#}"));
+        eprintln!("warning: repairing the backup: {error:#}");
+        // An altered store must not replace what is left of the backup.
+        require_unaltered(&copy, &genesis).context("the validator's own log is altered; back up another")?;
+        upload_errors = upload_logs(&copy, &genesis, location, true)?;
+        audit_result = audit_backup(&genesis, location).context("the backup cannot be repaired from this validator");
+    }
+    upload_errors.into_iter().try_for_each(Err)?;
+    let (backup, reports) = audit_result?;
+    require_certified_trees(&copy, &backup, &reports)?;
     reports.iter().for_each(|report| println!("{} in {location}", describe_extent(report)));
     let newest_head = copy.heads.iter().max_by_key(|head| head.head.header.get_position()).expect("heads is not empty");
     for (log, loss) in list_lost_entries(newest_head, copy.center, &reports) {
@@ -152,7 +155,32 @@ fn list_lost_entries(head: &RootSnapshot, center: NodeId, reports: &[LogReport])
     losses
 }
 
-fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: bool) -> anyhow::Result<()> {
+/// Fails unless `backup`, whose audit has returned `reports`, holds every entry of `copy` that has a receipt.
+fn require_certified_trees(copy: &CenterCopy, backup: &CenterCopy, reports: &[LogReport]) -> anyhow::Result<()> {
+    for log_copy in copy.logs.values() {
+        let LogCopy::Store(reader) = log_copy else { continue };
+        let log = reader.get_log_id();
+        let branches = copy.open_orphaned_branches(reader)?;
+        for receipt in branches.iter().map(|(_, receipt)| receipt).chain(copy.receipts.get(&log)) {
+            let tree = &receipt.checkpoint;
+            let is_audited = reports.iter().any(|report| report.log == log && report.root == tree.root);
+            ensure!(
+                is_audited || backup.has_archived_tree(tree)?,
+                "the location holds another branch of {log}, and lacks the validator's branch of size {}; use an empty location",
+                tree.size
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Returns the errors of single epochs, which must keep the others neither out of the backup nor from their repair.
+fn upload_logs(
+    copy: &CenterCopy,
+    genesis: &Genesis,
+    location: &str,
+    is_repair: bool,
+) -> anyhow::Result<Vec<anyhow::Error>> {
     let verifier = create_verifier(genesis);
     copy.heads.iter().try_for_each(|head| verifier.verify_snapshot(head))?;
     let mut heads = [&copy.heads[..], &[genesis.create_snapshot()]].concat();
@@ -164,15 +192,13 @@ fn upload_logs(copy: &CenterCopy, genesis: &Genesis, location: &str, is_repair: 
     for &log in heads[0].state.chain.logs.keys().filter(|log| log.center == copy.center) {
         LogArchive::new(objects.clone(), log.epoch).claim_epoch(log, &verifier)?;
     }
-    let mut result = Ok(());
+    let mut errors = Vec::new();
     for log_copy in copy.logs.values() {
         let LogCopy::Store(reader) = log_copy else { bail!("data_directory is an archive, not a validator's data") };
         let archive = LogArchive::new(objects.clone(), reader.get_log_id().epoch);
-        // The failure of one epoch must not keep the later ones out of the backup.
-        let log_result = upload_log(copy, reader, archive, &heads, &verifier, is_repair);
-        result = result.and(log_result);
+        errors.extend(upload_log(copy, reader, archive, &heads, &verifier, is_repair).err());
     }
-    result
+    Ok(errors)
 }
 
 /// `heads` are verified, and the newest is first.
@@ -197,6 +223,7 @@ fn upload_log(
             break;
         }
     }
+    upload_branches(copy, reader, &archive, heads)?;
     if let Some(receipt) = copy.receipts.get(&log) {
         run_steps(|| archiver.upload_tail(receipt))?;
     }
@@ -204,14 +231,40 @@ fn upload_log(
         anchor.verify(verifier, &heads[0].state.registry)?;
         archiver.upload_witnessed_anchor(anchor)?;
     }
-    for (branch, receipt) in copy.open_orphaned_branches(reader)? {
-        let anchored_size = archive.read_head()?.and_then(|head| head.get_anchor()).map_or(0, |anchor| anchor.size);
-        let mut upload = BranchUpload::start_upload(archive.clone(), reader, anchored_size, branch, receipt)?;
-        run_steps(|| upload.upload_chunk())?;
-    }
     let branch_count = archive.read_branches().map_or(0, |branches| branches.len());
     if branch_count > 0 {
         eprintln!("note: {log} has forked; losing branches in the backup: {branch_count}");
+    }
+    Ok(())
+}
+
+/// Uploads the orphaned branches of `active`, and repairs those that `archive` lists as losing although `active` is on them.
+fn upload_branches(
+    copy: &CenterCopy,
+    active: &LogReader,
+    archive: &LogArchive,
+    heads: &[RootSnapshot],
+) -> anyhow::Result<()> {
+    let log = active.get_log_id();
+    let mut branches = copy.open_orphaned_branches(active)?;
+    // The final audit reports an unreadable list.
+    for listed in archive.read_branches().unwrap_or_default() {
+        let receipt = if is_receipt_lost(&listed.receipt) { copy.receipts.get(&log) } else { Some(&listed.receipt) };
+        if let Some(receipt) = receipt
+            && active.holds_checkpoint(&listed.receipt.checkpoint)?
+        {
+            branches.push((active.clone(), receipt.clone()));
+        }
+    }
+    // The record stream of `archive` equals `active` up to any anchor that both hold.
+    let archived_anchor = archive.read_head()?.and_then(|head| head.get_anchor());
+    let anchors = heads.iter().filter_map(|head| Some(head.state.chain.logs.get(&log)?.get_checkpoint(log)));
+    let held_anchors = anchors.chain(archived_anchor).filter(|anchor| active.holds_checkpoint(anchor).unwrap_or(false));
+    let held_size = held_anchors.map(|anchor| anchor.size).max();
+    let anchored_size = held_size.min(archived_anchor.map(|anchor| anchor.size)).unwrap_or(0);
+    for (branch, receipt) in branches {
+        let mut upload = BranchUpload::start_upload(archive.clone(), active, anchored_size, branch, receipt)?;
+        run_steps(|| upload.upload_chunk())?;
     }
     Ok(())
 }
@@ -227,17 +280,21 @@ fn run_steps(
     }
 }
 
-fn audit_backup(genesis: &Genesis, location: &str) -> anyhow::Result<Vec<LogReport>> {
-    let copy = CenterCopy::open_location(location, None)?;
+fn audit_backup(genesis: &Genesis, location: &str) -> anyhow::Result<(CenterCopy, Vec<LogReport>)> {
+    let mut copy = CenterCopy::open_location(location, None)?;
     copy.check_omissions()?;
-    require_unaltered(&copy, genesis)
+    let (reports, head) = require_unaltered(&copy, genesis)?;
+    copy.audit_archived_branches(create_verifier(genesis).get_context(), &head);
+    copy.check_omissions()?;
+    Ok((copy, reports))
 }
 
-fn require_unaltered(copy: &CenterCopy, genesis: &Genesis) -> anyhow::Result<Vec<LogReport>> {
-    let (reports, _) = copy.audit_logs(genesis, None, |_, _| Ok(()))?;
+/// Returns the newest verified head too.
+fn require_unaltered(copy: &CenterCopy, genesis: &Genesis) -> anyhow::Result<(Vec<LogReport>, RootSnapshot)> {
+    let (reports, head) = copy.audit_logs(genesis, None, |_, _| Ok(()))?;
     match reports.iter().find(|report| is_altered(report, copy)) {
         Some(report) => bail!("{report}"),
-        None => Ok(reports),
+        None => Ok((reports, head)),
     }
 }
 
@@ -303,34 +360,7 @@ impl RestoredLog {
     }
 }
 
-/// Adds the losing branches of `archive` to `writer`, and returns their receipts. Describes each failure in `omissions`.
-fn restore_branches(
-    writer: &mut EntryLog,
-    archive: &LogArchive,
-    verifier: &RootVerifier,
-    head: &RootSnapshot,
-    omissions: &mut Vec<String>,
-) -> Vec<Receipt> {
-    let log = writer.get_reader().get_log_id();
-    let mut record_failure =
-        |error: anyhow::Error| omissions.push(format!("a losing branch of {log} is lost: {error:#}"));
-    let mut receipts = Vec::new();
-    for branch in archive.read_branches().map_err(|error| record_failure(error.into())).unwrap_or_default() {
-        let mut restore_branch = || {
-            ensure!(branch.receipt.checkpoint.log == log, "its receipt is of {}", branch.receipt.checkpoint.log);
-            let validators = head.state.registry.get_validators(log).context("the root head lacks the log")?;
-            branch.receipt.verify(verifier.get_context(), validators)?;
-            Ok(writer.restore_branch(archive, &branch)?)
-        };
-        match restore_branch() {
-            Ok(()) => receipts.push(branch.receipt),
-            Err(error) => record_failure(error),
-        }
-    }
-    receipts
-}
-
-fn create_verifier(genesis: &Genesis) -> RootVerifier {
+pub fn create_verifier(genesis: &Genesis) -> RootVerifier {
     RootVerifier::new(genesis, Arc::new(StandardScheme::default()))
 }
 
@@ -360,6 +390,7 @@ fn restore_logs(
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(copy.center == config.center, "{location} is of center {}, not {}", copy.center, config.center);
     ensure!(copy.is_archive(), "{location} is a data directory; expected a backup or an archive");
+    copy.omit_damaged_tails()?;
 
     // The logs are built beside their final paths, and moved only after the whole audit has passed.
     let staging_directory = data_directory.join(STAGING_NAME);
@@ -396,7 +427,9 @@ fn restore_logs(
                 Some(restored) => restored,
                 None => RestoredLog::open_log(&staging_directory, source, own_archive, &genesis)?,
             };
-            receipts = restore_branches(&mut restored.writer, archive, &verifier, &head, &mut omissions);
+            receipts = visit_branches(source, verifier.get_context(), &head, &mut omissions, |branch| {
+                restored.writer.restore_branch(archive, branch)
+            });
             has_branches |= !receipts.is_empty();
             // The audit skips an anchor that the newest head has passed.
             if let Some(anchor) = copy.find_witnessed_anchor(report.log)
@@ -426,7 +459,7 @@ fn restore_logs(
     // The trees do not cover the signatures of the losing branches.
     if has_branches {
         let staged = CenterCopy::open_location(&staging_directory.to_string_lossy(), own_archive.and(Some(location)))?;
-        for report in require_unaltered(&staged, &genesis).context("nothing was restored")? {
+        for report in require_unaltered(&staged, &genesis).context("nothing was restored")?.0 {
             if let Some(cause @ Cause::BranchSignature { .. }) = report.finding.map(|finding| finding.cause) {
                 eprintln!("warning: {}: {cause}", report.log);
             }

@@ -10,14 +10,14 @@ use std::path::{Path, PathBuf};
 
 /// A center whose validator 1 holds three epochs. Each has 2 root-final entries, except that epoch 1 has `middle_size`.
 /// The last one also has a ground-final entry.
-struct StoredCenter {
-    center: TestCenter,
-    data_path: PathBuf,
-    backup: String,
+pub struct StoredCenter {
+    pub center: TestCenter,
+    pub data_path: PathBuf,
+    pub backup: String,
 }
 
 impl StoredCenter {
-    fn create(middle_size: u64) -> Self {
+    pub fn create(middle_size: u64) -> Self {
         let mut center = TestCenter::create_in_fleet(3);
         let data_path = get_data_path(&center, 1);
         let fleet = center.fleet.clone();
@@ -57,19 +57,19 @@ impl StoredCenter {
         Self { center, data_path, backup }
     }
 
-    fn run_store(&self, number: u8, action: &str) -> Result<(), String> {
+    pub fn run_store(&self, number: u8, action: &str) -> Result<(), String> {
         run_store(&self.center, number, action, &self.backup)
     }
 
     /// Returns whether the audit passes, and each epoch's number of entries.
-    fn audit_epochs(&self, source: impl AsRef<Path>) -> Value {
+    pub fn audit_epochs(&self, source: impl AsRef<Path>) -> Value {
         let report = run_audit(&self.center, &[&source.as_ref()]).unwrap();
         let logs = report["logs"].as_array().unwrap();
         json!([report["is_intact"], Vec::from_iter(logs.iter().map(|log| &log["entry_count"]))])
     }
 }
 
-fn finalize_actions(center: &mut TestCenter, actions: Vec<GovernanceAction>) -> SignedGovernance {
+pub fn finalize_actions(center: &mut TestCenter, actions: Vec<GovernanceAction>) -> SignedGovernance {
     let fleet = &center.fleet;
     let governance = fleet.sign_governance(center.head.state.registry.governance_sequence, actions);
     center.head =
@@ -165,6 +165,7 @@ async fn accept_backup_without_the_epoch_that_a_retirement_opens_and_closes() {
     write_stored_state(&stored.data_path, LOG, stored.center.head.clone(), None).unwrap();
     stored.run_store(1, "backup").unwrap();
     fs::remove_dir_all(Path::new(&stored.backup).join("epoch-3")).unwrap();
+    fs::remove_file(Path::new(&stored.backup).join("epoch-2/successor")).unwrap();
     assert_eq!(stored.audit_epochs(&stored.backup), json!([true, [2, 2, 3, 0]]));
     stored.run_store(2, "restore").unwrap();
 
@@ -261,7 +262,7 @@ async fn fail_backup_without_keys_and_restore_them_with_the_entries() {
 }
 
 /// Backs up a log of one root-final entry with a losing branch of one entry. Returns the backup's location.
-fn back_up_losing_branch(center: &mut TestCenter, is_signed: bool) -> String {
+pub fn back_up_losing_branch(center: &mut TestCenter, is_signed: bool) -> String {
     let data_path = get_data_path(center, 1);
     let directory = Directory::open(get_log_directory(&data_path, LOG)).unwrap();
     let mut writer = EntryLog::open(&directory, LOG, LogOptions::default()).unwrap();
@@ -282,7 +283,7 @@ fn back_up_losing_branch(center: &mut TestCenter, is_signed: bool) -> String {
     backup
 }
 
-fn assert_branch_is_restored(center: &TestCenter, number: u8, backup: &str) {
+pub fn assert_branch_is_restored(center: &TestCenter, number: u8, backup: &str) {
     run_store(center, number, "restore", backup).unwrap();
     let directory = Directory::open(get_log_directory(&get_data_path(center, number), LOG)).unwrap();
     let log = EntryLog::open(&directory, LOG, LogOptions::default()).unwrap();
@@ -323,7 +324,7 @@ async fn restore_a_losing_branch_after_the_loss_of_any_list() {
     assert!(error.contains("has records and no head"), "{error}");
 }
 
-fn remove_objects(backup: &str, name_prefix: &str) {
+pub fn remove_objects(backup: &str, name_prefix: &str) {
     for entry in fs::read_dir(format!("{backup}/epoch-0")).unwrap().map(Result::unwrap) {
         if entry.file_name().to_str().unwrap().starts_with(name_prefix) {
             fs::remove_file(entry.path()).unwrap();
@@ -364,7 +365,7 @@ async fn restore_into_the_root_of_a_new_file_system() {
 
 impl StoredCenter {
     /// Copies the logs of validator 1 up to `epoch` to validator `number`.
-    fn copy_epochs(&self, number: u8, epoch: u32) {
+    pub fn copy_epochs(&self, number: u8, epoch: u32) {
         let data_path = get_data_path(&self.center, number);
         fs::create_dir_all(&data_path).unwrap();
         let sources = (0..=epoch).map(|epoch| self.data_path.join(format!("epoch-{epoch}")));
@@ -372,17 +373,30 @@ impl StoredCenter {
     }
 
     /// Appends `entry_count` ground-final entries, which differ with `number`. Returns their tree.
-    fn append_tail(&self, number: u8, epoch: u32, entry_count: u32) -> Checkpoint {
-        let log = LogId { epoch, ..LOG };
+    pub fn append_tail(&self, number: u8, epoch: u32, entry_count: u32) -> Checkpoint {
+        let signed = self.center.sign_submission(LogId { epoch, ..LOG }, CLIENTS[1], 0, entry_count, number);
+        self.append_submission(number, signed)
+    }
+
+    pub fn append_submission(&self, number: u8, signed: SignedSubmission) -> Checkpoint {
+        let log = signed.submission.log;
         let data_path = get_data_path(&self.center, number);
         let directory = Directory::open(get_log_directory(&data_path, log)).unwrap();
         let mut writer = EntryLog::open(&directory, log, LogOptions::default()).unwrap();
-        let signed = self.center.sign_submission(log, CLIENTS[1], 0, entry_count, number);
         let checkpoint = writer.append_batch(MissionTime::ZERO, &[signed], &[]).unwrap().checkpoint;
         writer.get_syncer().sync_log().unwrap();
         let receipt = self.center.fleet.sign_receipt(checkpoint, 1..=5);
         write_stored_state(&data_path, log, self.center.head.clone(), Some(&receipt)).unwrap();
         checkpoint
+    }
+
+    /// Gives validator `number` a head that anchors all of its `log`.
+    pub fn anchor_log(&self, number: u8, log: LogId) {
+        let data_path = get_data_path(&self.center, number);
+        let directory = Directory::open(get_log_directory(&data_path, log)).unwrap();
+        let winner = orbital_storage::LogReader::open_read_only(&directory).unwrap().unwrap();
+        let head = self.center.fleet.finalize_log(&self.center.head, &winner, log);
+        write_stored_state(&data_path, log, head, None).unwrap();
     }
 }
 
@@ -437,11 +451,7 @@ async fn fail_a_backup_whose_location_has_a_longer_anchor_of_another_branch() {
     stored.copy_epochs(3, 2);
     stored.append_tail(1, 2, 1);
     let log = stored.append_tail(2, 2, 3).log;
-    let data_path = get_data_path(&stored.center, 2);
-    let directory = Directory::open(get_log_directory(&data_path, log)).unwrap();
-    let winner = orbital_storage::LogReader::open_read_only(&directory).unwrap().unwrap();
-    let head = stored.center.fleet.finalize_log(&stored.center.head, &winner, log);
-    write_stored_state(&data_path, log, head, None).unwrap();
+    stored.anchor_log(2, log);
     stored.run_store(2, "backup").unwrap();
     // Validator 3 only lags.
     stored.run_store(3, "backup").unwrap();

@@ -3,6 +3,7 @@
 mod archive_outages;
 mod archives;
 mod audit;
+mod backup_losses;
 mod backups;
 mod center;
 mod connection;

@@ -28,6 +28,19 @@ impl Center {
     }
 }
 
+impl RootState {
+    /// Returns whether `log` can be the epoch that [`Registry::create_closing_actions`] opens and closes at once. An epoch
+    /// that had the same validators as the previous one, and was closed before its first anchor, leaves the same state.
+    pub fn may_be_retirement_epoch(&self, log: LogId) -> bool {
+        let registry = &self.registry;
+        registry.is_center_retired(log.center)
+            && registry.get_current_log(log.center) == Some(log)
+            && log.epoch > 0
+            && registry.get_validators(log) == registry.get_validators(LogId { epoch: log.epoch - 1, ..log })
+            && self.chain.logs.get(&log).is_some_and(|state| state.get_size() == 0)
+    }
+}
+
 impl Registry {
     /// Lists the centers that are not retired, in ascending order.
     pub fn list_active_centers(&self) -> impl DoubleEndedIterator<Item = NodeId> + Clone {

@@ -7,6 +7,7 @@
 //! `epoch-E/governance` holds operations that other centers logged, which name the keys of this log's authors.
 //! `epoch-E/branches` lists the losing branches, whose records are in `epoch-E/branch-ROOT-N`. An absent list would read as
 //! an archive without a fork, so the head, whose absence is noticed, repeats it.
+//! `epoch-E/successor` shows that epoch E + 1 has had objects.
 
 use crate::checksum::{append_checksum, strip_checksum};
 use crate::{FORMAT_VERSION, LogRecord, StorageError};
@@ -64,6 +65,11 @@ pub struct ArchivedBranch {
     pub chunk_count: u32,
 }
 
+/// Returns whether `receipt`, of a tail or a branch, only names the tree of records whose own receipt or anchor is lost.
+pub fn is_receipt_lost(receipt: &Receipt) -> bool {
+    receipt.signatures.is_empty()
+}
+
 /// The `head` object. An empty list takes no bytes, as in the releases that archived no branch.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct HeadObject {
@@ -77,18 +83,18 @@ struct HeadObject {
 pub struct LogArchive {
     objects: Arc<dyn ObjectStore>,
     epoch: u32,
-    /// The start of each object's name.
+    /// What precedes `epoch-E` in each object's name.
     prefix: String,
 }
 
 impl LogArchive {
     pub fn new(objects: Arc<dyn ObjectStore>, epoch: u32) -> Self {
-        Self { objects, epoch, prefix: format!("epoch-{epoch}") }
+        Self { objects, epoch, prefix: String::new() }
     }
 
     /// Like [`Self::new`] for the location `prefix` below that of `objects`.
     pub fn with_prefix(objects: Arc<dyn ObjectStore>, prefix: &str, epoch: u32) -> Self {
-        Self { objects, epoch, prefix: format!("{prefix}/epoch-{epoch}") }
+        Self { objects, epoch, prefix: format!("{prefix}/") }
     }
 
     pub fn read_head(&self) -> Result<Option<ArchiveHead>, StorageError> {
@@ -116,6 +122,11 @@ impl LogArchive {
     /// Returns whether an archiver has opened this epoch.
     pub fn has_objects(&self) -> Result<bool, StorageError> {
         Ok(self.has_object("owner")? || self.has_object("head")?)
+    }
+
+    /// Returns whether the next epoch has been claimed. Earlier releases did not record that.
+    pub fn has_successor(&self) -> Result<bool, StorageError> {
+        self.has_object("successor")
     }
 
     /// Returns whether the `tail` object exists, which may state that there is no tail. It precedes every record.
@@ -232,13 +243,15 @@ impl LogArchive {
         Ok(())
     }
 
-    /// Checks the owner, and writes that object if it is absent.
+    /// Checks the owner, and writes that object and the previous epoch's `successor` if they are absent.
     pub fn claim_epoch(&self, log: LogId, verifier: &RootVerifier) -> Result<(), StorageError> {
         self.check_owner(log, verifier)?;
-        match discard_corrupt(self.read_value::<(Hash, LogId)>("owner"))? {
-            Some(_) => Ok(()),
-            None => self.write_value("owner", &(verifier.get_context().genesis_hash, log)),
+        if discard_corrupt(self.read_value::<(Hash, LogId)>("owner"))?.is_none() {
+            self.write_value("owner", &(verifier.get_context().genesis_hash, log))?;
         }
+        let Some(epoch) = self.epoch.checked_sub(1) else { return Ok(()) };
+        let previous = Self { epoch, ..self.clone() };
+        if previous.has_successor()? { Ok(()) } else { previous.write_value("successor", &()) }
     }
 
     /// Returns whether `range` ends with zeros in one of its parts, as it does if that part is absent or truncated.
@@ -334,16 +347,20 @@ impl LogArchive {
     }
 
     pub(crate) fn get_path(&self, name: &str) -> PathBuf {
-        format!("{}/{}/{name}", self.objects.get_location(), self.prefix).into()
+        format!("{}/{}", self.objects.get_location(), self.get_object_name(name)).into()
+    }
+
+    fn get_object_name(&self, name: &str) -> String {
+        format!("{}epoch-{}/{name}", self.prefix, self.epoch)
     }
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Vec<u8>>, StorageError> {
-        let result = self.objects.read_object(&format!("{}/{name}", self.prefix), range);
+        let result = self.objects.read_object(&self.get_object_name(name), range);
         result.map_err(|source| StorageError::Archive { path: self.get_path(name), source })
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> Result<(), StorageError> {
-        let result = self.objects.write_object(&format!("{}/{name}", self.prefix), bytes);
+        let result = self.objects.write_object(&self.get_object_name(name), bytes);
         result.map_err(|source| StorageError::Archive { path: self.get_path(name), source })
     }
 }

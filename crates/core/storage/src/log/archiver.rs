@@ -7,7 +7,9 @@ use super::span::Span;
 use super::syncer::DurableLog;
 use super::{BranchUpload, LogReader, LogSyncer};
 use crate::StorageError;
-use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name};
+use crate::archive::{
+    ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name, is_receipt_lost,
+};
 use orbital_protocol::{
     Checkpoint, EpochStatus, LogView, MAX_SUBMISSION_BYTES, Receipt, RootAnchor, RootSnapshot, RootVerifier,
 };
@@ -66,10 +68,7 @@ impl Archiver {
         archive.claim_epoch(log, verifier)?;
         let is_valid = |head: &ArchiveHead| head.log == log && verifier.verify_snapshot(&head.snapshot).is_ok();
         let head = discard_corrupt(archive.read_head())?.filter(is_valid);
-        let tail = match archive.read_tail() {
-            Err(StorageError::Corrupt { .. }) => archive.write_tail(None).map(|()| None)?,
-            tail => tail?,
-        };
+        let tail = archive.recover_tail(log, head.as_ref())?;
         archive.repair_branch_lists()?;
         if matches!(archive.read_witnessed_anchor(), Err(StorageError::Corrupt { .. })) {
             archive.write_witnessed_anchor(None)?;
@@ -160,7 +159,7 @@ impl Archiver {
         }
         // To a log that merely lags behind the tail, other bytes are damage.
         let may_lag = !has_forked && self.reader.get_size() < tail.receipt.checkpoint.size;
-        if !may_lag || self.archive.is_tail_intact(start_offset, tail)? {
+        if !may_lag || self.archive.are_records_intact(start_offset..tail.end_offset)? {
             self.archive.detach_tail(start_offset, tail)?;
             self.tail = None;
         }
@@ -190,7 +189,7 @@ impl Archiver {
         };
         let archived = self.tail.as_ref().map(|tail| tail.receipt.checkpoint).filter(|tail| tail.size > anchor.size);
         let archived = archived.unwrap_or(anchor);
-        if receipt.checkpoint.size < archived.size && !self.contradicts_longer_archive(&receipt.checkpoint, &anchor)? {
+        if receipt.checkpoint.size < archived.size && !self.contradicts_longer_tail(&receipt.checkpoint, &anchor)? {
             return Ok(ArchiveProgress::Finished);
         }
         if !self.reader.holds_checkpoint(&receipt.checkpoint)? {
@@ -204,7 +203,7 @@ impl Archiver {
             self.uploaded_offset = self.upload_part(self.uploaded_offset..end_offset)?;
             return Ok(ArchiveProgress::Unfinished);
         }
-        if receipt.checkpoint != archived {
+        if receipt.checkpoint != archived || self.tail.as_ref().is_some_and(|tail| is_receipt_lost(&tail.receipt)) {
             let tail = ArchiveTail { receipt: receipt.clone(), end_offset };
             self.archive.write_tail(Some(&tail))?;
             self.tail = Some(tail);
@@ -213,24 +212,17 @@ impl Archiver {
         Ok(ArchiveProgress::Finished)
     }
 
-    /// Tells a `tree` of another branch from one that merely lags behind the archive.
-    fn contradicts_longer_archive(&self, tree: &Checkpoint, anchor: &Checkpoint) -> Result<bool, StorageError> {
-        if tree.size <= anchor.size {
-            if self.reader.holds_checkpoint(anchor)? {
-                return Ok(false);
-            }
-            // Comparing the whole log would download the archive. A record holds its index and its commit time.
-            let (start_offset, end_offset) = self.locate_last_record(tree)?;
-            return self.has_other_bytes(start_offset..end_offset);
-        }
+    /// Tells a `tree` of another branch from one that merely lags behind the tail. Only a pass over the whole archive
+    /// could tell that for a `tree` within `anchor`.
+    fn contradicts_longer_tail(&self, tree: &Checkpoint, anchor: &Checkpoint) -> Result<bool, StorageError> {
         let (Some(head), Some(tail)) = (&self.head, &self.tail) else { return Ok(false) };
-        if self.reader.holds_checkpoint(&tail.receipt.checkpoint)? {
+        if tree.size <= anchor.size || self.reader.holds_checkpoint(&tail.receipt.checkpoint)? {
             return Ok(false);
         }
         let mut range = head.last_record_offset..self.locate_last_record(tree)?.1;
         while !range.is_empty() {
             if self.has_other_bytes(range.clone())? {
-                return self.archive.is_tail_intact(head.last_record_offset, tail);
+                return self.archive.are_records_intact(head.last_record_offset..tail.end_offset);
             }
             range.start = limit_to_first_part(range.clone()).end;
         }

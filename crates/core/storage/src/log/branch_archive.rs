@@ -70,9 +70,9 @@ impl BranchUpload {
 }
 
 impl LogArchive {
-    /// Returns whether every record of `tail` from `start_offset` on passes its checksum.
-    pub(super) fn is_tail_intact(&self, start_offset: u64, tail: &ArchiveTail) -> Result<bool, StorageError> {
-        Ok(self.visit_intact_records(start_offset..tail.end_offset, |_| Ok(()))? == tail.end_offset)
+    /// Returns whether every record in `range` of the record stream passes its checksum.
+    pub fn are_records_intact(&self, range: Range<u64>) -> Result<bool, StorageError> {
+        Ok(self.visit_intact_records(range.clone(), |_| Ok(true))? == range.end)
     }
 
     /// Turns `tail`, whose records start at `start_offset`, into a losing branch, so that its bytes may be overwritten.
@@ -84,7 +84,7 @@ impl LogArchive {
             self.visit_intact_records(start_offset..tail.end_offset, |records| {
                 self.write_branch_chunk(tree, chunk_count, records)?;
                 chunk_count += 1;
-                Ok(())
+                Ok(true)
             })?;
             branches.push(ArchivedBranch { receipt: tail.receipt.clone(), chunk_count });
             self.write_branches(&branches)?;
@@ -93,19 +93,19 @@ impl LogArchive {
         self.write_tail(None)
     }
 
-    /// Visits the records in `range` in chunks, up to the first damaged one. Returns the offset after them.
-    fn visit_intact_records(
+    /// Visits the records in `range` in chunks, up to the first damaged one, while `visit_records` returns true.
+    /// Returns the offset after the accepted chunks.
+    pub(super) fn visit_intact_records(
         &self,
         mut range: Range<u64>,
-        mut visit_records: impl FnMut(&[LogRecord]) -> Result<(), StorageError>,
+        mut visit_records: impl FnMut(&[LogRecord]) -> Result<bool, StorageError>,
     ) -> Result<u64, StorageError> {
         loop {
             let bytes = self.read_record_bytes(range.start..range.end.min(range.start + PART_BYTES))?;
             let (records, byte_count) = decode_records(&bytes, range.start);
-            if records.is_empty() {
+            if records.is_empty() || !visit_records(&records)? {
                 return Ok(range.start);
             }
-            visit_records(&records)?;
             range.start += byte_count as u64;
         }
     }

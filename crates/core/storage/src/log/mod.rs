@@ -10,6 +10,7 @@
 //!
 //! An append is not durable until the next sync. The caller keeps its own write-ahead log until then.
 
+mod archive_trees;
 mod archiver;
 mod branch;
 mod branch_archive;
