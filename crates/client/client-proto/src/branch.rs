@@ -82,12 +82,12 @@ impl Session {
         if index < anchor.size || is_tail_orphaned { EntryStatus::Orphaned } else { EntryStatus::Contested }
     }
 
-    /// Returns whether `log` has a known fork, or has ended without an anchored closing entry.
+    /// Returns whether `log` has a known fork, or was open and has ended without an anchored closing entry.
     pub fn may_have_branches(&self, log: LogId) -> bool {
         let is_cut_off = self.get_head().state.chain.logs.get(&log).is_some_and(|state| {
             !state.status.is_active() && !state.certificate.as_ref().is_some_and(|anchor| anchor.statement.is_closing)
         });
-        is_cut_off || self.has_forked(log)
+        (is_cut_off && !self.0.outages.was_never_open(log)) || self.has_forked(log)
     }
 }
 

@@ -32,6 +32,14 @@ pub(crate) struct Outages {
     mirrored_logs: Mutex<BTreeSet<LogId>>,
     /// By the last log of a retired center, a center that has all of its logs, and when it last reported that.
     complete_mirrors: Mutex<BTreeMap<LogId, (NodeId, Duration)>>,
+    /// The logs that [`Client::check_never_open`] has confirmed. No validator has served them.
+    never_opened_logs: Mutex<BTreeSet<LogId>>,
+}
+
+impl Outages {
+    pub(crate) fn was_never_open(&self, log: LogId) -> bool {
+        self.never_opened_logs.lock().contains(&log)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -54,22 +62,42 @@ impl Session {
     pub fn list_mirrored_logs(&self) -> Vec<LogId> {
         self.0.outages.mirrored_logs.lock().iter().copied().collect()
     }
-
-    /// Turns the end of the mirrors into an absence if the root head shows that a retired center's log ends before `location`.
-    pub(crate) fn resolve_mirror_end(&self, location: EntryLocation, error: ClientError) -> ClientError {
-        let state = &self.get_head().state;
-        let log = location.log;
-        let is_past_end = state.registry.is_center_retired(log.center)
-            && state.chain.logs.get(&log).is_some_and(|log| log.is_tail_orphaned() && location.index >= log.get_size())
-            && !self.may_have_branches(log);
-        match error {
-            ClientError::MirrorEnded(_) if is_past_end => Refusal::NotFound.into(),
-            error => error,
-        }
-    }
 }
 
 impl Client {
+    /// Returns whether `log` is of a retired center, and the operation that opened it has also closed it. The root head
+    /// does not show that, so this reads the governance operations. [`Session::may_have_branches`] is false afterwards.
+    pub async fn check_never_open(&self, log: LogId) -> bool {
+        let session = self.get_session();
+        if session.0.outages.was_never_open(log) {
+            return true;
+        }
+        if !session.get_head().state.may_be_retirement_epoch(log) {
+            return false;
+        }
+        let was_never_open = self.collect_registries().await.was_never_open(log);
+        if was_never_open {
+            session.0.outages.never_opened_logs.lock().insert(log);
+        }
+        was_never_open
+    }
+
+    /// Turns the end of the mirrors into an absence if a retired center's log is proven to end before `location`.
+    pub(crate) async fn resolve_mirror_end<T>(
+        &self,
+        location: EntryLocation,
+        result: Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let Err(ClientError::MirrorEnded(_)) = result else { return result };
+        let log = location.log;
+        Box::pin(self.check_never_open(log)).await;
+        let state = &self.get_session().get_head().state;
+        let is_past_end = state.registry.is_center_retired(log.center)
+            && state.chain.logs.get(&log).is_some_and(|log| log.is_tail_orphaned() && location.index >= log.get_size())
+            && !self.get_session().may_have_branches(log);
+        if is_past_end { Err(Refusal::NotFound.into()) } else { result }
+    }
+
     /// Like [`Self::query_validators`], and asks the mirrors too during an outage, or if the validators lack what may
     /// exist. `is_useful` tells whether the mirror's answers contained anything.
     pub(crate) async fn query_with_mirrors<T, Attempt>(

@@ -97,7 +97,7 @@ impl Client {
                 result = read_entry(true).await;
             }
         }
-        match result.map_err(|error| self.get_session().resolve_mirror_end(location, error)) {
+        match self.resolve_mirror_end(location, result).await {
             Err(ClientError::Refused(Refusal::NotFound)) => Err(match leaf_hash {
                 Some(_) if is_cut_off() => ClientError::Orphaned(location),
                 None if self.is_anchored(location) => Refusal::Unavailable.into(),

@@ -40,7 +40,7 @@ impl Client {
     /// Reads from 1 to `max_count` entries from `start`.
     pub async fn read_entries(&self, start: EntryLocation, max_count: u32) -> Result<VerifiedBatch, ClientError> {
         let result = self.poll_entries(start, max_count, Duration::ZERO).await;
-        match result.map_err(|error| self.get_session().resolve_mirror_end(start, error)) {
+        match self.resolve_mirror_end(start, result).await {
             Err(ClientError::Refused(Refusal::NotFound)) => Err(ClientError::EntryNotFound(start)),
             result => result,
         }

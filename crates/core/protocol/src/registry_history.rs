@@ -101,6 +101,20 @@ impl RegistryHistory {
         &self.versions
     }
 
+    /// Returns whether the history proves that the operation which opened `log` has also closed it.
+    pub fn was_never_open(&self, log: LogId) -> bool {
+        let opening = self.versions.iter().find(|version| version.registry.get_validators(log).is_some());
+        let Some(sequence) = opening.map(|version| version.registry.governance_sequence) else {
+            return false;
+        };
+        let closing = GovernanceAction::CloseEpoch { log };
+        let closes_log = |version: &RegistryVersion| {
+            version.operation.as_ref().is_some_and(|logged| logged.governance.operation.actions.contains(&closing))
+        };
+        self.is_complete
+            && self.versions.iter().filter(|version| version.registry.governance_sequence == sequence).all(closes_log)
+    }
+
     pub fn get_head_registry(&self) -> &Hashed<Registry> {
         &self.versions.last().expect("genesis is a version").registry
     }

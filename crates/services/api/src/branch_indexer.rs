@@ -5,10 +5,10 @@ use crate::error::ApiResult;
 use crate::indexer::{IndexState, IndexerError};
 use orbital_client::{CertifiedTrees, Client, LogBranch};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{Checkpoint, GovernanceAction, LogId};
+use orbital_protocol::{Checkpoint, LogId};
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{
     fs, io,
     ops::Range,
@@ -62,20 +62,18 @@ pub(crate) struct BranchIndexer {
     log: LogId,
     directory: PathBuf,
     known: Mutex<KnownBranches>,
-    /// Whether one governance operation has opened and closed the epoch, as a retirement does.
-    was_never_open: AtomicBool,
 }
 
 impl BranchIndexer {
     pub fn start(client: Client, directory: PathBuf, log: LogId) -> Arc<Self> {
-        let indexer = Arc::new(Self { log, directory, known: Mutex::default(), was_never_open: false.into() });
+        let indexer = Arc::new(Self { log, directory, known: Mutex::default() });
         tokio::spawn(Arc::clone(&indexer).follow_branches(client));
         indexer
     }
 
     /// Returns whether the log can have acknowledged entries outside its anchor's branch.
     pub fn may_have_entries(&self, client: &Client) -> bool {
-        client.get_session().may_have_branches(self.log) && !self.was_never_open.load(Ordering::Relaxed)
+        client.get_session().may_have_branches(self.log)
     }
 
     pub fn get_state(&self, client: &Client) -> IndexState {
@@ -118,8 +116,8 @@ impl BranchIndexer {
     async fn follow_branches(self: Arc<Self>, client: Client) {
         let mut compared_trees = None;
         loop {
-            if self.may_have_entries(&client) && check_never_open(&client, self.log).await {
-                return self.was_never_open.store(true, Ordering::Relaxed);
+            if self.may_have_entries(&client) && client.check_never_open(self.log).await {
+                return;
             }
             if self.may_have_entries(&client)
                 && let Err(error) = self.index_branches(&client, &mut compared_trees).await
@@ -169,20 +167,6 @@ impl BranchIndexer {
         let index = SearchIndex::open(&path, DEFAULT_BLOCK_SIZE)?;
         Ok(Arc::new(BranchIndex { branch, index, repair_offset: u64::MAX.into() }))
     }
-}
-
-/// Returns whether `log` is the last one of a retired center, and the operation that opened it has also closed it.
-async fn check_never_open(client: &Client, log: LogId) -> bool {
-    let session = client.get_session();
-    if !session.get_head().state.registry.is_center_retired(log.center) || session.get_root_final_size(log) > 0 {
-        return false;
-    }
-    let registries = client.collect_registries().await;
-    let opening = registries.get_versions().iter().find(|version| version.registry.get_validators(log).is_some());
-    let operation = opening.and_then(|version| version.operation.as_ref());
-    registries.is_complete()
-        && operation
-            .is_some_and(|logged| logged.governance.operation.actions.contains(&GovernanceAction::CloseEpoch { log }))
 }
 
 fn format_directory_name(branch: &LogBranch) -> String {

@@ -236,13 +236,23 @@ async fn find_command_at_the_mirror_while_its_rebuilt_center_fetches_the_earlier
     }
 }
 
+fn log_governance(fleet: &MockFleet, parent: &RootSnapshot, actions: Vec<GovernanceAction>) -> RootSnapshot {
+    let governance = FLEET.sign_governance(parent.state.registry.governance_sequence, actions.clone());
+    fleet.append_entries(LogId { center: OTHER_CENTER, epoch: 0 }, 0, vec![Entry::Governance(Box::new(governance))]);
+    finalize_governance(parent, actions)
+}
+
+fn create_replacement_with_same_keys() -> GovernanceAction {
+    let validators = ValidatorSet::clone(FLEET.genesis.registry.get_validators(LOG).unwrap());
+    GovernanceAction::ReplaceValidators { center: CENTER, validators }
+}
+
 /// Returns a client without the addresses of `CENTER`, which `actions` close before its retirement.
-fn remove_center(fleet: &mut MockFleet, mut actions: Vec<GovernanceAction>) -> Client {
-    let genesis = FLEET.genesis.create_snapshot();
-    let mut registry = Registry::clone(&genesis.state.registry);
+fn remove_center(fleet: &mut MockFleet, parent: &RootSnapshot, mut actions: Vec<GovernanceAction>) -> Client {
+    let mut registry = Registry::clone(&parent.state.registry);
     registry.centers.insert(NodeId(1003), registry.centers[&CENTER].clone());
     actions.extend(registry.create_retirement_actions(&*FLEET.context.scheme, CENTER).unwrap());
-    let head = finalize_governance(&genesis, actions);
+    let head = log_governance(fleet, parent, actions);
     fleet.set_head(OTHER_CENTER, &head);
     fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.mirrored_branch = Some(0));
     fleet.addresses.retain(|address| address.center == OTHER_CENTER);
@@ -254,19 +264,30 @@ fn remove_center(fleet: &mut MockFleet, mut actions: Vec<GovernanceAction>) -> C
 #[tokio::test]
 async fn look_for_orphaned_entries_in_the_unanchored_last_epoch_of_a_retired_center() {
     let mut fleet = MockFleet::start_fleet();
-    let client = remove_center(&mut fleet, vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    let client =
+        remove_center(&mut fleet, &FLEET.genesis.create_snapshot(), vec![GovernanceAction::CloseEpoch { log: LOG }]);
     assert!(client.get_session().may_have_branches(LOG));
 }
 
-/// A known bug: the root head does not show that this epoch was never open.
 #[tokio::test]
-#[should_panic(expected = "MirrorEnded")]
+async fn report_no_end_of_a_last_epoch_that_a_later_operation_has_closed() {
+    let mut fleet = MockFleet::start_fleet();
+    let head = log_governance(&fleet, &FLEET.genesis.create_snapshot(), vec![create_replacement_with_same_keys()]);
+    let client = remove_center(&mut fleet, &head, vec![GovernanceAction::CloseEpoch { log: NEXT_LOG }]);
+    let result = client.read_entries(EntryLocation { log: NEXT_LOG, index: 0 }, 1).await;
+    assert!(matches!(result, Err(ClientError::MirrorEnded(_))), "{result:?}");
+    assert!(client.get_session().may_have_branches(NEXT_LOG));
+}
+
+#[tokio::test]
 async fn report_no_entry_in_the_epoch_that_a_retirement_opens_and_closes() {
     let mut fleet = MockFleet::start_fleet();
     let log = LogId { epoch: 1, ..LOG };
-    let validators = ValidatorSet::clone(FLEET.genesis.registry.get_validators(LOG).unwrap());
-    let replacement = GovernanceAction::ReplaceValidators { center: CENTER, validators };
-    let client = remove_center(&mut fleet, vec![replacement, GovernanceAction::CloseEpoch { log }]);
+    let actions = vec![create_replacement_with_same_keys(), GovernanceAction::CloseEpoch { log }];
+    let client = remove_center(&mut fleet, &FLEET.genesis.create_snapshot(), actions);
+    let result = client.get_entry(EntryLocation { log, index: 0 }, None).await;
+    assert!(matches!(result, Err(ClientError::EntryNotFound(_))), "{result:?}");
+    assert!(!client.get_session().may_have_branches(log));
     let result = client.read_entries(EntryLocation { log, index: 0 }, 1).await;
     assert!(matches!(result, Err(ClientError::EntryNotFound(_))), "{result:?}");
 }
