@@ -7,8 +7,17 @@
 **Cause.** `submit` asked only whether the root would take the operation again.
 
 **Fix.** It first looks for the result, and logs nothing if there is one. A retirement may leave no record, so the registry's history decides for it.
-Orphaned entries are not logged again, because another profile may have done that; the note names `relog`.
+
+Another tester (a model) found two gaps:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| During an outage, the repeat of a retirement still asked for a new draft | An incomplete history counted as "not taken" | The error says that the operation may be in effect |
+| A repeated `submit --wait` of `close-epoch` logged no orphaned entry again | It could not tell whether another profile had done that | The profile that logs the operation creates its `relog` directory first, and its repeats continue there. Others get the note that names `relog`. |
+
+Adding the file's own operation to the incomplete history was rejected: two operations that differ only in `close-epoch` lead to the same registry.
 
 **Cost.** The JSON result of a repeat has no `log` and `index`.
 
-**Test.** `report_the_result_of_an_applied_operation_that_is_submitted_again`.
+**Tests.** `report_the_result_of_an_applied_operation_that_is_submitted_again`, `ask_for_no_new_draft_of_an_applied_retirement_whose_entry_cannot_be_read` and
+`relog_in_a_repeated_submit_only_with_the_profile_that_logged_the_closing`.

@@ -5,6 +5,7 @@ use super::progress::start_spinner;
 use anyhow::{Context, ensure};
 use orbital_client::{DurableOptions, Outbox, OutboxLimits, RelogReport};
 use orbital_protocol::{Entry, LogId};
+use std::path::PathBuf;
 
 /// An error names at most this many of the reasons why entries have no copy.
 const MAX_PRINTED_OMISSION_COUNT: usize = 20;
@@ -34,6 +35,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
+/// Returns the directory of the outbox, which records how far this profile has copied `log`.
+pub fn get_relog_directory(session: &ClientSession, log: LogId) -> PathBuf {
+    session.profile.data_directory.join(format!("relog/{}-{}", log.center, log.epoch))
+}
+
 /// Returns once the copies are ground-final, or with `should_wait` root-final. Fails if any entry may have no copy.
 pub async fn relog_orphaned_entries(
     session: &ClientSession,
@@ -51,7 +57,7 @@ pub async fn relog_orphaned_entries(
         "logging entries needs one of the roles {permitted_roles:?}; the profile has {roles:?}"
     );
     let _spinner = start_spinner(format!("logging the orphaned entries of {log} again"));
-    let path = session.profile.data_directory.join(format!("relog/{}-{}", log.center, log.epoch));
+    let path = get_relog_directory(session, log);
     let options = DurableOptions { failover_timeout: session.get_timeout(), recovery_entry: None };
     let outbox = Outbox::open_directory(&path, OutboxLimits::UNLIMITED)?;
     let submitter = client.open_durable_submitter(session.center, outbox, options);

@@ -10,7 +10,7 @@ impl TestCluster {
         cluster
     }
 
-    fn draft_and_sign(&self, file: &str, actions: &[&str]) {
+    pub(super) fn draft_and_sign(&self, file: &str, actions: &[&str]) {
         for action in actions {
             get_stdout(self.run_client(&format!("governance draft {file} {action} --as auditor")));
         }
@@ -91,6 +91,38 @@ fn report_the_result_of_an_applied_operation_that_is_submitted_again() {
         assert_eq!((&result["hash"], &result["is_effective"]), (&expected["hash"], &true.into()));
     }
     assert_eq!(cluster.run_json("governance submit retirement.json")["is_effective"], true);
+}
+
+#[test]
+fn ask_for_no_new_draft_of_an_applied_retirement_whose_entry_cannot_be_read() {
+    let cluster = TestCluster::start_with_passes(3, ALL_NODES);
+    cluster.draft_and_sign("retirement.json", &["retire-center 1003"]);
+    cluster.run_json("governance submit retirement.json --wait");
+    get_stdout(cluster.run_orbital("cluster down"));
+    let names = Vec::from_iter((1..=7).map(|number| format!("validator-1002-{number}")));
+    for name in &names {
+        for copy in ["mirror-1001", "control"] {
+            let _absent = std::fs::remove_dir_all(cluster.directory.path().join(format!("cluster/{name}/data/{copy}")));
+        }
+    }
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {}", names.join(","))));
+    assert_refusal(cluster.run_client("governance submit retirement.json --center 1002"), "may be in effect");
+}
+
+#[test]
+fn relog_in_a_repeated_submit_only_with_the_profile_that_logged_the_closing() {
+    let cluster = TestCluster::start_with_passes(2, ALL_NODES);
+    cluster.draft_and_sign("close.json", &["close-epoch 1002 0"]);
+    cluster.run_json("governance submit close.json");
+    let is_effective = || cluster.run_json("governance registry")["governance_sequence"] == 1;
+    let is_known = || cluster.run_json("governance registry --as operator-2")["governance_sequence"] == 1;
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(240), || is_effective() && is_known()));
+    for (options, has_relogged) in [("--as operator-2 --wait", false), ("--json", false), ("--wait", true)] {
+        let output = cluster.run_client(&format!("governance submit close.json {options}"));
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(stderr.contains("Logged 0 orphaned"), has_relogged, "{options}: {stderr}");
+        assert!(output.status.success() && stderr.contains("note: run `orbital relog") != has_relogged, "{stderr}");
+    }
 }
 
 #[test]

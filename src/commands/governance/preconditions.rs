@@ -30,13 +30,15 @@ pub fn check_exclusive_sequence(sequence: u64, head: &Registry, pending: &Regist
     Ok(())
 }
 
-/// Checks that no center which outlasts a retirement can hold an unseen operation. With a WAN, every gateway gets those.
+/// Checks that no remaining center can hold an unseen operation, if either that or `operation` could reopen a center that
+/// the other retires. With a WAN, every gateway gets those.
 pub fn check_unread_logs(
     operation: &GovernanceOperation,
     unread_logs: &[LogId],
+    before: &RootState,
     after: &RootState,
 ) -> anyhow::Result<()> {
-    if !operation.is_queued()
+    if (!operation.is_queued() || changes_retirable_center(before, after))
         && !after.registry.parameters.has_wan
         && let Some(log) = unread_logs.iter().find(|log| has_open_epoch(after, log.center))
     {
@@ -46,6 +48,15 @@ pub fn check_unread_logs(
         );
     }
     Ok(())
+}
+
+/// Returns whether `after` changes a center whose gateway could be retired in `before`. Without a WAN, that needs all of
+/// its logs to be closed.
+fn changes_retirable_center(before: &RootState, after: &RootState) -> bool {
+    let has_active_log = |id| before.chain.logs.iter().any(|(log, state)| log.center == id && state.status.is_active());
+    let mut centers = before.registry.list_active_centers();
+    centers.clone().count() > MIN_ACTIVE_CENTER_COUNT
+        && centers.any(|id| !has_active_log(id) && before.registry.centers.get(&id) != after.registry.centers.get(&id))
 }
 
 /// Checks that an operation which another one can displace holds nothing that must never be lost.
@@ -271,6 +282,27 @@ fn has_open_epoch(state: &RootState, center: NodeId) -> bool {
 mod tests {
     use super::*;
     use orbital_fixtures::TestFleet;
+
+    #[test]
+    fn reopen_no_center_whose_retirement_an_unread_log_may_hold() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 3));
+        let [unread_log, log] = [1002, 1003].map(|number| LogId { center: NodeId(number), epoch: 0 });
+        let validators = fleet.fleet.create_validator_set(LogId { epoch: 1, ..log }, 7);
+        let actions = vec![GovernanceAction::ReplaceValidators { center: log.center, validators }];
+        let rotation = GovernanceOperation::create_queued(0, 0, actions);
+        for (has_wan, status, is_refused) in
+            [(false, EpochStatus::Closed, true), (false, EpochStatus::Open, false), (true, EpochStatus::Closed, false)]
+        {
+            let mut before = fleet.genesis.create_snapshot().state;
+            let mut after = rotation.compute_next_state(&*fleet.context.scheme, &before).unwrap();
+            let mut registry = Registry::clone(&after.registry);
+            registry.parameters.has_wan = has_wan;
+            after.registry = Hashed::new(registry);
+            before.chain.logs.get_mut(&log).unwrap().status = status;
+            assert_eq!(check_unread_logs(&rotation, &[unread_log], &before, &after).is_err(), is_refused);
+            check_unread_logs(&rotation, &[], &before, &after).unwrap();
+        }
+    }
 
     #[test]
     fn count_no_center_whose_retirement_has_begun_as_remaining() {

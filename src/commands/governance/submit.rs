@@ -2,7 +2,8 @@
 
 use super::open_commands::{CommandScanner, ConsentArguments};
 use super::{OperationFile, preconditions, predict_state, read_operation};
-use crate::commands::{client_session::ClientSession, progress::start_spinner, relog::relog_orphaned_entries};
+use crate::commands::relog::{get_relog_directory, relog_orphaned_entries};
+use crate::commands::{client_session::ClientSession, progress::start_spinner};
 use anyhow::{Context, bail, ensure};
 use orbital_protocol::*;
 use std::{path::Path, time::Duration};
@@ -30,10 +31,9 @@ pub async fn submit_operation(
     let context = client.get_session().get_context();
     let OperationFile { governance, open_commands: drafted_commands, .. } = read_operation(path, context)?;
     let operation = &governance.operation;
-    if let Some(result) = find_operation_result(session, operation).await {
+    if let Some(result) = find_operation_result(session, operation).await? {
         check_operation_result(result)?;
-        // Another profile may have logged the orphaned entries again, which this one cannot tell.
-        relog_closed_epochs(session, operation, false).await;
+        relog_closed_epochs(session, operation, should_wait).await;
         let result = serde_json::json!({
             "log": null, "index": null, "is_effective": true, "hash": operation.compute_id().hash,
         });
@@ -50,6 +50,10 @@ pub async fn submit_operation(
         prediction = check_operation(session, &governance, should_wait).await?;
     }
     let Prediction { pending_state, expected_state, .. } = prediction;
+    for log in list_closed_logs(operation) {
+        // A failure must not stop the operation. It leads to the note that names `orbital relog`.
+        let _best_effort = std::fs::create_dir_all(get_relog_directory(session, log));
+    }
     let submitter = client.open_submitter(session.center);
     let entry = Entry::Governance(Box::new(governance.clone()));
     let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
@@ -74,21 +78,33 @@ pub async fn submit_operation(
     session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
 }
 
-/// Returns the result of `operation`, if the root has taken it by the session's head.
-async fn find_operation_result(session: &ClientSession, operation: &GovernanceOperation) -> Option<OperationResult> {
+/// Returns the result of `operation`, if the root has taken it by the session's head. Fails if that cannot be read.
+async fn find_operation_result(
+    session: &ClientSession,
+    operation: &GovernanceOperation,
+) -> anyhow::Result<Option<OperationResult>> {
     let registry = &session.client.get_session().get_head().state.registry;
     if let Some(record) = registry.find_operation_record(operation.compute_id().hash) {
-        return Some(record.result);
+        return Ok(Some(record.result));
     }
-    if operation.is_queued() || operation.sequence >= registry.governance_sequence {
-        return None;
+    if operation.is_queued()
+        || operation.sequence >= registry.governance_sequence
+        || registry.get_operation_record(operation.sequence).is_some()
+    {
+        return Ok(None);
     }
     // One that is not queued may leave no record. It has applied if no other operation at its sequence leads to the head.
     let history = session.client.collect_registries().await;
+    ensure!(
+        history.is_complete(),
+        "this operation may be in effect: the root has taken one at its sequence {}, and some governance entries cannot \
+         be read; retry once more centers answer, or compare with `orbital governance registry`",
+        operation.sequence
+    );
     let versions = history.get_versions().iter();
     let successors = versions.filter(|version| version.registry.governance_sequence == operation.sequence + 1);
     let operations = successors.map(|version| version.operation.as_ref().map(|logged| &logged.governance.operation));
-    (history.is_complete() && operations.eq([Some(operation)])).then_some(OperationResult::Applied)
+    Ok(operations.eq([Some(operation)]).then_some(OperationResult::Applied))
 }
 
 fn check_operation_result(result: OperationResult) -> anyhow::Result<()> {
@@ -144,7 +160,7 @@ async fn check_operation(
         Err(_) => (head.state.clone(), expected_state.clone()),
     };
     preconditions::check_transition(operation, &before, &after)?;
-    preconditions::check_unread_logs(operation, &unread_logs, &after)?;
+    preconditions::check_unread_logs(operation, &unread_logs, &before, &after)?;
     preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
     preconditions::check_open_epochs(&before, &after)?;
     preconditions::check_planner_shares(session, &before.registry, &after.registry).await?;
@@ -154,16 +170,28 @@ async fn check_operation(
     Ok(Prediction { pending_state, expected_state, before, after })
 }
 
+fn list_closed_logs(operation: &GovernanceOperation) -> impl Iterator<Item = LogId> {
+    operation.actions.iter().filter_map(|action| match action {
+        GovernanceAction::CloseEpoch { log } => Some(*log),
+        _ => None,
+    })
+}
+
 /// Logs what closing an epoch has orphaned again. A failure is only a warning, because the operation is in effect.
-async fn relog_closed_epochs(session: &ClientSession, operation: &GovernanceOperation, is_effective: bool) {
-    for action in &operation.actions {
-        let &GovernanceAction::CloseEpoch { log } = action else { continue };
+async fn relog_closed_epochs(session: &ClientSession, operation: &GovernanceOperation, has_waited: bool) {
+    for log in list_closed_logs(operation) {
         let advice = format!("run `orbital relog {} {}` to log its orphaned entries again", log.center, log.epoch);
         let head = session.client.get_session().get_head();
-        // Validators that sign two branches can also invent entries, so an operator decides about those.
-        let is_closed = head.state.chain.logs.get(&log).is_some_and(|state| state.status == EpochStatus::Closed);
-        if !is_effective || !is_closed {
+        let status = head.state.chain.logs.get(&log).map(|state| &state.status);
+        if status.is_none_or(EpochStatus::is_active) {
             eprintln!("note: once {log} is closed, {advice}");
+            continue;
+        }
+        // Only the profile that has logged the operation knows which entries have their copies.
+        let has_logged_operation = get_relog_directory(session, log).is_dir();
+        // Validators that sign two branches can also invent entries, so an operator decides about those.
+        if !has_waited || !has_logged_operation || status != Some(&EpochStatus::Closed) {
+            eprintln!("note: {advice}, unless that has been done");
             continue;
         }
         match relog_orphaned_entries(session, log, false).await {
