@@ -210,3 +210,31 @@ fn accept_retirement_of_a_center_that_runs_only_its_gateway() {
         .status
         .success()));
 }
+
+#[test]
+fn refuse_new_governance_keys_that_would_void_a_pending_operation() {
+    let cluster = TestCluster::create_with_passes(2);
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --no-wan"));
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    let replacement = "set-governance-keys --threshold 1 new.key.pub";
+    let submit_pending_operation = |action: &str, pending_count| {
+        let file = format!("pending-{pending_count}.json");
+        cluster.draft_and_sign(&file, &[action]);
+        get_stdout(cluster.run_client(&format!("governance submit {file} --center 1002")));
+        let get_state = || cluster.run_operator(async |client| client.get_pending_state(None).await);
+        assert!(wait_until(TIMEOUT, || get_state().registry.governance_sequence == pending_count));
+    };
+    cluster.draft_and_sign("outdated.json", &[replacement]);
+    submit_pending_operation("revoke-principal 2", 1);
+    let error = get_error(cluster.run_client("governance submit outdated.json"));
+    assert!(error.contains("pending revocation"), "{error}");
+
+    cluster.draft_and_sign("current.json", &[replacement]);
+    get_stdout(cluster.run_orbital("key generate auditor.key"));
+    submit_pending_operation("set-principal 20 auditor.key.pub --name new --roles auditor", 2);
+    let error = get_error(cluster.run_client("governance submit current.json"));
+    assert!(error.contains("--center 1002"), "{error}");
+    get_stdout(cluster.run_client("governance submit current.json --center 1002"));
+}

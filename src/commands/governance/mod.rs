@@ -2,6 +2,7 @@
 
 mod actions;
 mod hazard_file;
+mod key_replacement;
 mod open_commands;
 mod preconditions;
 mod readmission;
@@ -113,7 +114,7 @@ async fn draft_action(
 ) -> anyhow::Result<()> {
     let context = session.client.get_session().get_context();
     let head = session.client.get_session().get_head();
-    let (pending_state, _) = session.client.collect_pending_state(None).await;
+    let pending_state = session.client.collect_pending_state(None).await.state;
     let mut earlier_actions = Vec::new();
     let mut keeps_commands = consent.keep_commands;
     let mut sequence = head.state.registry.governance_sequence;

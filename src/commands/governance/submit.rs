@@ -1,10 +1,11 @@
 //! `orbital governance submit`.
 
 use super::open_commands::{CommandScanner, ConsentArguments};
-use super::{OperationFile, preconditions, predict_state, read_operation};
+use super::{OperationFile, key_replacement, preconditions, predict_state, read_operation};
 use crate::commands::relog::{get_relog_directory, relog_orphaned_entries};
 use crate::commands::{client_session::ClientSession, progress::start_spinner};
 use anyhow::{Context, bail, ensure};
+use orbital_client::PendingGovernance;
 use orbital_protocol::*;
 use std::{path::Path, time::Duration};
 
@@ -72,10 +73,21 @@ pub async fn submit_operation(
     });
     let effect = match (should_wait, operation.has_revocation()) {
         (true, _) => "It is in effect.",
+        (false, true) if may_lack_governance_keys(session) => {
+            "It takes effect once it is root-final. Validators refuse the revoked keys as soon as they have the current governance keys, which a center without a WAN gets in a pass."
+        }
         (false, true) => "It takes effect once it is root-final. Validators refuse the revoked keys from now on.",
         (false, false) => "It takes effect once it is root-final.",
     };
     session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
+}
+
+/// Returns whether a center's head can have earlier governance keys than the session's for longer than a moment.
+fn may_lack_governance_keys(session: &ClientSession) -> bool {
+    let session = session.client.get_session();
+    let registry = &session.get_head().state.registry;
+    !registry.parameters.has_wan
+        && registry.governance_keys != session.get_verifier().get_genesis_registry().governance_keys
 }
 
 /// Returns the result of `operation`, if the root has taken it by the session's head. Fails if that cannot be read.
@@ -129,7 +141,8 @@ async fn check_operation(
     let context = client.get_session().get_context();
     let head = client.get_session().get_head();
     let operation = &governance.operation;
-    let (pending_state, unread_logs) = client.collect_pending_state(Some(operation)).await;
+    let PendingGovernance { state: pending_state, operations, unread_logs } =
+        client.collect_pending_state(Some(operation)).await;
     if !operation.is_queued() && head.state.registry.find_operation_record(operation.compute_id().hash).is_none() {
         preconditions::check_exclusive_sequence(operation.sequence, &head.state.registry, &pending_state.registry)?;
     }
@@ -153,6 +166,15 @@ async fn check_operation(
         operation.has_revocation() || governance.verify(context, &pending_state.registry.governance_keys).is_ok(),
         "the pending governance keys may take effect first, and have not signed this operation; draft it again, and sign with the current and the new keys"
     );
+    if operation.replaces_governance_keys() {
+        key_replacement::check_pending_operations(
+            context,
+            session.center,
+            &operations,
+            &head.state.registry,
+            &expected_state.registry,
+        )?;
+    }
     super::versions::check_versions(session, &head.state, &expected_state).await?;
     let mut next_state = pending_state.clone();
     let (before, after) = match next_state.apply_governance(context, governance) {

@@ -13,6 +13,15 @@ const PENDING_STATE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for each page of the operations in a log.
 const OPERATION_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The result of [`Client::collect_pending_state`].
+pub struct PendingGovernance {
+    pub state: RootState,
+    /// What each center holds. An operation may be invalid, or no longer pending.
+    pub operations: BTreeMap<NodeId, Vec<SignedGovernance>>,
+    /// The active logs that were needed, and could not be read.
+    pub unread_logs: Vec<LogId>,
+}
+
 impl Client {
     /// Returns the state that the session's head would have after the operations that any responding gateway holds,
     /// other than `excluded`.
@@ -26,29 +35,28 @@ impl Client {
         self.apply_pending_operations(operations, excluded)
     }
 
-    /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer. Also
-    /// returns those of them that could not be read.
+    /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer.
     ///
     /// Without a WAN, it reads every active log if `excluded` is not queued. Such an operation requires that no other is
     /// pending, and a gateway that has lost its validators answers without their operations.
-    pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> (RootState, Vec<LogId>) {
-        let answers = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
+    pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> PendingGovernance {
+        let mut operations = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
         let state = &self.get_session().get_head().state;
         let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
         let needs_all_logs =
             !state.registry.parameters.has_wan && excluded.is_some_and(|operation| !operation.is_queued());
         logs.retain(|log| {
-            state.get_active_validators(*log).is_some() && (needs_all_logs || !answers.contains_key(&log.center))
+            state.get_active_validators(*log).is_some() && (needs_all_logs || !operations.contains_key(&log.center))
         });
-        let mut operations = Vec::from_iter(answers.into_values().flatten());
         let mut unread_logs = Vec::new();
         for (log, result) in logs.iter().zip(join_all(logs.iter().map(|log| self.list_logged_operations(*log))).await) {
             match result {
-                Ok(logged) => operations.extend(logged),
+                Ok(logged) => operations.entry(log.center).or_default().extend(logged),
                 Err(_) => unread_logs.push(*log),
             }
         }
-        (self.apply_pending_operations(operations, excluded), unread_logs)
+        let state = self.apply_pending_operations(operations.values().flatten().cloned().collect(), excluded);
+        PendingGovernance { state, operations, unread_logs }
     }
 
     /// Returns the pending operations of each gateway that answers.

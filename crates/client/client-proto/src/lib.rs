@@ -51,6 +51,7 @@ pub use command::{AwaitedEvent, CommandFollower, CommandReport, CommandStage, Ex
 pub use error::ClientError;
 pub use forecast::CommandProgress;
 pub use gateway::GatewayCall;
+pub use governance::PendingGovernance;
 pub use machine::{ClientMachine, Clock, Effects, Job};
 pub use mirror_report::MirrorReport;
 pub use note::SignedNote;

@@ -74,6 +74,12 @@ impl Finality {
 
     /// Signs the next anchor if it is due, or signs again if no quorum has formed.
     pub fn handle_timeout(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
+        // An unreadable operation must not stop the anchors.
+        let result = self.reverify_operations(view);
+        self.advance_round(view, now).and(result)
+    }
+
+    fn advance_round(&mut self, view: &dyn LogView, now: MissionTime) -> Result<(), FinalityError> {
         self.follow_clock(now);
         if self.commands.has_premature_expiry(now) {
             self.release_commands(view, now)?;

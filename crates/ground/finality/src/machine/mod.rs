@@ -97,6 +97,7 @@ pub struct Finality {
     gateway_entries: GatewayEntryTracker,
     command_index: CommandIndex,
     governance: PendingOperations,
+    unverified_operations: governance::UnverifiedOperations,
     /// The changes in this log that are in force.
     plan_changes: PlanChangeSet,
     plan_authority: plan_changes::AuthoritySequences,
@@ -120,6 +121,7 @@ impl Finality {
         Ok(Self {
             log,
             plan_authority: Default::default(),
+            unverified_operations: Default::default(),
             plan_changes: PlanChangeSet::new(&prover.knowledge.snapshot.state.registry),
             governance: PendingOperations::new(verifier.get_context().clone(), prover.knowledge.snapshot.clone()),
             verifier,
@@ -249,7 +251,7 @@ impl Finality {
                 Entry::Closing => (self.closing_size, self.round) = (Some(index + 1), None),
                 Entry::Governance(governance) => {
                     self.remove_voided_plan_changes(&governance.operation);
-                    self.add_governance(governance);
+                    self.add_governance(*index, governance);
                 }
                 Entry::PlanChange(signed) => self.add_plan_change(now, signed),
                 _ => {
@@ -338,6 +340,9 @@ impl Finality {
         self.verifier.verify_snapshot(&snapshot)?;
         let registry = snapshot.state.registry.clone();
         let has_new_registry = registry != self.get_snapshot().state.registry;
+        if registry.governance_keys != self.get_snapshot().state.registry.governance_keys {
+            self.unverified_operations.handle_new_keys();
+        }
         let previous_size = self.prover.log_state.get_size();
         let anchor_size = snapshot.state.chain.logs.get(&self.log).map_or(0, LogState::get_size);
         let mut knowledge = RootKnowledge { snapshot, ..self.prover.knowledge.clone() };

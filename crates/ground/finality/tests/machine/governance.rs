@@ -62,3 +62,23 @@ fn ignore_replayed_revocation_after_the_principal_is_restored() {
     assert_eq!(count_refusing_validators(&branch), 0);
     assert_eq!(branch.nodes[0].machine.get_pending_operations().list_operations().count(), 0);
 }
+
+#[test]
+fn take_an_operation_that_is_logged_before_the_head_with_its_governance_keys() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let signer = orbital_fixtures::create_stand_in_signer([99; 32]);
+    let keys = GovernanceKeys { threshold: 1, keys: vec![signer.get_ed25519_key()] };
+    let replacement = fleet.sign_queued_governance(0, 0, vec![GovernanceAction::SetGovernanceKeys { keys }]);
+    let operation = GovernanceOperation { sequence: 1, ..sign_revocation(&fleet).operation };
+    let mut revocation = SignedGovernance::create_unsigned(operation);
+    revocation.add_signature(&fleet.context, &*signer);
+    branch.commit_entry(1, Entry::Governance(Box::new(revocation.clone())));
+    assert_eq!(count_refusing_validators(&branch), 0);
+    branch.receive_snapshot(&fleet.finalize_block(&fleet.genesis.create_snapshot(), |state| {
+        state.apply_governance(&fleet.context, &replacement).unwrap();
+    }));
+    assert_eq!(count_refusing_validators(&branch), 7);
+    let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
+    assert!(messages.contains(&ToGateway::Governance(revocation)));
+}
