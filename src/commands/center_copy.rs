@@ -44,7 +44,7 @@ pub struct CenterCopy {
     is_mirror: bool,
 }
 
-pub fn open_object_store(location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
+fn open_object_store(location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
     Ok(open_with_retry_policy(location, RetryPolicy::Extended)?)
 }
 

@@ -1,14 +1,15 @@
 //! `orbital store`: backs up and restores a validator's logs.
 
 use super::archived_branches::visit_branches;
-use super::center_copy::{CenterCopy, open_object_store};
+use super::center_copy::CenterCopy;
 use anyhow::{Context, bail, ensure};
 use orbital_audit::{Cause, LogCopy, LogReport};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::{Genesis, LogId, NodeId, RootSnapshot, RootVerifier, StandardScheme};
-use orbital_storage::archive::{LogArchive, is_receipt_lost};
+use orbital_storage::archive::{LogArchive, ObjectStore, is_receipt_lost};
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
+use orbital_storage::object_stores::open_exclusive_store;
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
@@ -102,14 +103,15 @@ fn back_up_logs(
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
     let genesis = config.node.read_genesis()?;
-    let mut upload_errors = upload_logs(&copy, &genesis, location, false)?;
+    let objects = open_exclusive_store(location)?;
+    let mut upload_errors = upload_logs(&copy, &genesis, &objects, false)?;
     let mut audit_result = audit_backup(&genesis, location);
     if let Err(error) = &audit_result {
         upload_errors.iter().for_each(|error| eprintln!("warning: {error:#}"));
         eprintln!("warning: repairing the backup: {error:#}");
         // An altered store must not replace what is left of the backup.
         require_unaltered(&copy, &genesis).context("the validator's own log is altered; back up another")?;
-        upload_errors = upload_logs(&copy, &genesis, location, true)?;
+        upload_errors = upload_logs(&copy, &genesis, &objects, true)?;
         audit_result = audit_backup(&genesis, location).context("the backup cannot be repaired from this validator");
     }
     upload_errors.into_iter().try_for_each(Err)?;
@@ -178,17 +180,13 @@ fn require_certified_trees(copy: &CenterCopy, backup: &CenterCopy, reports: &[Lo
 fn upload_logs(
     copy: &CenterCopy,
     genesis: &Genesis,
-    location: &str,
+    objects: &Arc<dyn ObjectStore>,
     is_repair: bool,
 ) -> anyhow::Result<Vec<anyhow::Error>> {
     let verifier = create_verifier(genesis);
     copy.heads.iter().try_for_each(|head| verifier.verify_snapshot(head))?;
     let mut heads = [&copy.heads[..], &[genesis.create_snapshot()]].concat();
     heads.sort_by_key(|head| std::cmp::Reverse(head.head.header.get_position()));
-    if !location.contains("://") {
-        Directory::open(location)?;
-    }
-    let objects = open_object_store(location)?;
     for &log in heads[0].state.chain.logs.keys().filter(|log| log.center == copy.center) {
         LogArchive::new(objects.clone(), log.epoch).claim_epoch(log, &verifier)?;
     }

@@ -176,3 +176,12 @@ async fn restore_everything_else_beside_a_damaged_object() {
         stored.run_store(1, "backup").unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_backup_to_a_directory_that_another_backup_has_locked() {
+    let stored = StoredCenter::create(2);
+    let lock = orbital_storage::DirectoryLock::acquire(stored.backup.as_ref()).unwrap();
+    stored.assert_failure(1, "backup", "locked by another process");
+    drop(lock);
+    stored.run_store(1, "backup").unwrap();
+}

@@ -63,3 +63,52 @@ fn name_permissions_after_refused_read() {
         "{output:?}"
     );
 }
+
+/// The first write of an object whose name ends with `/head` meets `replace_head`, which returns what the server stores
+/// before it evaluates the condition.
+fn back_up_with_conflict(replace_head: fn(Bytes) -> Bytes) -> (std::process::Output, Vec<Bytes>) {
+    let state = std::sync::Arc::new(Mutex::new((HashMap::<Uri, Bytes>::new(), Vec::new())));
+    let server_state = state.clone();
+    let handle_request = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let (objects, replaced_heads) = &mut *server_state.lock().unwrap();
+        let format_e_tag = |object: &Bytes| format!("\"{}\"", orbital_protocol::Hash::compute(object));
+        let is_head = |uri: &Uri| uri.path().ends_with("/head");
+        if method != Method::PUT {
+            let Some(object) = objects.get(&uri) else { return StatusCode::NOT_FOUND.into_response() };
+            return ([("etag", format_e_tag(object))], object.clone()).into_response();
+        }
+        if is_head(&uri) && !objects.keys().any(is_head) {
+            objects.insert(uri.clone(), replace_head(body.clone()));
+        }
+        let e_tag = objects.get(&uri).map(format_e_tag);
+        let has_other_e_tag =
+            headers.get("if-match").is_some_and(|expected| expected.to_str().ok() != e_tag.as_deref());
+        if has_other_e_tag || (headers.contains_key("if-none-match") && e_tag.is_some()) {
+            return StatusCode::PRECONDITION_FAILED.into_response();
+        }
+        let replaced = objects.insert(uri.clone(), body.clone());
+        if is_head(&uri) {
+            replaced_heads.extend(replaced);
+        }
+        [("etag", format_e_tag(&body))].into_response()
+    };
+    let output = back_up_to_server(axum::Router::new().fallback(handle_request));
+    let replaced_heads = state.lock().unwrap().1.clone();
+    (output, replaced_heads)
+}
+
+#[test]
+fn replace_no_head_that_another_backup_has_written_meanwhile() {
+    let (output, replaced_heads) = back_up_with_conflict(|_| "the head of another backup".into());
+    assert_eq!(replaced_heads, Vec::<Bytes>::new());
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("another process"),
+        "{output:?}"
+    );
+}
+
+#[test]
+fn accept_a_failed_condition_after_the_own_write() {
+    let (output, _) = back_up_with_conflict(|head| head);
+    assert!(output.status.success(), "{output:?}");
+}

@@ -1,11 +1,15 @@
 //! [`crate::archive::ObjectStore`] on an S3-compatible server or in a directory.
 
-use crate::archive::ObjectStore;
+use crate::{DirectoryLock, archive::ObjectStore};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, Error, GetOptions, ObjectStoreExt, PutPayload, RetryConfig};
+use object_store::{
+    ClientConfigKey, Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
+};
+use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, mpsc};
@@ -17,6 +21,8 @@ const REQUEST_TIMEOUT: &str = "600s";
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// S3 answers a stalled upload with status 400 and this code, and the library retries no status 400.
 const STALLED_UPLOAD_CODE: &str = "<Code>RequestTimeout</Code>";
+/// The answer of a server without conditional writes.
+const UNSUPPORTED_CODE: &str = "<Code>NotImplemented</Code>";
 
 /// How long requests to an S3 server are retried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,27 +58,37 @@ pub fn open_object_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenErr
 
 /// Does what [`open_object_store`] does, with `policy` in place of [`RetryPolicy::Brief`].
 pub fn open_with_retry_policy(location: &str, policy: RetryPolicy) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    Ok(Arc::new(open_blocking_store(location, policy)?))
+}
+
+/// Opens `location` with [`RetryPolicy::Extended`] for a writer that must not undo the writes of another such writer.
+///
+/// A directory is created and locked. In a bucket, a write fails if another client has changed its object since the first read.
+pub fn open_exclusive_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let lock = (!location.contains("://")).then(|| DirectoryLock::acquire(location.as_ref())).transpose();
+    let lock = lock.map_err(|error| OpenError::Unusable { location: location.into(), reason: error.to_string() })?;
+    let exclusion = lock.map_or(Exclusion::ConditionalWrites(Mutex::default()), |_lock| Exclusion::Lock { _lock });
+    Ok(Arc::new(BlockingStore { exclusion, ..open_blocking_store(location, RetryPolicy::Extended)? }))
+}
+
+fn open_blocking_store(location: &str, policy: RetryPolicy) -> Result<BlockingStore, OpenError> {
     let Some((scheme, bucket_and_prefix)) = location.split_once("://") else {
         if !std::path::Path::new(location).is_dir() {
             return Err(OpenError::MissingDirectory(location.into()));
         }
-        return Ok(open_directory_store(location));
+        return Ok(BlockingStore::from_directory(location));
     };
     if scheme != "s3" {
         return Err(OpenError::UnsupportedScheme(location.into()));
     }
     let bucket = open_bucket(bucket_and_prefix, policy)
         .map_err(|error| OpenError::Unusable { location: location.into(), reason: error.to_string() })?;
-    Ok(Arc::new(BlockingStore { location: location.trim_end_matches('/').into(), bucket: Some(bucket), policy }))
+    Ok(BlockingStore { bucket: Some(bucket), policy, ..BlockingStore::from_directory(location) })
 }
 
 /// Performs no I/O. Each request fails while the directory `location` does not exist.
 pub fn open_directory_store(location: &str) -> Arc<dyn ObjectStore> {
-    Arc::new(BlockingStore {
-        location: location.trim_end_matches('/').into(),
-        bucket: None,
-        policy: RetryPolicy::Brief,
-    })
+    Arc::new(BlockingStore::from_directory(location))
 }
 
 fn open_bucket(bucket_and_prefix: &str, policy: RetryPolicy) -> Result<Arc<dyn object_store::ObjectStore>, Error> {
@@ -107,9 +123,28 @@ struct BlockingStore {
     /// `None` for a directory.
     bucket: Option<Arc<dyn object_store::ObjectStore>>,
     policy: RetryPolicy,
+    exclusion: Exclusion,
+}
+
+enum Exclusion {
+    None,
+    Lock {
+        _lock: DirectoryLock,
+    },
+    /// The condition for the next write of each object, by name.
+    ConditionalWrites(Mutex<HashMap<String, PutMode>>),
 }
 
 impl BlockingStore {
+    fn from_directory(location: &str) -> Self {
+        Self {
+            location: location.trim_end_matches('/').into(),
+            bucket: None,
+            policy: RetryPolicy::Brief,
+            exclusion: Exclusion::None,
+        }
+    }
+
     /// A directory is looked up for each request, because the library would create it again: a missing mount must not
     /// turn into an archive on the local disk.
     fn open_store(&self) -> io::Result<Arc<dyn object_store::ObjectStore>> {
@@ -146,37 +181,84 @@ impl ObjectStore for BlockingStore {
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
         let store = self.open_store()?;
         let path = Path::from(name);
-        self.run_request(async move {
-            match (store.get_opts(&path, GetOptions::new().with_range(range.clone())).await, range) {
-                (Ok(object), _) => Ok(Some(object.bytes().await?.into())),
-                (Err(Error::NotFound { .. }), _) => Ok(None),
-                // Neither a range after the end of a truncated object nor a server that ignores ranges has an error
-                // variant of its own.
-                (Err(_), Some(range)) => {
-                    let bytes = store.get(&path).await?.bytes().await?;
-                    let [start, end] = [range.start, range.end].map(|offset| bytes.len().min(offset as usize));
-                    Ok(Some(bytes[start..end].to_vec()))
-                }
-                (Err(error), None) => Err(error),
-            }
-        })
+        let (condition, bytes) = self.run_request(async move {
+            let (object, range) =
+                match (store.get_opts(&path, GetOptions::new().with_range(range.clone())).await, range) {
+                    (Ok(object), _) => (object, None),
+                    (Err(Error::NotFound { .. }), _) => return Ok((PutMode::Create, None)),
+                    // Neither a range after the end of a truncated object nor a server that ignores ranges has an error
+                    // variant of its own.
+                    (Err(_), range @ Some(_)) => (store.get(&path).await?, range),
+                    (Err(error), None) => return Err(error),
+                };
+            let condition = create_condition(object.meta.e_tag.clone());
+            let bytes = object.bytes().await?;
+            let Some(range) = range else { return Ok((condition, Some(bytes.into()))) };
+            let [start, end] = [range.start, range.end].map(|offset| bytes.len().min(offset as usize));
+            Ok((condition, Some(bytes[start..end].to_vec())))
+        })?;
+        if let Exclusion::ConditionalWrites(conditions) = &self.exclusion {
+            conditions.lock().entry(name.into()).or_insert(condition);
+        }
+        Ok(bytes)
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
-        let store = self.open_store()?;
-        let path = Path::from(name);
-        let payload = PutPayload::from(bytes);
-        let RetryConfig { max_retries, retry_timeout, .. } = create_retry_config(self.policy);
-        self.run_request(async move {
-            let started_at = Instant::now();
-            for _ in 0..max_retries {
-                match store.put(&path, payload.clone()).await {
-                    Err(error)
-                        if error.to_string().contains(STALLED_UPLOAD_CODE) && started_at.elapsed() < retry_timeout => {}
-                    result => return result.map(drop),
-                }
-            }
-            store.put(&path, payload).await.map(drop)
-        })
+        let upload =
+            Upload { store: self.open_store()?, path: name.into(), payload: bytes.into(), policy: self.policy };
+        let Exclusion::ConditionalWrites(conditions) = &self.exclusion else {
+            return self.run_request(async move { upload.put_object(PutMode::Overwrite).await }).map(drop);
+        };
+        let condition = conditions.lock().get(name).cloned().unwrap_or_default();
+        let e_tag = self.run_request(async move { upload.put_conditionally(condition).await })?;
+        conditions.lock().insert(name.into(), create_condition(e_tag));
+        Ok(())
     }
+}
+
+struct Upload {
+    store: Arc<dyn object_store::ObjectStore>,
+    path: Path,
+    payload: PutPayload,
+    policy: RetryPolicy,
+}
+
+impl Upload {
+    /// Returns the object's new ETag.
+    async fn put_object(&self, condition: PutMode) -> Result<Option<String>, Error> {
+        let RetryConfig { mut max_retries, retry_timeout, .. } = create_retry_config(self.policy);
+        let started_at = Instant::now();
+        loop {
+            let result = self.store.put_opts(&self.path, self.payload.clone(), condition.clone().into()).await;
+            let is_stalled = result.as_ref().is_err_and(|error| error.to_string().contains(STALLED_UPLOAD_CODE));
+            if !is_stalled || max_retries == 0 || started_at.elapsed() >= retry_timeout {
+                return Ok(result?.e_tag);
+            }
+            max_retries -= 1;
+        }
+    }
+
+    async fn put_conditionally(&self, condition: PutMode) -> Result<Option<String>, Error> {
+        match self.put_object(condition).await {
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
+                // The retry of a write whose answer was lost fails its condition too.
+                let object = self.store.get(&self.path).await?;
+                let e_tag = object.meta.e_tag.clone();
+                if object.bytes().await?.iter().eq(self.payload.iter().flatten()) {
+                    return Ok(e_tag);
+                }
+                Err(Error::Generic { store: "S3", source: "another process is writing to this location".into() })
+            }
+            Err(error)
+                if matches!(error, Error::NotImplemented { .. }) || error.to_string().contains(UNSUPPORTED_CODE) =>
+            {
+                self.put_object(PutMode::Overwrite).await
+            }
+            result => result,
+        }
+    }
+}
+
+fn create_condition(e_tag: Option<String>) -> PutMode {
+    if e_tag.is_some() { PutMode::Update(UpdateVersion { e_tag, version: None }) } else { PutMode::Overwrite }
 }

@@ -1,0 +1,15 @@
+# A stalled backup rolled back a later one
+
+**Found by** an independent tester (a model), on real processes.
+
+**Symptom.** A backup was paused, a second one to the same location succeeded, and the first resumed. A restore then lacked the second one's entries. All three succeeded.
+
+**Cause.** An archiver reads `head` and `tail` once, and assumes that it is the only writer. Nothing enforced that for backups.
+
+**Fix.** A backup locks a directory. In a bucket, each write is conditional on the version that the backup first read, or last wrote.
+
+**Rejected.** Reading an object again before its write: a process can stall between the two. A lease object: a stalled holder outlives any lease.
+
+**Cost.** One of two overlapping backups fails. The S3 library does not repeat a conditional write after a timeout. A server without conditional writes has no protection.
+
+**Tests.** `refuse_a_backup_to_a_directory_that_another_backup_has_locked`, `replace_no_head_that_another_backup_has_written_meanwhile`, `accept_a_failed_condition_after_the_own_write`.
