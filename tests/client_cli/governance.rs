@@ -238,3 +238,33 @@ fn refuse_new_governance_keys_that_would_void_a_pending_operation() {
     assert!(error.contains("--center 1002"), "{error}");
     get_stdout(cluster.run_client("governance submit current.json --center 1002"));
 }
+
+#[test]
+fn find_the_pending_operations_that_a_full_gateway_does_not_hold() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    let replacement = "set-governance-keys --threshold 1 new.key.pub";
+    cluster.draft_and_sign("early.json", &[replacement]);
+    for id in 100..117 {
+        get_stdout(cluster.run_orbital(&format!("key generate {id}.key")));
+        let action = format!("set-principal {id} {id}.key.pub --name user-{id} --roles auditor");
+        cluster.draft_and_sign(&format!("{id}.json"), &[&action]);
+    }
+    for id in 100..116 {
+        get_stdout(cluster.run_client(&format!("governance submit {id}.json")));
+    }
+    let get_state = || cluster.run_operator(async |client| client.get_pending_state(None).await);
+    assert!(wait_until(TIMEOUT, || get_state().registry.governance_sequence == 16));
+    // On a slow machine, a log counts as unread.
+    let wait_for_refusal = |file: &str, expected: &str| {
+        let is_refused = || {
+            let output = cluster.run_client(&format!("governance submit {file}"));
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(expected)
+        };
+        assert!(wait_until(Duration::from_secs(60), is_refused), "{file} is accepted");
+    };
+    cluster.draft_and_sign("late.json", &[replacement]);
+    get_stdout(cluster.run_client("governance submit late.json"));
+    wait_for_refusal("116.json", "pending governance keys");
+    wait_for_refusal("early.json", "could void later drafts");
+}

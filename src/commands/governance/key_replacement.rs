@@ -2,12 +2,13 @@
 
 use anyhow::ensure;
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Checks a replacement that is submitted through `center`, and that alone leads from the registry `head` to `after`.
+/// Checks a `replacement` that is submitted through `center`, and that alone leads from the registry `head` to `after`.
 /// `operations` are what each center holds.
 pub fn check_pending_operations(
     context: &CryptoContext,
+    replacement: OperationId,
     center: NodeId,
     operations: &BTreeMap<NodeId, Vec<SignedGovernance>>,
     head: &Registry,
@@ -15,10 +16,12 @@ pub fn check_pending_operations(
 ) -> anyhow::Result<()> {
     let is_voided = |signed: &&SignedGovernance| {
         !signed.operation.compute_id().is_superseded(head)
-            && after.find_operation_record(signed.operation.compute_id().hash).is_none()
+            && signed.operation.compute_id() != replacement
             && signed.verify(context, &head.governance_keys).is_ok()
             && signed.verify(context, &after.governance_keys).is_err()
     };
+    let ids = operations.values().flatten().filter(is_voided).map(|signed| signed.operation.compute_id());
+    let exceeds_pool = BTreeSet::from_iter(ids).len() >= MAX_GOVERNANCE_COUNT;
     for (holder, held) in operations {
         for signed in held.iter().filter(is_voided) {
             let mut remaining = after.clone();
@@ -40,6 +43,11 @@ pub fn check_pending_operations(
                 has_same_route || is_revocation_only,
                 "the new governance keys could void an operation that is pending at center {holder}; pass --center {holder}, \
                  or retry once it is in effect"
+            );
+            ensure!(
+                !exceeds_pool || is_revocation_only || signed.operation.compute_id() < replacement,
+                "the new governance keys could void later drafts, since at least {MAX_GOVERNANCE_COUNT} operations are pending; \
+                 draft the replacement again, into a new file, or retry once they are in effect"
             );
         }
     }

@@ -156,6 +156,16 @@ async fn check_operation(
         }
         eprintln!("warning: only a part of this operation will take effect: {error:#}");
     }
+    if operation.replaces_governance_keys() {
+        key_replacement::check_pending_operations(
+            context,
+            operation.compute_id(),
+            session.center,
+            &operations,
+            &head.state.registry,
+            &expected_state.registry,
+        )?;
+    }
     let principal = client.get_principal()?;
     let get_key = |state: &RootState| state.registry.get_client(principal).map(|(key, _)| *key);
     ensure!(
@@ -166,15 +176,6 @@ async fn check_operation(
         operation.has_revocation() || governance.verify(context, &pending_state.registry.governance_keys).is_ok(),
         "the pending governance keys may take effect first, and have not signed this operation; draft it again, and sign with the current and the new keys"
     );
-    if operation.replaces_governance_keys() {
-        key_replacement::check_pending_operations(
-            context,
-            session.center,
-            &operations,
-            &head.state.registry,
-            &expected_state.registry,
-        )?;
-    }
     super::versions::check_versions(session, &head.state, &expected_state).await?;
     let mut next_state = pending_state.clone();
     let (before, after) = match next_state.apply_governance(context, governance) {

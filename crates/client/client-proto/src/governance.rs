@@ -38,13 +38,15 @@ impl Client {
     /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer.
     ///
     /// Without a WAN, it reads every active log if `excluded` is not queued. Such an operation requires that no other is
-    /// pending, and a gateway that has lost its validators answers without their operations.
+    /// pending, and a gateway that has lost its validators answers without their operations. It also reads them all if a
+    /// gateway is full.
     pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> PendingGovernance {
         let mut operations = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
         let state = &self.get_session().get_head().state;
         let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
-        let needs_all_logs =
-            !state.registry.parameters.has_wan && excluded.is_some_and(|operation| !operation.is_queued());
+        let has_full_gateway = operations.values().any(|held| held.len() >= MAX_GOVERNANCE_COUNT);
+        let needs_all_logs = has_full_gateway
+            || (!state.registry.parameters.has_wan && excluded.is_some_and(|operation| !operation.is_queued()));
         logs.retain(|log| {
             state.get_active_validators(*log).is_some() && (needs_all_logs || !operations.contains_key(&log.center))
         });

@@ -6,6 +6,8 @@
 use crate::{codec::Statement, derive::*, governance::Draft, *};
 use std::collections::BTreeMap;
 
+/// A gateway or a satellite holds this many operations that are not urgent. Later drafts wait at the validators.
+pub const MAX_GOVERNANCE_COUNT: usize = 16;
 /// The registry keeps the records of this many operations. A draft expires once as many others have been taken, so an
 /// operation whose record is gone cannot be taken again.
 pub const MAX_OPERATION_RECORD_COUNT: usize = 2048;

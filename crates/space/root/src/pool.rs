@@ -15,8 +15,6 @@ use std::{
     sync::Arc,
 };
 
-/// Later drafts beyond this count wait on the ground.
-const MAX_GOVERNANCE_COUNT: usize = 16;
 /// Revocations and readmissions have their own bound, so that other operations cannot displace them.
 const MAX_URGENT_GOVERNANCE_COUNT: usize = 64;
 /// A satellite can replace its pending rejoin request this often at once, and then once per interval.
