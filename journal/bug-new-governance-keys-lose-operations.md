@@ -4,12 +4,13 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| An operation under the new keys was logged and became root-final, but never took effect | Its center did not have the head with those keys yet, and validators verified an entry only once | They keep the index of each operation that fails, and verify it again when the keys change |
+| An operation under the new keys was logged and became root-final, but never took effect | Its center did not have the head with those keys yet, and validators verified an entry only once | They keep the index of each operation that the root has not taken, and verify it again when the keys change. The first fix kept only those that failed, which lost one between two pending replacements. |
 | A revocation that was logged between the draft of the replacement and its `submit` was undone | Only `draft` looked at the pending revocations | `submit` refuses a replacement that omits one. Without a WAN it also refuses one that could overtake another center's pending operation. |
 
 **Rejected.** Refusing an operation at a center with an older head: a revocation would wait for a pass before it is even logged. Keeping the unverified operations themselves: any operator can log them.
 
-**Cost.** Eight bytes of memory per unverified entry. A replacement must be drafted and signed again, or wait, after a later revocation. Until its center has the new keys, a revocation is not enforced, which `submit` says.
+**Cost.** Eight bytes of memory per such entry. A replacement must be drafted and signed again, or wait, after a later revocation. Until its center has the new keys, a revocation is not enforced, which `submit` says.
 An operation that no reachable gateway or log shows can still be voided.
 
-**Tests.** `take_an_operation_that_is_logged_before_the_head_with_its_governance_keys`, `refuse_new_governance_keys_that_would_void_a_pending_operation`.
+**Tests.** `take_an_operation_that_is_logged_before_the_head_with_its_governance_keys`, `keep_an_operation_that_only_the_keys_between_two_replacements_have_not_signed`,
+`refuse_new_governance_keys_that_would_void_a_pending_operation`.

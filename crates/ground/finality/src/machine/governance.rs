@@ -4,16 +4,16 @@ use super::{Finality, FinalityError, PeerMessage};
 use crate::PendingOperations;
 use orbital_protocol::*;
 
-/// The indexes of the logged operations that the head's governance keys have not signed. Without a WAN, an operation can
-/// arrive hours before the head with its keys.
+/// The indexes of the logged operations that the root may still take, under whichever governance keys. Without a WAN, an
+/// operation can arrive hours before the head with its keys.
 #[derive(Default)]
-pub(super) struct UnverifiedOperations {
+pub(super) struct OperationIndexes {
     checked_indexes: Vec<u64>,
     /// Those that were last checked under earlier keys.
     unchecked_indexes: Vec<u64>,
 }
 
-impl UnverifiedOperations {
+impl OperationIndexes {
     pub fn handle_new_keys(&mut self) {
         self.unchecked_indexes.append(&mut self.checked_indexes);
     }
@@ -48,9 +48,9 @@ impl Finality {
 
     /// After an error, the next call continues.
     pub(super) fn reverify_operations(&mut self, view: &dyn LogView) -> Result<(), FinalityError> {
-        while let Some(&index) = self.unverified_operations.unchecked_indexes.last() {
+        while let Some(&index) = self.operation_indexes.unchecked_indexes.last() {
             let leaf = view.read_leaf(index).map_err(orbital_merkle::MerkleError::from)?;
-            self.unverified_operations.unchecked_indexes.pop();
+            self.operation_indexes.unchecked_indexes.pop();
             if let Entry::Governance(signed) = leaf.entry {
                 self.add_governance(index, &signed);
             }
@@ -63,11 +63,12 @@ impl Finality {
         let registry = &self.prover.knowledge.snapshot.state.registry;
         let status = self.commands.key_history.add_operation(self.verifier.get_context(), registry, signed);
         let result = self.governance.insert_operation(signed);
-        if result.as_ref().is_err_and(|error| !matches!(error, GovernanceError::QueueFull(_))) {
-            self.unverified_operations.checked_indexes.push(index);
+        let is_superseded = signed.operation.compute_id().is_superseded(registry);
+        if !is_superseded {
+            self.operation_indexes.checked_indexes.push(index);
         }
         // A faulty gateway may have been the first to show the operation, so a known one is sent too.
-        let is_pending = result.is_ok() && !signed.operation.compute_id().is_superseded(registry);
+        let is_pending = result.is_ok() && !is_superseded;
         if is_pending || status == Ok(KeyOperationStatus::KeysChanged) {
             self.effects.gateway_messages.push(ToGateway::Governance(signed.clone()));
         }

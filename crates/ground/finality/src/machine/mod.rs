@@ -97,7 +97,7 @@ pub struct Finality {
     gateway_entries: GatewayEntryTracker,
     command_index: CommandIndex,
     governance: PendingOperations,
-    unverified_operations: governance::UnverifiedOperations,
+    operation_indexes: governance::OperationIndexes,
     /// The changes in this log that are in force.
     plan_changes: PlanChangeSet,
     plan_authority: plan_changes::AuthoritySequences,
@@ -121,7 +121,7 @@ impl Finality {
         Ok(Self {
             log,
             plan_authority: Default::default(),
-            unverified_operations: Default::default(),
+            operation_indexes: Default::default(),
             plan_changes: PlanChangeSet::new(&prover.knowledge.snapshot.state.registry),
             governance: PendingOperations::new(verifier.get_context().clone(), prover.knowledge.snapshot.clone()),
             verifier,
@@ -341,7 +341,7 @@ impl Finality {
         let registry = snapshot.state.registry.clone();
         let has_new_registry = registry != self.get_snapshot().state.registry;
         if registry.governance_keys != self.get_snapshot().state.registry.governance_keys {
-            self.unverified_operations.handle_new_keys();
+            self.operation_indexes.handle_new_keys();
         }
         let previous_size = self.prover.log_state.get_size();
         let anchor_size = snapshot.state.chain.logs.get(&self.log).map_or(0, LogState::get_size);

@@ -82,3 +82,29 @@ fn take_an_operation_that_is_logged_before_the_head_with_its_governance_keys() {
     let messages = branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap();
     assert!(messages.contains(&ToGateway::Governance(revocation)));
 }
+
+#[test]
+fn keep_an_operation_that_only_the_keys_between_two_replacements_have_not_signed() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let signers = [98, 99].map(|seed| orbital_fixtures::create_stand_in_signer([seed; 32]));
+    let [middle_keys, last_keys] =
+        signers.each_ref().map(|signer| GovernanceKeys { threshold: 1, keys: vec![signer.get_ed25519_key()] });
+    let key_sets = vec![fleet.genesis.registry.governance_keys.clone(), last_keys.clone()];
+    let actions =
+        vec![GovernanceAction::RequireSigners { key_sets }, GovernanceAction::RevokePrincipal { id: OPERATOR }];
+    let mut revocation = fleet.sign_queued_governance(0, 2, actions);
+    revocation.add_signature(&fleet.context, &*signers[1]);
+    branch.commit_entry(1, Entry::Governance(Box::new(revocation)));
+
+    let first = fleet.sign_queued_governance(0, 0, vec![GovernanceAction::SetGovernanceKeys { keys: middle_keys }]);
+    let actions = vec![GovernanceAction::SetGovernanceKeys { keys: last_keys }];
+    let mut second = SignedGovernance::create_unsigned(GovernanceOperation::create_queued(0, 1, actions));
+    second.add_signature(&fleet.context, &*signers[0]);
+    let mut head = fleet.genesis.create_snapshot();
+    for replacement in [first, second] {
+        head = fleet.finalize_block(&head, |state| state.apply_governance(&fleet.context, &replacement).unwrap());
+        branch.receive_snapshot(&head);
+    }
+    assert_eq!(count_refusing_validators(&branch), 7);
+}
