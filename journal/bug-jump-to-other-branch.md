@@ -21,7 +21,11 @@ next snapshot, and is compared from the first readable root on.
 
 **Open for that write-ahead log.** It holds no receipt and no root, and block identifiers cannot be computed from entries, so no local check covers what precedes its first block. Two designs were rejected,
 and neither was built. Reading the archive covers only its own blocks, and makes a start wait for the archive. Appending nothing until three peers sign the log's root fails when a whole center is upgraded
-and fewer hold the longest log. `append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_earlier_release` is expected to fail.
+and fewer hold the longest log. It would also prove nothing: their signatures bind a root to a size and not to a block, and both branches of a fork have that many.
+
+A third design was built: append no block without a frontier. It refuses the other branch, and equally an acknowledged block of the validator's own, which after a power loss can be the only copy
+(`append_block_of_own_branch_from_the_write_ahead_log_of_an_earlier_release`). The two inputs differ only in hashes of omitted blocks, so a local check must treat them alike. It was undone.
+A new message with which a quorum signs a block together with its root was not tried: peers of the earlier release cannot answer it. `append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_earlier_release` is expected to fail.
 
 **Cost.** A catch-up needs three peers and one more round trip, as with an empty disk. A start hashes the blocks that both logs hold; that was not measured.
 

@@ -213,6 +213,21 @@ fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_
     );
 }
 
+/// The input differs from that of the previous test only in hashes of omitted blocks, and the entry is acknowledged.
+#[test]
+fn append_block_of_own_branch_from_the_write_ahead_log_of_an_earlier_release() {
+    let (_, mut network) = create_branches(CLIENTS[1]);
+    let mut log = ReleasedLog(network.ledgers[&ValidatorId(2)].get_log().clone());
+    assert!(is_committed(&network.submit_and_run(ValidatorId(2), network.create_submission(CLIENTS[2], 0, 8))));
+    let mut records = network.disks[&ValidatorId(2)].wal.clone();
+    records.retain(|record| match record {
+        WalRecord::Block(block) => block.parent.height >= 2,
+        record => !matches!(record, WalRecord::Application(_)),
+    });
+    replay_committed_blocks(&mut log, &records, drop).unwrap();
+    assert_eq!(log.0.get_size(), 3);
+}
+
 #[test]
 fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log() {
     let mut network = Network::start(1);
