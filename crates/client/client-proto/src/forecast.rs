@@ -36,6 +36,9 @@ pub struct CommandProgress {
     pub evidence_expiry: Option<MissionTime>,
     #[serde(skip)]
     pub is_image_missing: bool,
+    /// Whether the command was sent and not accepted, and a further uplink is expected too late.
+    #[serde(skip)]
+    pub is_late_unless_received: bool,
     #[serde(skip)]
     pub stall_cause: Option<StallCause>,
     /// Whether a governance operation that is not root-final yet voids the command.
@@ -293,6 +296,7 @@ impl Client {
                     .then(|| change_times.get(&subject.order.satellite).copied())
                     .flatten(),
                 is_image_missing: gateways.is_image_missing(&subject.order),
+                is_late_unless_received: forecast.is_some_and(|forecast| subject.may_contradict_forecast(&forecast)),
                 stall_cause,
                 is_voiding_pending: false,
                 is_cancellation_voiding_pending: false,

@@ -168,9 +168,12 @@ fn classify_command(
         CommandStage::Reported(OutcomeKind::Held) => Some(AlertKind::Held),
         CommandStage::Reported(OutcomeKind::Missed | OutcomeKind::Expired) => Some(AlertKind::Missed),
         _ if is_blocked => Some(AlertKind::AtRisk),
-        CommandStage::Reported(_) if progress.forecast.is_none() => None,
+        CommandStage::Reported(_) if progress.forecast.is_none() => {
+            (progress.is_image_missing && is_near).then_some(AlertKind::AtRisk)
+        }
         CommandStage::AwaitingApproval if !is_near || deadline < now => None,
         _ if deadline < now => Some(AlertKind::Overdue),
+        _ if progress.is_late_unless_received => Some(AlertKind::AtRisk),
         // If it has not run yet, it is expected to start in time.
         _ if may_have_run && progress.hypothetical_start.is_some_and(|start| start <= deadline) => None,
         _ if may_have_run && progress.hypothetical_start.is_some() => Some(AlertKind::AtRisk),
@@ -205,10 +208,16 @@ mod tests {
             entries.push(Entry::Command(Box::new(fleet.sign_command(order, &operators))));
             entries.push(Entry::Outcome(Box::new(outcome.sign(&fleet.context, &*signer))));
         }
-        classify_entries(&fleet, entries, burn.compute_id(), MissionTime::ZERO)
+        classify_entries(&fleet, entries, burn.compute_id(), Default::default(), MissionTime::ZERO)
     }
 
-    fn classify_entries(fleet: &TestFleet, entries: Vec<Entry>, id: CommandId, now: MissionTime) -> Option<AlertKind> {
+    fn classify_entries(
+        fleet: &TestFleet,
+        entries: Vec<Entry>,
+        id: CommandId,
+        progress: CommandProgress,
+        now: MissionTime,
+    ) -> Option<AlertKind> {
         let mut catalog = CommandCatalog::default();
         for (entry, index) in entries.into_iter().zip(0..) {
             let location = EntryLocation { log: TestFleet::LOG, index };
@@ -220,7 +229,7 @@ mod tests {
         let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &registry, []);
         let keys = FleetKeys { verifier: &fleet.create_verifier(), registries: &registries };
         let report = catalog.create_report(keys, id).unwrap();
-        let kind = classify_command(&report, &CommandProgress::default(), &fleet.genesis.create_snapshot().state, now);
+        let kind = classify_command(&report, &progress, &fleet.genesis.create_snapshot().state, now);
         if is_watched(&report, now) { kind } else { None }
     }
 
@@ -233,7 +242,34 @@ mod tests {
         let signed = fleet.sign_command(burn.clone(), &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
         let entries = vec![Entry::Command(Box::new(signed)), Entry::Delivery(Box::new(delivery))];
         for (delay_ms, expected) in [(3_600_000, Some(AlertKind::Overdue)), (REPORTED_PERIOD_MS, None)] {
-            assert_eq!(classify_entries(&fleet, entries.clone(), command, burn.not_after.add_ms(delay_ms)), expected);
+            assert_eq!(
+                classify_entries(&fleet, entries.clone(), command, Default::default(), burn.not_after.add_ms(delay_ms)),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn raise_alert_for_undeliverable_command_without_forecast() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let satellite = NodeId(1);
+        let time = MissionTime::ZERO;
+        let order = TestFleet::create_order(satellite, BURN_APID, 0);
+        let order = CommandOrder { not_after: MissionTime(2 * WARNING_PERIOD_MS), ..order };
+        let command = order.compute_id();
+        let signed = fleet.sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+        let outcome = Outcome { command, center: TestFleet::LOG.center, satellite, kind: OutcomeKind::Accepted, time };
+        let acceptance = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
+        let uplink = Delivery { command, event: DeliveryEvent::Uplinked { satellite }, time };
+        let lacks_image = CommandProgress { is_image_missing: true, ..Default::default() };
+        let lacks_pass = CommandProgress { is_late_unless_received: true, ..Default::default() };
+        for (entry, progress, now) in [
+            (Entry::Outcome(Box::new(acceptance)), lacks_image, MissionTime(WARNING_PERIOD_MS + 1)),
+            (Entry::Delivery(Box::new(uplink)), lacks_pass, time),
+        ] {
+            let entries = vec![Entry::Command(Box::new(signed.clone())), entry];
+            assert_eq!(classify_entries(&fleet, entries.clone(), command, Default::default(), now), None);
+            assert_eq!(classify_entries(&fleet, entries, command, progress, now), Some(AlertKind::AtRisk));
         }
     }
 
