@@ -75,7 +75,7 @@ class Deployment:
         for process_id in process_ids:
             os.kill(process_id, signal_number)
 
-    def apply_operation(self, *action):
+    def apply_operation(self, *action, options=("--wait",)):
         path = f"operation-{secrets.token_hex(4)}.json"
         self.run_orbital("governance", "draft", path, "--void-commands", *action)
         for number in (1, 2):
@@ -83,7 +83,7 @@ class Deployment:
             self.run_orbital(
                 "governance", "sign", path, "--void-commands", "--key", key, "--genesis", "cluster/genesis.json"
             )
-        self.run_orbital("governance", "submit", path, "--void-commands", "--wait")
+        self.run_orbital("governance", "submit", path, "--void-commands", *options)
 
     def replace_validators(self, center=CENTER):
         """Start a new epoch with the same keys."""

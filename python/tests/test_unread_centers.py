@@ -1,8 +1,9 @@
-"""The command alerts while a center cannot be read."""
+"""Alerts and tokens while a center cannot be read."""
 
 import subprocess
 import time
 
+import httpx
 import pytest
 from conftest import BINARY, BURN, CENTER, format_plan, run_deployment, wait_until
 
@@ -67,3 +68,19 @@ def test_count_no_removed_center_as_unread_without_wan(deployment_without_wan):
     http = deployment.open_http("auditor")
     wait_until(lambda: {log["center"] for log in http.get("/v1/commands").json().get("unread_logs", [])} == {1003})
     wait_until(lambda: "\norbital_commands_unread_centers 0.0\n" in http.get("/metrics").text)
+
+
+def test_refuse_revoked_token_after_restart_while_its_center_is_down(deployment_without_wan):
+    deployment = deployment_without_wan
+    headers = {"Authorization": f"Bearer {deployment.create_client('auditor').create_token(900)}"}
+
+    def fetch_status():
+        return httpx.get(f"{deployment.url}/v1/centers/1002/entries", headers=headers, timeout=60).status_code
+
+    deployment.kill_nodes("satellite")
+    deployment.apply_operation("revoke-principal", 3, options=())
+    wait_until(lambda: fetch_status() == 401)
+    deployment.stop_main_server()
+    deployment.kill_nodes(f"validator-{CENTER}")
+    deployment.start_main_server()
+    assert wait_until(lambda: (status := fetch_status()) != 503 and status) == 401

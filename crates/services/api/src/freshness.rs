@@ -1,11 +1,11 @@
 //! Keeps the server from answering under an outdated root head, which decides tokens, roles and epochs.
 
 use crate::error::{ApiError, ApiResult};
+use crate::revocations::RevocationStore;
 use futures::future::{join_all, select_ok};
 use orbital_client::{Client, ClientError, StateSaver};
-use orbital_finality::PendingOperations;
 use orbital_protocol::{Hashed, NodeId, Registry};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     path::PathBuf,
@@ -33,7 +33,7 @@ pub(crate) struct HeadTracker {
     /// The start of the last refresh or poll that succeeded.
     confirmation_time: Mutex<Option<Instant>>,
     ticks: Mutex<Ticks>,
-    revocations: Mutex<PendingOperations>,
+    revocations: Mutex<RevocationStore>,
 }
 
 struct Refresh {
@@ -52,7 +52,11 @@ impl HeadTracker {
         let now = Instant::now();
         let session = client.get_session();
         Self {
-            revocations: Mutex::new(PendingOperations::new(session.get_context().clone(), session.get_head())),
+            revocations: Mutex::new(RevocationStore::open_store(
+                data_directory.join("revocations"),
+                session.get_context().clone(),
+                session.get_head(),
+            )),
             saver: StateSaver::new(session.clone(), data_directory),
             client,
             refreshes: centers.iter().map(|center| (*center, Default::default())).collect(),
@@ -80,7 +84,7 @@ impl HeadTracker {
 
     /// Returns the head's registry without the principals whose revocation is ground-final.
     pub fn get_client_registry(&self) -> Hashed<Registry> {
-        self.lock_revocations().get_client_registry().clone()
+        self.revocations.lock().get_client_registry(self.client.get_session().get_head())
     }
 
     /// Takes the head that the validators of `center` have now; if they do not answer, that of another center.
@@ -130,18 +134,11 @@ impl HeadTracker {
 
     async fn poll_center(&self, center: NodeId) -> ApiResult<()> {
         self.refresh_head(center).await?;
-        for signed in limit_refresh(self.client.fetch_revocations(center)).await? {
-            if let Err(error) = self.lock_revocations().insert_operation(&signed) {
-                tracing::debug!(%center, %error, "ignored a pending revocation");
-            }
-        }
+        let revocations = limit_refresh(self.client.fetch_revocations(center)).await?;
+        // The next write omits the revocations that the head has taken.
+        self.saver.save_changes().await;
+        self.revocations.lock().add_revocations(self.client.get_session().get_head(), &revocations);
         Ok(())
-    }
-
-    fn lock_revocations(&self) -> MutexGuard<'_, PendingOperations> {
-        let mut revocations = self.revocations.lock();
-        revocations.set_head(self.client.get_session().get_head());
-        revocations
     }
 
     async fn refresh_with_failover(&self, first_center: NodeId) -> ApiResult<()> {

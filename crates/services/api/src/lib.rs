@@ -20,6 +20,7 @@ mod overview;
 mod passed_checks;
 mod position;
 mod readable_prefix;
+mod revocations;
 mod routes;
 mod server;
 mod state;
