@@ -111,15 +111,20 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Accepted commands made a satellite refuse all others](bug-accepted-commands-fill-store.md)
 - [The planner service cancelled every pass of a new satellite](bug-added-satellite-loses-passes.md)
 - [An adopted queue starved, and was dropped at a stop](bug-adopted-queue-starves.md)
+- [A first name without elements renumbered the fleet](bug-ambiguous-first-name.md)
 - [A burn that had run read "It needs an approval"](bug-approval-at-unread-center.md)
 - [The approver was shown something other than a packet meant](bug-approver-sees-other-meaning.md)
+- [A validator sent one operator's burns out of ledger order](bug-approvers-reorder-burns.md)
 - [An archive that had lost objects kept a hole in silence](bug-archive-hole.md)
 - [Starting, submitting, anchoring, repairing and stopping waited for the archive](bug-archive-on-critical-path.md)
 - [A backup overwrote the only copy of acknowledged entries](bug-archive-overwrites-certified-tail.md)
 - [A backlog that was due within 12 hours preceded an urgent command](bug-backlog-precedes-urgent-command.md)
 - [A backup lost the proof of entries that witness votes had made root-final](bug-backup-drops-witnessed-anchor.md)
+- [A backup hid what its location had lost](bug-backup-hides-losses.md)
 - [Three faults of backup and restore with ordinary locations](bug-backup-locations.md)
 - [A backup to a location with the other tail of a fork lost entries](bug-backup-skips-other-tail.md)
+- [Blocked commands filled the gate's reserve, and holds came too late](bug-blocked-commands-fill-gate-reserve.md)
+- [A blocked standard output stopped the mission gate](bug-blocked-output-stops-gate.md)
 - [The successor of a cancelled command read as waiting](bug-blocked-successor-reads-waiting.md)
 - [An operator's request was taken as met, or never made](bug-booking-requests.md)
 - [A pass that was added after a key rotation was cancelled](bug-booking-without-heartbeat.md)
@@ -168,6 +173,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
 - [A distant booking in the base plan stopped all renewals](bug-distant-booking-empties-budget.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
+- [An earlier image rejects a cancellation whose key was replaced (open)](bug-earlier-gate-rejects-replaced-key.md)
 - [A validator with an empty disk voted before it held the closed epochs](bug-empty-disk-votes-early.md)
 - [The images of ended loads blocked every upload for 30 days](bug-ended-loads-exhaust-upload-share.md)
 - [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
@@ -183,8 +189,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [The overview of a fork showed only one branch](bug-fork-overview-shows-one-branch.md)
+- [A validator that knew of a fork denied a certified submission](bug-frozen-log-denies-submission.md)
 - [A full outcome chain kept out a recovery command](bug-full-chain-blocks-recovery-command.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
+- [A full gateway hid pending operations from `draft` and `submit`](bug-full-gateway-hides-operations.md)
 - [A satellite's full store starved an urgent burn, and showed in no status](bug-full-satellite-store.md)
 - [The mission gate kept too little state per telecommand](bug-gate-forgets-telecommand-state.md)
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
@@ -196,11 +204,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [`/health` was 200 while the syncs of a quorum hung](bug-health-ignores-hanging-sync.md)
 - [`/health` was 200 while the center committed nothing](bug-health-without-commits.md)
 - [Heartbeats evicted confirmed plan changes](bug-heartbeats-evict-plan-changes.md)
-- [Cancelled campaigns fill the gate of an earlier image (open)](bug-held-cancellations-fill-earlier-gate.md)
+- [Cancelled campaigns filled the gate of an earlier image](bug-held-cancellations-fill-earlier-gate.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
 - [An idle outbox refused a batch as full](bug-idle-outbox-refuses-batch.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
+- [Timed software loads were missed while they read as on time](bug-image-order-ignores-passes.md)
 - [The order of images made timed software loads miss](bug-image-order-starves-timed-load.md)
 - [A cancellation within the lead time never reached its station](bug-imminent-cancellation-not-sent.md)
 - [An intact disk was reported as an old one](bug-intact-disk-reported-as-old.md)
@@ -221,6 +230,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A losing branch lived only on the disks that had been on it](bug-losing-branch-has-no-copy.md)
 - [After a rollback, the commands of the losing branch read as never logged](bug-losing-commands-never-logged.md)
 - [A losing entry was denied while its holders were down](bug-losing-entry-denied-without-holders.md)
+- [Reports counted a lost epoch always, or never](bug-lost-epoch-misjudged.md)
 - [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
 - [Many planners ended the service's lease](bug-many-planners-end-lease.md)
 - [A mirror proved nothing while a fork's winner was only witnessed](bug-mirror-ignores-witnessed-winner.md)
@@ -231,7 +241,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Validators on new machines could not fetch from the old ones](bug-moved-center-loses-epochs.md)
 - [A moved mirror read as complete without a dead center's log](bug-moved-mirror-lacks-open-log.md)
 - [Moving both mirrors of a retired center lost its log](bug-moved-mirrors-lose-retired-log.md)
+- [Without a WAN, a replacement of the governance keys lost revocations](bug-new-governance-keys-lose-operations.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
+- [The observer expected a command that no gateway could have](bug-observer-ignores-hidden-branch.md)
 - [Seed 701482 reported a broken P5](bug-observer-phase-count.md)
 - [Seed 701176: the observer did not read a log whose validators had all forked](bug-observer-skips-fully-forked-log.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
@@ -243,7 +255,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
 - [The alert of an untimed burn ended minutes after its window](bug-overdue-alert-ends-early.md)
+- [A stalled backup rolled back a later one](bug-overlapping-backups.md)
+- [A cancelled burn ran after a pause that began in the flight software](bug-pause-in-flight-software.md)
 - [A cancelled burn ran after a pause or a full disk](bug-pause-runs-cancelled-burn.md)
+- [A command read as on time although a pending rejoin voided it](bug-pending-rejoin-reads-on-time.md)
 - [The planner left whole days without passes](bug-plan-gaps-not-renewed.md)
 - [Plan changes restated passes that nobody had edited](bug-plan-restatement.md)
 - [The runbook's upload did not restore a lost plan](bug-plan-upload-encoding.md)
@@ -253,6 +268,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Incomplete elements were accepted, and ordinary files refused](bug-planning-inputs.md)
 - [A predecessor started a cancelled burn before its cancellation arrived](bug-predecessor-overtakes-cancellation.md)
 - [Python issued a burn that had no time to start](bug-python-draft-leaves-no-tolerance.md)
+- [Python issued orders that could never start](bug-python-issues-ended-order.md)
 - [Python could neither read nor cancel a command of a losing branch](bug-python-misses-orphaned-command.md)
 - [Python could not read UTF-16 files](bug-python-refuses-utf-16.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
@@ -277,6 +293,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Validator keys in another order stopped the center](bug-reordered-validator-keys.md)
 - [A second `campaign cancel` logged nothing, and the burn ran](bug-repeated-campaign-cancellation.md)
 - [A repeated edit reverted another planner's concurrent change](bug-repeated-edit-reverts-concurrent-change.md)
+- [A restart during a rejoin, or a second rejoin, voided a confirmed burn](bug-repeated-rejoin-voids-confirmed-burn.md)
 - [A repeated `governance submit` of an applied operation failed](bug-repeated-submit-fails.md)
 - [Replaced validators that still ran repeated executed commands](bug-replaced-validators-repeat-commands.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
@@ -299,7 +316,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An approved burn of a retired satellite read `awaiting-approval`](bug-retired-target-awaits-approval.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
+- [A revoked token worked again after a restart of the server](bug-revoked-token-returns.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
+- [A rotation could reopen a center whose retirement was in an unread log](bug-rotation-ignores-unread-retirement.md)
 - [A key rotation voided a cancellation](bug-rotation-voids-cancellation.md)
 - [A run was dated before the full disk that delayed it](bug-run-dated-before-full-disk.md)
 - [A burn that had run read as awaiting the root](bug-run-hidden-by-isolated-center.md)
@@ -307,6 +326,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
 - [A satellite dropped the only anchor of a fork's first branch](bug-satellite-drops-forked-anchor.md)
+- [The scenario's operator gave up on a retirement](bug-scenario-abandons-retirement.md)
+- [Searches failed after the loss of indexed entries](bug-search-fails-after-lost-epoch.md)
 - [The search index could be of another branch than the log](bug-search-index-of-other-branch.md)
 - [The approver of a second copy could not cancel](bug-second-approver-cannot-cancel.md)
 - [A second cancellation released the trigger of a cancelled burn](bug-second-cancellation-releases-trigger.md)
@@ -326,7 +347,9 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Reads and checkpoints took a log's size from validators that were behind](bug-stale-log-size.md)
 - [The planner service sent a stale plan to the stations](bug-stale-plan-reaches-stations.md)
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
+- [A gateway that had just started released a cancelled burn](bug-started-gateway-releases-cancelled-burn.md)
 - [The plan and the stations disagreed](bug-station-answers.md)
+- [The burn of a stopped center had no alert](bug-stopped-center-has-no-alert.md)
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
 - [A restore refused a mount point, and an audit a reference with released segments](bug-store-tools-refuse-valid-directories.md)
 - [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
@@ -334,6 +357,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [`governance submit` reported the opposite of what happened](bug-submit-misreports-operation.md)
 - [A subscription never leaves a partly lost or withheld epoch](bug-subscription-stops-at-unreadable-epoch.md)
 - [A burn ran late after its host was suspended](bug-suspension-delays-burn.md)
+- [A campaign table read `86.400` as 86.4 seconds](bug-table-time-is-ambiguous.md)
 - [After a takeover, a pass read `booked` that its station had cancelled](bug-takeover-omits-imminent-passes.md)
 - [A planner instance that took over got a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
 - [A terminal `orphaned` changed to `cancelled`](bug-terminal-stage-of-orphaned-command.md)
@@ -341,12 +365,17 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A pending hazard table reopened a terminal `window-ended`](bug-terminal-stage-under-pending-hazard-table.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
 - [Without a WAN, two retirements left one open log](bug-two-closings-leave-one-center.md)
+- [A gateway evicts the image of a load that awaits approval (partly open)](bug-unapproved-load-loses-image.md)
+- [An approval in an uncommitted block reopened a terminal `window-ended`](bug-uncommitted-approval-reopens-stage.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
+- [Two commands that could not start had no alert](bug-undeliverable-command-has-no-alert.md)
 - [A wrong but plausible clock, and a counter that is restored with its disk](bug-undetectable-start-faults.md)
+- [A burn ended as `predecessor-failed` although its predecessor was forwarded](bug-unknown-effect-fails-successor.md)
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
 - [An outbox kept its entries under an invented anchor](bug-unprovable-anchor-keeps-outbox.md)
 - [A losing branch counted as copied while its holders were unreachable](bug-unreachable-branch-reads-as-copied.md)
 - [The image of an old untimed load starved a timed load](bug-untimed-image-starves-timed-load.md)
+- [A successor read as on time although its gate could not adopt its predecessor's outcome](bug-unverifiable-predecessor-reads-on-time.md)
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [An upgraded mission gate logged digests twice](bug-upgrade-repeats-submission.md)
 - [An archive outage at the first start after an upgrade stopped anchors and commands](bug-upgrade-without-archive.md)
