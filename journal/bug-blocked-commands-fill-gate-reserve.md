@@ -1,6 +1,6 @@
 # Blocked commands filled the gate's reserve, and holds came too late
 
-**Found by** an independent tester (a model), by reading, and then shown by tests of the gate.
+**Found by** an independent tester (a model), by reading, and then shown by tests of the gate. A second tester showed the first symptom on real processes.
 
 | Symptom | Cause |
 |---|---|

@@ -102,9 +102,7 @@ impl Operators {
     ) -> Option<CommandOrder> {
         let command = self.commands.get_mut(&index).filter(|command| self.held_commands.contains(&command.id))?;
         let id = command.id;
-        let incarnation = command.order.incarnation;
-        let links =
-            self.chains.get(&command.order.satellite)?.values().filter(|link| link.point.incarnation == incarnation);
+        let links = self.chains.get(&command.order.satellite)?.values();
         let outcomes = links
             .clone()
             .filter_map(|link| link.outcome.filter(|outcome| outcome.0 == id).map(|(_, kind)| (link, kind)));
@@ -114,14 +112,20 @@ impl Operators {
         if outcomes.clone().any(|(_, kind)| kind.is_terminal()) {
             return None;
         }
+        // A command outlasts a rejoin from an old disk, so its holds can be in other incarnations than its order.
+        let incarnations = holds.clone().map(|link| link.point.incarnation).chain([command.order.incarnation]);
+        let incarnations = incarnations.clone().min()?..=incarnations.max()?;
+        let points = links.map(|link| link.point).filter(|point| incarnations.contains(&point.incarnation));
         // The satellite's clock may be wrong, so the times of links exclude no defect.
-        let report = check_chain(links.clone().map(|link| link.point), MissionTime::ZERO..=MissionTime::MAX);
+        let report = check_chain(points, MissionTime::ZERO..=MissionTime::MAX);
         let has_branch = !report.branches.is_empty();
-        let hold = if has_branch { last_logged_hold } else { holds.max_by_key(|link| link.point.link_count)? }.point;
+        let last_signed_hold = holds.max_by_key(|link| (link.point.incarnation, link.point.link_count))?;
+        let hold = if has_branch { last_logged_hold } else { last_signed_hold }.point;
         if command.answer.is_some_and(|(boot, time)| boot == hold.boot && now.get_ms_since(time) < REPEAT_INTERVAL_MS) {
             return None;
         }
-        let has_gap = report.gaps.iter().any(|gap| gap.first_sequence < hold.link_count);
+        let has_gap =
+            report.gaps.iter().any(|gap| (gap.incarnation, gap.first_sequence) < (hold.incarnation, hold.link_count));
         if has_gap && !has_branch && now.get_ms_since(*command.gap_time.get_or_insert(now)) < GAP_TIMEOUT_MS {
             return None;
         }

@@ -82,3 +82,13 @@ fn cancel_hold_behind_gap_after_timeout() {
     let mut operators = create_operators(create_held_chain().iter().filter(|link| link.sequence != 1));
     assert_eq!([0, 23, 24].map(|hours| get_answer(&mut operators, hours, false)), [None, None, create_cancellation()]);
 }
+
+#[test]
+fn confirm_hold_that_is_signed_after_a_rejoin_from_an_old_disk() {
+    let start = ChainLink { incarnation: 1, ..create_chain(&[(3, None)]).remove(0) };
+    let held = create_chain(&[(3, None), (3, Some(OutcomeKind::Held))]).remove(1);
+    let held = ChainLink { incarnation: 1, previous: start.compute_hash(), ..held };
+    let mut operators = create_operators(create_held_chain().iter().chain([&start, &held]));
+    let expected = CommandAction::Confirm { order_hash: create_order().compute_hash(), boot: BootId([3; 16]) };
+    assert_eq!(get_answer(&mut operators, 0, false), Some(expected));
+}
