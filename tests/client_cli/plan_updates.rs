@@ -1,6 +1,6 @@
 //! `orbital plan update` in a fleet without a planner service.
 
-use super::TestCluster;
+use super::{TestCluster, get_stdout};
 use orbital_contact_plan::{FleetPlan, Notice, NoticeSummary};
 use orbital_protocol::MissionTime;
 
@@ -38,4 +38,30 @@ fn protect_every_added_pass_from_a_later_planner_service() {
     }
     let summary = NoticeSummary::from_changes(&cluster.read_fleet_plan().changes, MissionTime::ZERO);
     assert_eq!(summary.list_requests().filter(|request| !request.is_cancellation).count(), 40);
+}
+
+#[test]
+fn name_outage_that_a_new_base_plan_voids() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let get_warnings = |arguments: &str| {
+        let output = cluster.run_client(arguments);
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let declare_outage = || get_warnings("plan outage 2 --duration 100d --as planner");
+    assert_eq!(declare_outage(), "");
+    cluster.run_json(&format!("plan update --add {} --as planner", cluster.write_pass(0)));
+    get_warnings("plan status --output current.ionrc");
+    get_warnings("governance draft plan.json set-contact-plan current.ionrc");
+    for number in 1..=2 {
+        let key = format!("cluster/governance/governor-{number}.key");
+        get_stdout(
+            cluster.run_orbital(&format!("governance sign plan.json --key {key} --genesis cluster/genesis.json")),
+        );
+    }
+    let warnings = get_warnings("governance submit plan.json");
+    assert!(warnings.contains("voids the outage of satellite 2 from"), "{warnings}");
+    assert!(warnings.contains("requests to book or cancel 1 passes"), "{warnings}");
+    let has_warning = || declare_outage().contains("a pending governance operation");
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(60), has_warning));
 }

@@ -2,6 +2,7 @@
 
 use super::open_commands::{CommandScanner, ConsentArguments};
 use super::{OperationFile, key_replacement, preconditions, predict_state, read_operation};
+use crate::commands::plan::voided_notices::describe_voided_notices;
 use crate::commands::relog::{get_relog_directory, relog_orphaned_entries};
 use crate::commands::{client_session::ClientSession, progress::start_spinner};
 use anyhow::{Context, bail, ensure};
@@ -50,14 +51,19 @@ pub async fn submit_operation(
         client.refresh_head(session.center).await?;
         prediction = check_operation(session, &governance, should_wait).await?;
     }
-    let Prediction { pending_state, expected_state, .. } = prediction;
     for log in list_closed_logs(operation) {
         // A failure must not stop the operation. It leads to the note that names `orbital relog`.
         let _best_effort = std::fs::create_dir_all(get_relog_directory(session, log));
     }
+    let Prediction { pending_state, expected_state, before, after } = prediction;
+    let voided_notices =
+        describe_voided_notices(session, &before.registry, &after.registry, operation.is_urgent()).await?;
     let submitter = client.open_submitter(session.center);
     let entry = Entry::Governance(Box::new(governance.clone()));
     let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
+    for description in voided_notices {
+        eprintln!("warning: {description}");
+    }
     // The revocation is logged first, because validators follow it until the new keys are in effect.
     ensure!(
         !operation.has_revocation() || governance.verify(context, &pending_state.registry.governance_keys).is_ok(),

@@ -12,6 +12,7 @@ pub mod predict;
 mod service_text;
 mod status;
 pub mod update;
+pub mod voided_notices;
 mod wait_plot;
 
 /// Predict, optimize, inspect and change contact plans.

@@ -2,6 +2,7 @@
 
 use super::loader::NameOptions;
 use super::service_text::{format_outage, format_service};
+use super::voided_notices::warn_of_pending_voiding;
 use crate::commands::client_session::{ClientArguments, ClientSession};
 use anyhow::Context;
 use orbital_contact_plan::{FleetPlan, NodePeriod, Notice, NoticeSummary, ServiceState};
@@ -41,6 +42,7 @@ async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyho
     session.require_role(Role::Planner)?;
     let names = arguments.name_options.read_names()?;
     let node = names.parse_node(&arguments.node).map_err(anyhow::Error::msg)?;
+    let registry = &session.client.get_session().get_head().state.registry;
     let plan = session.client.get_fleet_plan().await?;
     let now = session.get_time()?;
     let summary = NoticeSummary::from_changes(&plan.changes, now);
@@ -56,8 +58,9 @@ async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyho
     };
     let period = NodePeriod { node, start, end };
     let notice = if arguments.withdraw { Notice::OutageWithdrawal(period) } else { Notice::Outage(period) };
-    notice.validate_fields(&session.client.get_session().get_head().state.registry, now)?;
+    notice.validate_fields(registry, now)?;
     log_notices(session, &plan, &[notice]).await?;
+    warn_of_pending_voiding(session, registry).await?;
 
     let outage = NodePeriod { node, start: start.max(now), end };
     let pass_count = plan.current.list_passes().iter().filter(|pass| outage.affects_pass(pass)).count();

@@ -3,6 +3,7 @@
 use super::loader::{NameOptions, PlanLoader};
 use super::outage::log_notices;
 use super::status::describe_plan_end;
+use super::voided_notices::warn_of_pending_voiding;
 use crate::commands::client_session::{ClientArguments, ClientSession};
 use anyhow::{Context, bail, ensure};
 use orbital_contact_plan::{
@@ -94,6 +95,7 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
             log_notices(session, &plan, &notices).await?;
         }
         client.log_plan_changes(session.center, &changes).await?;
+        warn_of_pending_voiding(session, registry).await?;
     }
     // A request for a pass that the plan has is no change of the plan.
     if target == previous {
