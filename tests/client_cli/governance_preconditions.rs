@@ -376,6 +376,15 @@ fn book_no_pass_at_retired_center() {
 }
 
 #[test]
+fn draft_exported_plan_after_a_retirement() {
+    let cluster = TestCluster::start_with_passes(2, ALL_NODES);
+    cluster.draft_and_sign("retirement.json", &["retire-satellite 4"]);
+    get_stdout(cluster.run_client("governance submit retirement.json --wait"));
+    get_stdout(cluster.run_client("plan status --output current.csv"));
+    get_stdout(cluster.run_client("governance draft plan.json set-contact-plan current.csv"));
+}
+
+#[test]
 fn upload_dictionary_of_two_files_again() {
     let cluster = TestCluster::start_with_passes(1, ALL_NODES);
     cluster.write_file("first.xml", include_str!("../../docs/example-dictionary.xml"));

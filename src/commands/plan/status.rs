@@ -26,10 +26,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let now = session.get_time()?;
         let remaining = plan.current.select_unfinished_contacts(now);
         let loader = arguments.name_options.create_fleet_loader(session.utc)?;
-        if let Some(path) = &arguments.output {
-            loader.write_plan(path, &remaining)?;
-        }
         let registry = &session.client.get_session().get_head().state.registry;
+        if let Some(path) = &arguments.output {
+            loader.write_plan(path, &super::update::select_active_contacts(&remaining, registry))?;
+        }
         let ends_at = plan.current.compute_coverage_end(&registry.committee, now);
         let pass_count = remaining.list_contact_pairs().count();
         let change_count = plan.list_differences().count();

@@ -64,18 +64,12 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let previous = plan.current.select_unfinished_contacts(now);
     let (target, listed) = read_target(arguments, &plan, session.utc, now)?;
     let target = target.select_unfinished_contacts(now);
-    // The plan may still have passes of a retired node, but a change adds none.
-    let is_registered = |contact: &Contact| {
-        [contact.sender, contact.receiver]
-            .iter()
-            .all(|&node| registry.get_node_keys(node).is_some() && !registry.is_center_retired(node))
-    };
     let added = target.subtract_plan(&previous);
     let removed = previous.subtract_plan(&target);
     let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
     let centers: Vec<_> = registry.list_active_centers().collect();
-    target
-        .filter_contacts(is_registered)
+    // The plan may still have passes of a retired node, but a change adds none.
+    select_active_contacts(&target, registry)
         .merge_plan(&added)
         .check_usability(&satellites, &centers, registry.parameters.has_wan, now)
         .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
@@ -115,6 +109,12 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
         (false, false) => format!("Logged, and in use on the ground: {summary}."),
     };
     session.print_result(&result, format!("{effect}\n{}", describe_plan_end(session.utc, ends_at, now)))
+}
+
+/// Returns `plan` without the contacts of retired nodes.
+pub(super) fn select_active_contacts(plan: &ContactPlan, registry: &orbital_protocol::Registry) -> ContactPlan {
+    let is_active = |node| registry.get_node_keys(node).is_some() && !registry.is_center_retired(node);
+    plan.filter_contacts(|contact: &Contact| is_active(contact.sender) && is_active(contact.receiver))
 }
 
 /// Returns the requests that keep the planner service from reverting the changes to `listed` passes, and that replace
