@@ -65,3 +65,19 @@ fn name_outage_that_a_new_base_plan_voids() {
     let has_warning = || declare_outage().contains("a pending governance operation");
     assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(60), has_warning));
 }
+
+#[test]
+fn count_possible_run_in_pass_that_was_cancelled_while_its_gateway_was_silent() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1001"));
+    let plan = std::fs::read_to_string(cluster.directory.path().join("plan.ionrc")).unwrap();
+    let lost_passes = plan.split_inclusive('\n').filter(|line| line.contains(" 1002 "));
+    cluster.write_file("lost.ionrc", String::from_iter(lost_passes));
+    cluster.run_json("plan update --cancel lost.ionrc --as planner");
+    let id = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --valid-for 10d")["id"].take();
+    let status = cluster.wait_for_status(id.as_str().unwrap(), |status| status["explanation"]["awaited"] == "uplink");
+    assert_eq!(status["explanation"]["is_run_unknown"], true, "{status:#}");
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    cluster.wait_for_status(id.as_str().unwrap(), |status| status["explanation"]["is_run_unknown"] == false);
+}

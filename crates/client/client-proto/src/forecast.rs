@@ -400,6 +400,8 @@ fn judge_reports(
     now: MissionTime,
 ) -> Vec<ForecastSubject> {
     let mut unstarted_ids = BTreeSet::new();
+    // Those that have not started in an unplanned pass either.
+    let mut excluded_ids = BTreeSet::new();
     let mut successor_obstacles = BTreeMap::<_, Option<_>>::new();
     let mut subjects = Vec::new();
     for report in reports {
@@ -408,11 +410,16 @@ fn judge_reports(
             may_lack_uplink_entry: gateways.may_lack_uplink_entry(report),
             lacks_prerequisite: order.predecessor.is_some_and(|id| unstarted_ids.contains(&id))
                 || gateways.is_image_incomplete(order),
+            may_have_unplanned_delivery: gateways.may_have_unplanned_uplink(report)
+                && order.predecessor.is_none_or(|id| !excluded_ids.contains(&id)),
             stopped_predecessor: order.predecessor.and_then(|id| *successor_obstacles.get(&id)?),
         };
         let may_have_run = report.may_have_run_given(evidence, now);
         if !may_have_run {
             unstarted_ids.insert(report.id);
+        }
+        if !report.may_have_run_in_any_pass(evidence, now) {
+            excluded_ids.insert(report.id);
         }
         successor_obstacles.insert(report.id, report.find_successor_obstacle(evidence, state, now));
         let obstacle = report.find_start_obstacle_given(evidence, state, now);

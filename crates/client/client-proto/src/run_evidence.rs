@@ -18,6 +18,8 @@ pub(crate) struct GatewayView<'a> {
     link_reports: &'a LinkReports,
     /// Of the gateways that have answered.
     statuses: BTreeMap<NodeId, GatewayStatus>,
+    /// Whether the gateway of an active center has sent no link report.
+    has_silent_gateway: bool,
 }
 
 impl Client {
@@ -34,6 +36,7 @@ impl Client {
         let create_progress = |report: &&CommandReport| CommandProgress {
             evidence: RunEvidence {
                 may_lack_uplink_entry: gateways.may_lack_uplink_entry(report),
+                may_have_unplanned_delivery: gateways.may_have_unplanned_uplink(report),
                 ..RunEvidence::default()
             },
             stall_cause: gateways.find_stall_cause(report.id, &report.command.order, report.stage, state),
@@ -60,7 +63,10 @@ impl Client {
             Some((center, self.limit_time(STATUS_TIMEOUT, self.get_gateway_status(center)).await?.ok()?))
         };
         let statuses = join_all(gateways.map(fetch_status)).await.into_iter().flatten().collect();
-        GatewayView { plan, now, link_reports, statuses }
+        let registry = &self.get_session().get_head().state.registry;
+        let has_silent_gateway =
+            registry.list_active_centers().any(|center| !matches!(link_reports.get(&center), Some(Some(_))));
+        GatewayView { plan, now, link_reports, statuses, has_silent_gateway }
     }
 }
 
@@ -137,6 +143,19 @@ impl GatewayView<'_> {
                 && self.statuses.get(&contact.sender).is_none_or(|status| status.unlogged_entry_count > 0)
         };
         if has_crosslink { contacts.iter().any(may_lag) } else { into_target.into_iter().any(may_lag) }
+    }
+
+    /// Returns whether a gateway is silent, or has heard the target and has unlogged entries. Such a gateway can have an
+    /// older plan, and uses every contact that occurs.
+    pub fn may_have_unplanned_uplink(&self, report: &CommandReport) -> bool {
+        let has_unlogged_pass = |(center, link_report): (&NodeId, &Option<LinkReport>)| {
+            let heard_at =
+                link_report.as_ref().and_then(|links| links.last_heard_at.get(&report.command.order.satellite));
+            heard_at >= Some(&report.logged_at)
+                && self.statuses.get(center).is_some_and(|status| status.unlogged_entry_count > 0)
+        };
+        self.has_silent_gateway
+            || (report.needs_uplink_evidence(self.now) && self.link_reports.iter().any(has_unlogged_pass))
     }
 
     /// Returns, by satellite, the first time from `now` on at which it can receive data or one of `reports` becomes due.

@@ -10,12 +10,20 @@ pub struct RunEvidence {
     pub may_lack_uplink_entry: bool,
     /// Whether its predecessor has not run, or its image cannot be complete on board.
     pub lacks_prerequisite: bool,
+    /// Whether a pass that the reader's plan lacks can have completed its delivery, and its predecessor may have run. The
+    /// two fields above count only planned passes.
+    pub may_have_unplanned_delivery: bool,
     pub stopped_predecessor: Option<StoppedPredecessor>,
 }
 
 impl Default for RunEvidence {
     fn default() -> Self {
-        Self { may_lack_uplink_entry: true, lacks_prerequisite: false, stopped_predecessor: None }
+        Self {
+            may_lack_uplink_entry: true,
+            lacks_prerequisite: false,
+            may_have_unplanned_delivery: false,
+            stopped_predecessor: None,
+        }
     }
 }
 
@@ -95,7 +103,12 @@ impl CommandReport {
     pub fn is_run_unknown(&self, evidence: RunEvidence, now: MissionTime) -> bool {
         !self.command.order.action.is_control()
             && !self.get_terminal_outcome().is_some_and(OutcomeKind::is_success)
-            && self.may_have_run_given(evidence, now)
+            && self.may_have_run_in_any_pass(evidence, now)
+    }
+
+    /// Does what [`Self::may_have_run_given`] does, without assuming that the gateways follow the reader's plan.
+    pub fn may_have_run_in_any_pass(&self, evidence: RunEvidence, now: MissionTime) -> bool {
+        self.may_have_run_given(evidence, now) || (evidence.may_have_unplanned_delivery && self.may_have_run(now))
     }
 
     /// Does what [`Self::is_run_unknown`] does for a report of a catalog, which names no `unread_centers` itself.

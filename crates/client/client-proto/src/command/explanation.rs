@@ -66,8 +66,11 @@ impl Client {
         let mut explanation = Explainer { report, progress, now, state, may_have_run, utc }.explain_command();
         explanation.is_run_unknown = report.is_run_unknown(progress.evidence, now);
         if explanation.is_run_unknown && !may_have_run {
-            explanation.text +=
-                " It may have run if it was approved at a center that did not answer, so do not issue it again.";
+            let condition = match report.may_have_run_given(progress.evidence, now) {
+                true => "it was approved at a center that did not answer",
+                false => "a gateway that is silent or has unlogged entries has flown a pass that the plan lacks",
+            };
+            explanation.text += &format!(" It may have run if {condition}, so do not issue it again.");
         }
         if report.has_pending_release && report.get_terminal_outcome().is_none() {
             explanation.text += " WARNING: a pending hazard table makes it routine. A gateway that has that table sends it \
