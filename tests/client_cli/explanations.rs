@@ -149,3 +149,25 @@ async fn fetch_link_report_as_earlier_client(cluster: &TestCluster) -> LinkRepor
         response => panic!("expected LinkReport, got {response:?}"),
     }
 }
+
+#[test]
+fn expect_no_arrival_of_unsent_cancellation_at_unread_center_without_a_wan() {
+    let cluster = TestCluster::create_with_passes(2);
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
+    get_stdout(
+        cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1 --no-wan"),
+    );
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --execute-at +40h");
+    cluster.run_json(&format!("command cancel {burn}"));
+    cluster.run_operator(async |client| {
+        let center = orbital_protocol::NodeId::FIRST_CENTER;
+        let mut report = client.get_command_report(center, burn.parse().unwrap()).await.unwrap();
+        let plan = client.get_contact_plan().await.unwrap();
+        for unread_centers in [vec![], vec![center]] {
+            report.set_unread_centers(&unread_centers);
+            let progress = client.forecast_commands(&[&report], &plan, report.logged_at).await.unwrap()[0];
+            assert_eq!(progress.cancellation_arrival.is_some(), unread_centers.is_empty());
+        }
+    });
+}

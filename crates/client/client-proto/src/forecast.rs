@@ -177,7 +177,14 @@ impl Client {
         for (report, progress) in reports.iter().zip(&mut results) {
             progress.restrict_forecast(report, &head.state, now);
         }
-        for ((index, _), progress) in cancellations.into_iter().zip(results.split_off(reports.len())) {
+        for ((index, request), progress) in cancellations.into_iter().zip(results.split_off(reports.len())) {
+            // Without mirrors, only its own center can give a cancellation to a gateway.
+            let may_reach_no_gateway = request.stage == CommandStage::AwaitingUplink
+                && !head.state.registry.parameters.has_wan
+                && reports[index].unread_centers.contains(&request.location.log.center);
+            if may_reach_no_gateway {
+                continue;
+            }
             results[index].cancellation_arrival = progress.forecast.and_then(|forecast| forecast.uplinked.expected);
         }
         Ok(results)
