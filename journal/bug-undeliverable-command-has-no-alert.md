@@ -8,6 +8,8 @@
 
 **Fix.** The alerts use the reason for which there is no forecast.
 
+A second tester found the same for a command that a pending rejoin voids. Each stall but a limit of capacity now raises the alert.
+
 **Not changed.** The status of the burn says that its satellite has not answered, and not that it is down.
 
 **Cost.** A command that was sent in its last possible pass has the alert until its acceptance is logged.

@@ -161,7 +161,8 @@ fn classify_command(
     let is_blocked = match report.find_start_obstacle_given(progress.evidence, state, now) {
         Some(StartObstacle::Voided | StartObstacle::WrongIncarnation) => true,
         Some(StartObstacle::Predecessor(_)) => report.is_authorized,
-        _ => false,
+        Some(_) => false,
+        None => report.is_authorized && progress.stall_cause.is_some_and(|cause| !cause.is_capacity_limit()),
     };
     let may_have_run = report.may_have_run_given(progress.evidence, now);
     match report.stage {
@@ -263,7 +264,9 @@ mod tests {
         let uplink = Delivery { command, event: DeliveryEvent::Uplinked { satellite }, time };
         let lacks_image = CommandProgress { is_image_missing: true, ..Default::default() };
         let lacks_pass = CommandProgress { is_late_unless_received: true, ..Default::default() };
+        let is_voided = CommandProgress { stall_cause: Some(StallCause::RejoinPending), ..Default::default() };
         for (entry, progress, now) in [
+            (Entry::Outcome(Box::new(acceptance.clone())), is_voided, time),
             (Entry::Outcome(Box::new(acceptance)), lacks_image, MissionTime(WARNING_PERIOD_MS + 1)),
             (Entry::Delivery(Box::new(uplink)), lacks_pass, time),
         ] {
