@@ -40,6 +40,13 @@ Any other receipt is confirmed by its signature: a stream's first, one that over
 - A faulty validator confirms it, and the other process is of 59c83e23, which does not avoid the previous tag.
 
 **Cost.** One round trip and seven small requests for a stream's first receipt. That is every `orbital submit` and every submission over HTTP, except commands.
+Against a center of 59c83e23, with development builds on a loaded machine, alternately, the median of ten `orbital submit` runs was:
+
+| Validators | Client of 59c83e23, ms | This client, ms |
+|---|---|---|
+| All up | 96 | 98 |
+| Two paused | 453 | 467 |
+| Two dead | 106 | 108 |
 
 **Tests.** `crates/client/client/tests/client/stream_tags.rs`, `test_return_no_entry_of_other_process_whose_stream_tag_collides` and `test_start_no_stream_with_tag_of_previous_submission`.
 `log_equal_entry_after_restart_of_durable_submitter_whose_stream_tag_collides` is expected to fail.
