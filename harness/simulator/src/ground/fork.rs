@@ -196,6 +196,14 @@ impl Ground {
         first.branch == second.branch || (is_revealed && !first.is_faulty && !second.is_faulty)
     }
 
+    /// Tests whether `validator` is connected to a quorum, itself included, as its lease for reads requires.
+    pub(super) fn can_reach_quorum(&self, validator: &Validator) -> bool {
+        let is_connected =
+            |other: &Validator| other.is_running() && !other.is_isolated && self.can_communicate(validator, other);
+        let connected_count = self.list_validators(validator.id.log).filter(|other| is_connected(other)).count();
+        is_connected(validator) && connected_count >= compute_quorum_size(VALIDATOR_COUNT.into())
+    }
+
     /// Tests whether the clients of `branch` reach `validator`.
     pub(super) fn can_serve_branch(&self, validator: &Validator, branch: Branch) -> bool {
         validator.branch == branch

@@ -294,7 +294,7 @@ impl Ground {
         let is_repeatable = match (&item.entry, &error) {
             (Entry::Command(_), ClientError::UnknownResult { log, .. }) => {
                 let reachable = self.list_validators(*log).filter(|validator| {
-                    validator.is_running() && !validator.is_isolated && self.can_serve_branch(validator, id.branch)
+                    self.can_reach_quorum(validator) && self.can_serve_branch(validator, id.branch)
                 });
                 !context.scenario.does_center_fork(center)
                     && reachable.count() < compute_quorum_size(VALIDATOR_COUNT.into())

@@ -232,3 +232,18 @@ fn expect_routine_command_of_hidden_branch_to_start_only_after_the_partition() {
     let missed_starts = [0, 1].map(|index| simulation.get_observer().find_missed_start(index, simulation.get_time()));
     assert_eq!(missed_starts, [None; 2]);
 }
+
+#[test]
+fn repeat_command_whose_epoch_is_replaced_while_twins_and_an_isolation_leave_no_quorum() {
+    let scenario = create_scenario(&[(4.5, CENTER, 1)], Vec::new());
+    let mut simulation =
+        start_simulation(&scenario, ForkOptions { partition_ms: Some(60_000), ..ForkOptions::default() });
+    simulation.run_to_hour(FORK_HOURS);
+    simulation.isolate_validator(CENTER, ValidatorId(4), 20 * 3_600_000).unwrap();
+    simulation.add_validator_twins(CENTER, &list_validators([3, 6])).unwrap();
+    simulation.run_to_hour(4.6);
+    let validators = simulation.get_keys().fleet.create_validator_set(LogId { epoch: 1, ..LOG }, VALIDATOR_COUNT);
+    let actions = vec![GovernanceAction::ReplaceValidators { center: CENTER, validators }];
+    simulation.submit_governance(CENTERS[0], actions).unwrap();
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [CommandStatus::Executed]);
+}
