@@ -47,7 +47,14 @@ pub fn serialize_suffix<T: BorshSerialize>(items: &[T], writer: &mut impl io::Wr
 pub fn deserialize_suffix<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
     let mut bytes = Vec::new();
     reader.read_to_end(&mut bytes)?;
-    if bytes.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(&bytes) }
+    if bytes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let items: Vec<T> = borsh::from_slice(&bytes)?;
+    if items.is_empty() {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a suffix of 0 items must be omitted"));
+    }
+    Ok(items)
 }
 
 /// Parses a JSON document with a top-level `format_version`, which is checked before any other field.
