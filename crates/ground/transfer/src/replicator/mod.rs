@@ -31,6 +31,7 @@ mod planning;
 mod requests;
 mod sources;
 mod stripes;
+mod tail;
 
 pub use branches::BranchView;
 pub use mirror_monitor::{MirrorProgress, SURVEY_TIMEOUT};
@@ -46,6 +47,7 @@ use orbital_protocol::*;
 use sources::Sources;
 use std::{sync::Arc, time::Duration};
 use stripes::StripeSchedule;
+use tail::TailSurvey;
 
 /// The pause after a local error, and after a fetch for which the sources had too few copies.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -143,6 +145,7 @@ pub struct Replicator {
     stride: Option<u64>,
     exchange: PeerExchange,
     branches: BranchCopies,
+    tail_survey: TailSurvey,
     fetch: Option<Fetch>,
     /// When the fetch needs a step although no reply has arrived.
     step_at: Option<Duration>,
@@ -181,6 +184,7 @@ impl Replicator {
             stride: None,
             exchange: PeerExchange::default(),
             branches: BranchCopies::default(),
+            tail_survey: TailSurvey::default(),
             fetch: None,
             step_at: None,
             resume_at: Some(Duration::ZERO),
@@ -224,7 +228,11 @@ impl Replicator {
         let previous = &previous.state.chain.logs[&self.config.log];
         let state = self.get_log_state();
         let lacks_new_anchor = previous != state && holds_checkpoint(view, &self.get_anchor()) != Ok(true);
-        if lacks_new_anchor || previous.status != state.status {
+        let has_new_status = previous.status != state.status;
+        if has_new_status {
+            self.tail_survey.restart_survey(now);
+        }
+        if lacks_new_anchor || has_new_status {
             self.is_settled = false;
             self.has_heard_mirrors = false;
             self.sources.start_survey(now);
@@ -285,6 +293,7 @@ impl Replicator {
                 self.rotation.record_poll(id, now - sent_at);
                 let had_summary = self.sources.find_source(id).is_some_and(|source| source.summary.is_some());
                 let result = self.handle_summary(view, id, reply);
+                self.record_offered_tail(id, sent_at);
                 self.record_mirror_reply(now, view, id);
                 self.request_branch_list(now, id, had_summary);
                 self.request_older_anchor(now, view, id);
@@ -430,6 +439,11 @@ impl Replicator {
         if self.find_missing_anchor().is_some() || self.branches.is_full() {
             return u64::MAX;
         }
+        self.get_proven_size()
+    }
+
+    /// Returns the size of the prefix that a receipt or an anchor covers.
+    fn get_proven_size(&self) -> u64 {
         self.certified_size.max(self.stored_certificate_size).max(self.matching_size)
     }
 

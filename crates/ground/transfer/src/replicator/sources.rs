@@ -61,6 +61,11 @@ impl Source {
         self.polled_at.is_some() && self.summary.is_none()
     }
 
+    /// Returns whether a poll that was sent at `time` or later has been answered or has failed.
+    pub fn was_polled_since(&self, time: Duration) -> bool {
+        self.polled_at >= Some(time)
+    }
+
     pub fn list_branch_receipts(&self) -> impl Iterator<Item = &Arc<Receipt>> {
         self.branch_receipts.iter().flatten()
     }
@@ -198,7 +203,7 @@ impl Sources {
     /// Returns whether every source has answered or failed since the survey started, or is excluded for a fault.
     pub fn is_survey_finished(&self, now: Duration) -> bool {
         let is_finished =
-            |source: &Source| source.polled_at >= Some(self.survey_started_at) || now < source.fault_backoff.end;
+            |source: &Source| source.was_polled_since(self.survey_started_at) || now < source.fault_backoff.end;
         self.list.iter().all(|source| source.is_standby || is_finished(source))
     }
 

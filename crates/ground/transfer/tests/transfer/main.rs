@@ -8,5 +8,6 @@ mod network;
 mod replication;
 mod slow_sources;
 mod stripes;
+mod tails;
 mod tcp_link;
 mod trust;
