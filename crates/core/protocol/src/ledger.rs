@@ -224,7 +224,7 @@ pub struct ValidatorStatus {
 }
 
 impl ValidatorStatus {
-    /// Returns whether it lacks root-final entries of an epoch of its center before `log`, or of a log that it mirrors.
+    /// Returns whether it may lack acknowledged entries of an epoch of its center before `log`, or of a log that it mirrors.
     pub fn has_incomplete_epoch(&self) -> bool {
         let is_stored = |log: LogId| {
             log.center == self.log.center || self.mirrors.iter().any(|copy| copy.log == log && copy.is_full_copy())
@@ -236,9 +236,9 @@ impl ValidatorStatus {
 /// A validator's copy of another center's log.
 ///
 /// For the validator's own log it describes the mirror instead: the size that it has confirmed, and for how long it has
-/// lacked an anchor that is due. For an earlier epoch of its own center whose anchor it lacks, it has no `lag_ms`, and `size` is
-/// the number of root-final entries that the validator holds. The full copy of a closed log that lacks its anchor has such a
-/// status as its second one.
+/// lacked an anchor that is due. For an earlier epoch of its own center that may be incomplete, it has no `lag_ms`, and `size` is
+/// the number of root-final entries that the validator holds. A full copy that may be incomplete has such a status as its
+/// second one. So has the validator's own log while another log is not open, or its head does not list its key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct MirrorStatus {
     pub log: LogId,

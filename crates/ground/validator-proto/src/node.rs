@@ -142,10 +142,12 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     }
 
     /// Reports that a replaced validator, whose last log is `last_log`, can be asked as [`SourceId::PREDECESSOR_CENTER`].
-    pub fn handle_predecessor(&mut self, last_log: LogId) {
+    pub fn handle_predecessor(&mut self, last_log: LogId, number: ValidatorId) {
         // Its mirrors may be the last copies of a retired center's logs.
         let copies = self.epochs.iter_mut().filter(|(log, _)| log.center != last_log.center || **log <= last_log);
-        copies.for_each(|(_, epoch)| epoch.add_predecessors(last_log));
+        for (_, epoch) in copies {
+            epoch.transfer.push_input(Origin::Local, TransferInput::PredecessorConnected(last_log, number));
+        }
     }
 
     /// `None` reports a timeout or a transport error.

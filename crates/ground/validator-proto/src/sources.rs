@@ -1,6 +1,6 @@
 //! Answers the transfer requests of other validators.
 
-use crate::{BranchReader, CopyKind, EpochView, NodeView};
+use crate::{BranchReader, EpochView, NodeView};
 use orbital_protocol::{Ed25519PublicKey, EpochStatus, LogId};
 use orbital_transfer::{
     CertifiedChunk, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, serve_tree_request,
@@ -36,11 +36,7 @@ impl<Reader: BranchReader> NodeView<Reader> {
     }
 
     fn holds_every_log(&self) -> bool {
-        let state = &self.snapshot.state;
-        state.chain.logs.keys().all(|log| match self.copies.get(log) {
-            Some(copy) => !copy.is_incomplete(),
-            None => self.config.select_copy_kind(&state.registry, log.center, false) != Some(CopyKind::Full),
-        })
+        self.has_opened_every_log() && !self.copies.values().any(|copy| copy.is_incomplete())
     }
 
     /// A current validator of any center may read every log. One that was replaced may read only its own center's logs,

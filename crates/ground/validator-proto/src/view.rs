@@ -2,7 +2,9 @@
 
 use crate::epoch::LEASE_DURATION;
 use crate::storage::holds_checkpoint;
-use crate::{BranchReader, ControlStore, EpochState, NodeConfig, clients::TreeCache, control_listing::ListingCache};
+use crate::{
+    BranchReader, ControlStore, CopyKind, EpochState, NodeConfig, clients::TreeCache, control_listing::ListingCache,
+};
 use orbital_finality::Prover;
 use orbital_protocol::*;
 use orbital_transfer::{MirrorProgress, TreeExtension};
@@ -67,6 +69,8 @@ pub struct EpochView<Reader> {
     pub(crate) may_lack_branch: bool,
     /// See [`orbital_transfer::Replicator::has_uncopied_source`]. One silent source sets it, so only the status reads it.
     pub(crate) has_uncopied_source: bool,
+    /// See [`orbital_transfer::Replicator::may_lack_tail`].
+    pub(crate) may_lack_tail: bool,
     pub(crate) lag: CopyLag,
     /// What other centers hold of a log that this validator anchors. Its time is monotonic.
     pub(crate) mirror_progress: Option<MirrorProgress>,
@@ -126,9 +130,9 @@ impl<Reader: BranchReader> EpochView<Reader> {
         self.get_matching_size().max(witnessed_anchor.map_or(0, RootAnchor::get_size))
     }
 
-    /// Returns whether the copy lacks the anchor of its head, or may lack a losing branch.
+    /// Returns whether the copy lacks the anchor of its head, or may lack a losing branch or entries above that anchor.
     pub(crate) fn is_incomplete(&self) -> bool {
-        self.may_lack_branch || self.get_matching_size() < self.get_root_log().get_size()
+        self.may_lack_branch || self.may_lack_tail || self.get_matching_size() < self.get_root_log().get_size()
     }
 
     pub fn is_running_consensus(&self) -> bool {
@@ -189,6 +193,14 @@ impl<Reader> NodeView<Reader> {
     /// Returns the newest epoch that this validator is a member of, or else the newest one.
     pub(crate) fn get_own_epoch(&self) -> &Arc<EpochView<Reader>> {
         self.list_epochs().rfind(|epoch| epoch.own_id.is_some()).unwrap_or_else(|| self.get_newest_epoch())
+    }
+
+    /// Returns whether every log that this validator must store in full is open.
+    pub(crate) fn has_opened_every_log(&self) -> bool {
+        let state = &self.snapshot.state;
+        let is_full =
+            |log: &&LogId| self.config.select_copy_kind(&state.registry, log.center, false) == Some(CopyKind::Full);
+        state.chain.logs.keys().filter(is_full).all(|log| self.copies.contains_key(log))
     }
 
     /// Returns the client that may connect with `key`.

@@ -23,16 +23,8 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
         size: progress.confirmed_size,
         lag_ms: Some(progress.unconfirmed_since.map_or(0, |since| measure_elapsed_ms(since, clocks))),
     });
-    let has_ended = |other: &EpochView<Reader>| match other.log.center == view.config.center {
-        true => other.log < epoch.log,
-        false => !other.get_root_log().status.is_active(),
-    };
     let incomplete_epochs = (view.copies.values())
-        .filter(|other| match has_ended(other) {
-            true => other.is_incomplete() || other.has_uncopied_source,
-            // The log of a destroyed center stays open until governance closes it.
-            false => other.is_incomplete() && other.log.center != view.config.center,
-        })
+        .filter(|other| may_lack_entries(view, other))
         .map(|other| MirrorStatus { log: other.log, size: other.get_matching_size(), lag_ms: None });
     ValidatorStatus {
         log: epoch.log,
@@ -54,6 +46,23 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
             .chain(incomplete_epochs)
             .collect(),
     }
+}
+
+/// Returns whether another validator may hold acknowledged entries that `copy` lacks. The own epoch stands for the logs
+/// that have no copy: those that are not open, and those of a head that the validator lacks.
+fn may_lack_entries<Reader: BranchReader>(view: &NodeView<Reader>, copy: &EpochView<Reader>) -> bool {
+    let own_log = view.get_own_epoch().log;
+    let is_own_center = copy.log.center == own_log.center;
+    if copy.log == own_log {
+        return copy.own_id.is_none() || !view.has_opened_every_log();
+    }
+    if is_own_center && copy.log > own_log {
+        return false;
+    }
+    let is_active = copy.get_root_log().status.is_active();
+    let is_written_by_predecessors = is_active && is_own_center && copy.own_id.is_none();
+    let has_stale_head = !copy.get_head().state.chain.logs.contains_key(&own_log);
+    is_written_by_predecessors || has_stale_head || copy.is_incomplete() || copy.has_uncopied_source
 }
 
 fn describe_mirror<Reader: BranchReader>(copy: &EpochView<Reader>, clocks: Clocks) -> MirrorStatus {

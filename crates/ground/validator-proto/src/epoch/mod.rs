@@ -55,7 +55,6 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     mirror_survey: SurveyPhase,
     survey_result: SurveyResult,
     has_caught_up_with_peers: bool,
-    has_predecessors: bool,
     /// The last one that the finality stage was given.
     anchor_limit: AnchorLimit,
     due_anchor_size: u64,
@@ -97,6 +96,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             has_whole_tail: false,
             may_lack_branch: false,
             has_uncopied_source: false,
+            may_lack_tail: true,
             lag: CopyLag::Unknown,
             mirror_progress: None,
             tree_cache: Arc::default(),
@@ -118,7 +118,6 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             mirror_survey: SurveyPhase::NotStarted,
             survey_result: SurveyResult::default(),
             has_caught_up_with_peers: false,
-            has_predecessors: false,
             anchor_limit: AnchorLimit::Suspended,
             due_anchor_size: 0,
             durable_size: size,
@@ -363,15 +362,9 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         view.has_whole_tail = output.has_whole_tail;
         view.may_lack_branch = output.may_lack_branch;
         view.has_uncopied_source = output.has_uncopied_source;
+        view.may_lack_tail = output.may_lack_tail;
         view.lag = output.lag;
         view.mirror_progress = output.mirror_progress;
-    }
-
-    pub fn add_predecessors(&mut self, last_log: LogId) {
-        if !self.has_predecessors {
-            self.has_predecessors = true;
-            self.transfer.push_input(Origin::Local, TransferInput::AddPredecessors(last_log));
-        }
     }
 
     /// Returns whether this is a log of the own center of which the peers may hold more.

@@ -21,8 +21,8 @@ pub(crate) enum TransferInput<Log> {
     Writer(Log),
     Reply(SourceId, Option<SourceReply>),
     StartMirrorSurvey,
-    /// The replaced validators of this log of the own center offer their copies from other addresses.
-    AddPredecessors(LogId),
+    /// A replaced validator of this log of the own center has dialed from another address, to offer its copies.
+    PredecessorConnected(LogId, ValidatorId),
     /// Fetch the records that extend `start` to `end`. It replaces an unfinished repair.
     Damage {
         start: CompactRange,
@@ -65,6 +65,7 @@ pub(crate) struct TransferOutput<Reader> {
     pub has_whole_tail: bool,
     pub may_lack_branch: bool,
     pub has_uncopied_source: bool,
+    pub may_lack_tail: bool,
     pub has_caught_up_with_peers: bool,
     pub lag: CopyLag,
     pub mirror_progress: Option<MirrorProgress>,
@@ -314,11 +315,12 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             match input {
                 TransferInput::Writer(writer) => self.writer = Some(writer),
                 TransferInput::Reply(source, reply) => self.machine.handle_reply(now, &self.reader, source, reply),
-                TransferInput::AddPredecessors(last_log) => {
+                TransferInput::PredecessorConnected(last_log, number) => {
                     // The head of a mirror can be older than `last_log`.
                     let registry = &epoch.get_head().state.registry;
                     let validators = registry.get_validators(last_log).or(registry.get_validators(epoch.log));
                     self.machine.handle_sources(list_validators(SourceId::PREDECESSOR_CENTER, validators));
+                    self.machine.handle_source_connected(SourceId { center: SourceId::PREDECESSOR_CENTER, number });
                 }
                 TransferInput::StartMirrorSurvey => self.machine.start_mirror_survey(now),
                 TransferInput::Damage { start, end } => self.machine.handle_damage(now, start, end),
@@ -345,6 +347,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             settled_record: self.machine.is_settled().then(|| record.clone()),
             may_lack_branch: self.machine.may_lack_branch(),
             has_uncopied_source: self.machine.has_uncopied_source(),
+            may_lack_tail: self.machine.may_lack_tail(),
             has_whole_tail: self.machine.has_whole_tail(),
             has_caught_up_with_peers: self.machine.has_caught_up_with_peers(&self.reader),
             lag,

@@ -50,7 +50,7 @@ pub(crate) fn identify_predecessor(node: &Node, key: &PeerKey) -> Option<(LogId,
 pub(crate) fn accept_predecessor(node: &Node, last_log: LogId, number: ValidatorId, connection: Connection) {
     node.predecessors.connections.lock().insert(number, connection);
     node.predecessors.arrival.notify_waiters();
-    node.driver.send_event(move |driver| driver.machine.handle_predecessor(last_log));
+    node.driver.send_event(move |driver| driver.machine.handle_predecessor(last_log, number));
 }
 
 /// Dials the successors for as long as this validator runs as a replaced one.
