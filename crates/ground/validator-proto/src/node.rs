@@ -83,11 +83,16 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         self.epochs.values_mut().flat_map(Epoch::get_consensus).for_each(|consensus| consensus.set_time(clocks));
     }
 
-    pub fn handle_log_opened(&mut self, opened: OpenedLog<Log>) {
-        let epoch = Epoch::new(self.config.clone(), self.clocks, &self.root.snapshot, opened);
+    pub fn handle_log_opened(&mut self, mut opened: OpenedLog<Log>) {
+        let revocations = std::mem::take(&mut opened.revocations);
+        let mut epoch = Epoch::new(self.config.clone(), self.clocks, &self.root.snapshot, opened);
         self.root_stage.push_input(Origin::Local, RootInput::Snapshot(epoch.view.get_head().clone()));
         if let Some(anchor) = &epoch.view.prover.get_knowledge().witnessed_anchor {
             self.root_stage.push_input(Origin::Local, RootInput::WitnessedAnchors(vec![anchor.clone()]));
+        }
+        for signed in revocations {
+            self.root_stage.push_input(Origin::Local, RootInput::Revocation(signed.clone()));
+            epoch.finality.push_input(Origin::Local, FinalityInput::Revocation(signed));
         }
         let previous = self.epochs.insert(epoch.view.log, epoch);
         assert!(previous.is_none(), "a log was opened twice");
@@ -318,9 +323,14 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             }
             FinishedWork::Root(result) => {
                 let root = self.root_stage.finish_job(result);
+                let has_other_revocations = root.revocations != self.root.revocations;
+                if has_other_revocations {
+                    let own_log = epochs.keys().rfind(|log| log.center == self.config.center);
+                    effects.log_effects.extend(own_log.map(|log| (*log, LogEffect::SyncLog)));
+                }
                 self.has_root_changed |= !Arc::ptr_eq(&root.snapshot, &self.root.snapshot)
                     || !Arc::ptr_eq(&root.witnessed_anchors, &self.root.witnessed_anchors)
-                    || root.revocations != self.root.revocations;
+                    || has_other_revocations;
                 self.root = root;
             }
             FinishedWork::Finality(log, result) => {
@@ -424,11 +434,12 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         }
     }
 
-    /// Each epoch stores a root head, and a newer head can name further epochs.
+    /// Each epoch stores a root head, and a newer head can name further epochs. The stored revocations follow the heads.
     fn has_adopted_stored_heads(&self) -> bool {
         let head = &self.root.snapshot;
         let mut logs = head.state.chain.logs.keys().filter(|log| log.center == self.config.center);
         head.state.registry.centers.contains_key(&self.config.center)
+            && self.root_stage.count_inputs(Origin::Local) == 0
             && logs.all(|log| self.epochs.get(log).is_some_and(|epoch| !epoch.view.get_head().is_newer_than(head)))
     }
 

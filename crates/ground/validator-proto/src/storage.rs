@@ -101,6 +101,7 @@ pub struct OpenedLog<Log: EpochLog> {
     pub(crate) matching_heads: Vec<Arc<RootSnapshot>>,
     pub(crate) active_branch: Branch<Log::Reader>,
     pub(crate) orphaned_branches: Vec<Branch<Log::Reader>>,
+    pub(crate) revocations: Vec<SignedGovernance>,
 }
 
 impl<Log: EpochLog> OpenedLog<Log> {
@@ -126,7 +127,12 @@ impl<Log: EpochLog> OpenedLog<Log> {
         let heads = matching_head.filter(|head| verifier.verify_snapshot(head).is_ok()).into_iter().chain(newest_head);
         let matching_heads = heads.filter(holds_anchor).collect();
         let (active_branch, orphaned_branches) = list_branches(&writer, &receipts);
-        Ok(Self { log, writer, knowledge, matching_heads, active_branch, orphaned_branches })
+        Ok(Self { log, writer, knowledge, matching_heads, active_branch, orphaned_branches, revocations: Vec::new() })
+    }
+
+    /// Adds the [`crate::NodeView::revocations`] of an earlier process to a log of the own center. The node verifies them.
+    pub fn with_revocations(self, revocations: Vec<SignedGovernance>) -> Self {
+        Self { revocations, ..self }
     }
 }
 

@@ -169,7 +169,7 @@ pub struct NodeView<Reader> {
     pub witnessed_anchors: Arc<WitnessedAnchors>,
     /// The registry that authorizes clients: that of the head, without the principals whose revocation is pending.
     pub client_registry: Hashed<Registry>,
-    pub(crate) revocations: Arc<[SignedGovernance]>,
+    pub revocations: Arc<[SignedGovernance]>,
     /// The center's logs, of which there is at least one, and the full mirrors. Closed epochs stay for reads.
     pub copies: BTreeMap<LogId, Arc<EpochView<Reader>>>,
     pub control_stores: Arc<BTreeMap<LogId, Arc<dyn ControlStore>>>,

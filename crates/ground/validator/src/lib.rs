@@ -8,7 +8,7 @@
 //! | `root` | 1 | verifies root heads and revocations |
 //! | `mirrors` | 1 | opens mirrors, and verifies and stores the control entries of other centers |
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
-//! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head |
+//! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head and the pending revocations |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
 //! | `maintenance` | 1 per epoch | scrubs and repairs the entry log |
 //! | `archiver` | 1 per epoch, and one per request | uploads the entry log and releases its segments |
@@ -26,6 +26,7 @@ mod listener;
 mod maintenance;
 mod mirror;
 mod node;
+mod revocations;
 mod spill;
 mod transfer;
 

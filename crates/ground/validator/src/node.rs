@@ -8,6 +8,7 @@ use crate::{
     epoch::Epoch,
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
+    revocations::RevocationStore,
     spill::create_spill_storage,
     transfer::{AddressBook, PeerLimits, Predecessors},
 };
@@ -63,6 +64,7 @@ pub(crate) struct Node {
     pub client_registry: watch::Sender<Hashed<Registry>>,
     pub epochs: RwLock<BTreeMap<LogId, Arc<Epoch>>>,
     pub operations: KnownOperations,
+    pub revocations: RevocationStore,
     pub client_limits: ClientLimits,
     pub peer_limits: PeerLimits,
     pub gateways: Gateways,
@@ -100,6 +102,7 @@ impl Node {
         Ok(Self {
             archive: Archive::open(config.archive.as_ref(), &directory)?,
             operations: KnownOperations::open(&directory)?,
+            revocations: RevocationStore::open(&directory)?,
             client_limits: ClientLimits::new(),
             peer_limits: PeerLimits::default(),
             scrub_error_count: AtomicU64::new(0),

@@ -70,7 +70,7 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
 
 impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     pub fn new(config: Arc<NodeConfig>, clocks: Clocks, head: &Arc<RootSnapshot>, opened: OpenedLog<Log>) -> Self {
-        let OpenedLog { log, writer, knowledge, matching_heads, active_branch, orphaned_branches } = opened;
+        let OpenedLog { log, writer, knowledge, matching_heads, active_branch, orphaned_branches, .. } = opened;
         let mut knowledge = knowledge.unwrap_or_else(|| RootKnowledge::from_snapshot(head.clone()));
         if head.is_newer_than(&knowledge.snapshot) {
             knowledge.snapshot = head.clone();

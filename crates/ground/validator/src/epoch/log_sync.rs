@@ -85,7 +85,8 @@ impl LogSync {
         let mut stores = self.stores.lock();
         let log = self.log;
         // The view is read first, so that the synced log covers it.
-        let Some(epoch) = node.find_copy(log) else { return Ok(()) };
+        let Some(view) = node.view.borrow().clone() else { return Ok(()) };
+        let Some(epoch) = view.copies.get(&log) else { return Ok(()) };
         let size = self.sync_entries()?;
         node.driver.send_event(move |driver| driver.machine.handle_log_synced(log, size));
         if let Some(head) = epoch.get_older_head()
@@ -98,6 +99,9 @@ impl LogSync {
         if stores.written_state.as_ref() != Some(&state) {
             stores.state_store.write_state(&state.encode_state())?;
             stores.written_state = Some(state);
+        }
+        if log.center == node.config.center {
+            node.revocations.update_store(&view.revocations, &epoch.get_head().state.registry)?;
         }
         Ok(())
     }

@@ -137,7 +137,7 @@ impl Epoch {
             epoch.threads.lock().push(crate::maintenance::spawn_archiver(node, &epoch, syncer, archives.uploads)?);
         }
         node.epochs.write().insert(log, epoch);
-        Ok(opened)
+        Ok(if is_mirror { opened } else { opened.with_revocations(node.revocations.list_revocations()) })
     }
 
     pub fn is_wal_blocked(&self) -> bool {
