@@ -1,6 +1,6 @@
 //! A center whose archive directories hang, fail or are unmounted.
 
-use super::{archives::run_store, audit::*, center::*, epochs::TestGateway, load::create_digests, maintenance::*};
+use super::{archives::run_store, audit::*, center::*, gateway::TestGateway, load::create_digests, maintenance::*};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_net::ledger::{ClientMessage, EntryLocation, Refusal, Request, Response};
 use orbital_protocol::*;

@@ -1,7 +1,7 @@
 //! Retention, backup and restore. The archives are directories, or prefixes of `ORBITAL_TEST_S3_BUCKET` if it is set;
 //! `tools/with_s3_server.sh` provides such a bucket.
 
-use super::{audit::*, center::*, epochs::TestGateway, maintenance::*};
+use super::{audit::*, center::*, gateway::TestGateway, maintenance::*};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};

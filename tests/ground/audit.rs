@@ -1,6 +1,6 @@
 //! `orbital audit` on the data of real validators, and `orbital checkpoint` against Go's `sumdb` packages.
 
-use super::{center::*, epochs::TestGateway, maintenance::*};
+use super::{center::*, gateway::TestGateway, maintenance::*};
 use orbital_merkle::prove_consistency;
 use orbital_net::ledger::{Refusal, Request, Response};
 use orbital_protocol::*;

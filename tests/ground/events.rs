@@ -3,7 +3,7 @@
 use super::{
     audit::get_data_path,
     center::*,
-    epochs::TestGateway,
+    gateway::TestGateway,
     maintenance::{commit_records, replace_log},
 };
 use orbital_api::{Server, ServerOptions};

@@ -1,6 +1,6 @@
 //! What validators send to a gateway that connects.
 
-use super::{center::*, epochs::TestGateway};
+use super::{center::*, gateway::TestGateway};
 use orbital_cluster::ProcessId;
 use orbital_fixtures::TestFleet;
 use orbital_net::{Connection, Endpoint, Service, bind_listener};

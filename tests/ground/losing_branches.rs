@@ -1,6 +1,6 @@
 //! What remains of a branch that has lost a fork.
 
-use super::{archives::run_store, audit::*, center::*, epochs::*, maintenance::*};
+use super::{archives::run_store, audit::*, center::*, gateway::TestGateway, maintenance::*};
 use orbital_client::{ClientError, CommandStage};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_fixtures::TestFleet;

@@ -1,6 +1,6 @@
 //! Scrubbing, repair and fork resolution in running validator processes.
 
-use super::{center::*, epochs::TestGateway, load::*, mirrors::*};
+use super::{center::*, gateway::TestGateway, load::*, mirrors::*};
 use orbital_client::EntryLocation;
 use orbital_net::ledger::{Refusal, Request, Response};
 use orbital_net::{Endpoint, Service};

@@ -1,6 +1,6 @@
 //! The audit, backups and archives of a validator that mirrors another center.
 
-use super::{audit::*, center::*, epochs::TestGateway, mirrors::*};
+use super::{audit::*, center::*, gateway::TestGateway, mirrors::*};
 use orbital_config::ArchiveConfig;
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord, archive::LogArchive};

@@ -1,7 +1,7 @@
 //! Slow sources of a mirror, and the anchors of a center whose mirror is slow, dead or on another branch.
 
 use super::{
-    audit::run_orbital, center::*, connection::RawConnection, epochs::TestGateway, maintenance::*, mirrors::*,
+    audit::run_orbital, center::*, connection::RawConnection, gateway::TestGateway, maintenance::*, mirrors::*,
 };
 use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorConfig};

@@ -1,6 +1,6 @@
 //! One validator of a second center as the mirror of the test's center, and logs whose end is lost.
 
-use super::{audit::*, center::*, epochs::*, load::*, maintenance::*};
+use super::{audit::*, center::*, epochs::*, gateway::TestGateway, load::*, maintenance::*};
 use orbital_client::{ClientError, EntryLocation, Refusal, Session, SessionOptions};
 use orbital_cluster::ProcessId;
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorAddress, ValidatorConfig};

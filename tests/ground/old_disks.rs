@@ -1,6 +1,6 @@
 //! All seven validators restart at once.
 
-use super::{center::*, epochs::*, load::*, maintenance::*, mirrors::*};
+use super::{center::*, epochs::*, gateway::TestGateway, load::*, maintenance::*, mirrors::*};
 use orbital_cluster::ProcessId;
 use orbital_net::ledger::{ClientMessage, Refusal, Request};
 use orbital_protocol::*;

@@ -1,6 +1,6 @@
 //! Validators that recover, without an operator, from faults of their own machines.
 
-use super::{center::*, epochs::TestGateway, load::create_digests, maintenance::*};
+use super::{center::*, gateway::TestGateway, load::create_digests, maintenance::*};
 use orbital_client::EntryLocation;
 use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_faulty_disk::FaultyDisk;

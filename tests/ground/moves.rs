@@ -1,0 +1,184 @@
+//! Validators on new machines, which fetch the logs of those that they replace.
+
+use super::{center::*, gateway::TestGateway, maintenance::*, mirrors::MIRROR_CENTER};
+use orbital_client::{Session, SessionOptions};
+use orbital_cluster::ProcessId;
+use orbital_config::{ConfigFile, ValidatorAddress, ValidatorConfig};
+use orbital_protocol::*;
+
+/// Also returns the next log, whose validators have other keys and do not run.
+async fn start_center_with_closed_epoch() -> (TestCenter, TestGateway, LogId) {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    commit_records(&center, 3, 100).await;
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    (center, gateway, next_log)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_the_closed_epoch_from_replaced_validators_at_other_addresses() {
+    let (center, gateway, next_log) = start_center_with_closed_epoch().await;
+
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    let log_path = orbital_validator::get_log_directory(&moved.config.node.data_directory, LOG);
+    wait_until("the new validator has stored the closed epoch", async || {
+        read_log_records(&log_path)
+            .is_some_and(|records| records.len() == 4 && Some(records) == read_stored_records(&center, 2))
+    })
+    .await;
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn list_no_branches_of_a_closed_epoch_before_it_is_fetched() {
+    let (center, gateway, next_log) = start_center_with_closed_epoch().await;
+
+    NUMBERS.for_each(|number| center.supervisor.pause_process(get_process_id(number)).unwrap());
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    let validators = vec![ValidatorAddress { center: CENTER, number: ValidatorId(1), address: moved.config.listen }];
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+    wait_until("the new validator knows its epoch", async || {
+        let statuses = client.get_validator_statuses(CENTER, TIMEOUT).await.unwrap_or_default();
+        statuses.into_iter().any(|(_, status)| status.is_ok_and(|status| status.log == next_log))
+    })
+    .await;
+    assert_eq!(client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
+    NUMBERS.for_each(|number| center.supervisor.resume_process(get_process_id(number)).unwrap());
+    wait_until("the new validator lists the branches", async || {
+        client.collect_certified_trees(LOG).await.unwrap().unread_validators.is_empty()
+    })
+    .await;
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn list_no_branches_at_a_new_validator_that_lacks_the_closing_head() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    let actions = vec![
+        GovernanceAction::ReplaceValidators { center: CENTER, validators },
+        GovernanceAction::CloseEpoch { log: LOG },
+    ];
+    let governance = center.fleet.sign_governance(0, actions);
+    let head = center
+        .fleet
+        .finalize_block(&center.head, |state| state.apply_governance(&center.fleet.context, &governance).unwrap());
+
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    let validators = vec![ValidatorAddress { center: CENTER, number: ValidatorId(1), address: moved.config.listen }];
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+    session.accept_head(head).unwrap();
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+    wait_until("the new validator answers", async || {
+        let statuses = client.get_validator_statuses(CENTER, TIMEOUT).await.unwrap_or_default();
+        statuses.into_iter().any(|(_, status)| status.is_ok())
+    })
+    .await;
+    assert_eq!(client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_the_log_of_a_removed_center_from_replaced_mirrors() {
+    check_fetch_from_replaced_mirrors(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_moved_mirror_as_incomplete_until_it_holds_the_open_log_of_a_dead_center() {
+    check_fetch_from_replaced_mirrors(false).await;
+}
+
+async fn check_fetch_from_replaced_mirrors(is_closed: bool) {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    let mut gateway = TestGateway::start(&center);
+    let mirrors = [1, 2, 3].map(|number| ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(number) });
+    commit_records(&center, 3, 100).await;
+    if is_closed {
+        gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[0] });
+        let validators = center.fleet.fleet.create_validator_set(LogId { epoch: 1, ..LOG }, 7);
+        gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+        gateway.finalize_anchors(&mut center, LOG, |state| state.status == EpochStatus::Closed).await;
+    } else {
+        gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 300).await;
+    }
+    let read_mirror = |data_directory: &std::path::Path| {
+        let mirror_directory = orbital_validator::get_mirror_directory(data_directory, CENTER);
+        read_log_records(&orbital_validator::get_log_directory(&mirror_directory, LOG))
+            .filter(|records| records.len() == 3 + usize::from(is_closed))
+    };
+    let gateway = TestGateway::start_at(&center, MIRROR_CENTER);
+    for mirror in mirrors {
+        ValidatorConfig::update_file(&center.cluster.get_config_path(mirror), |config| {
+            config.mirror.min_free_bytes = 0
+        })
+        .unwrap();
+        center.supervisor.start_process(mirror).unwrap();
+        let data_directory = center.cluster.get_data_directory(mirror);
+        wait_until("the mirror has the log", async || read_mirror(&data_directory).is_some()).await;
+    }
+    NUMBERS.for_each(|number| center.kill_process(number));
+    let next_log = LogId { center: MIRROR_CENTER, epoch: 1 };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: MIRROR_CENTER, validators });
+
+    mirrors.iter().for_each(|mirror| center.supervisor.pause_process(*mirror).unwrap());
+    let moved = MovedValidator::start(&center, &gateway, mirrors[0], next_log);
+    let validators =
+        vec![ValidatorAddress { center: MIRROR_CENTER, number: ValidatorId(1), address: moved.config.listen }];
+    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+    let is_incomplete = async || {
+        let statuses = client.get_validator_statuses(MIRROR_CENTER, TIMEOUT).await.ok()?;
+        let status = statuses.into_iter().find_map(|(_, status)| status.ok())?;
+        (status.log == next_log).then(|| status.has_incomplete_epoch())
+    };
+    wait_until("the status shows the missing log", async || is_incomplete().await == Some(true)).await;
+    mirrors.iter().for_each(|mirror| center.supervisor.resume_process(*mirror).unwrap());
+    wait_until("the status shows a complete log", async || is_incomplete().await == Some(false)).await;
+    wait_until("the log is stored", async || read_mirror(&moved.config.node.data_directory).is_some()).await;
+    moved.stop_thread();
+}
+
+/// Validator 1 of a new epoch, on a machine from which it reaches no peer.
+struct MovedValidator {
+    config: ValidatorConfig,
+    _ports: orbital_cluster::PortReservation,
+    stop_signal: tokio::sync::oneshot::Sender<()>,
+    thread: std::thread::JoinHandle<anyhow::Result<()>>,
+}
+
+impl MovedValidator {
+    fn start(center: &TestCenter, gateway: &TestGateway, predecessor: ProcessId, log: LogId) -> Self {
+        let mut ports = orbital_cluster::PortReservation::default();
+        let mut config = ValidatorConfig::read_file(&center.cluster.get_config_path(predecessor)).unwrap();
+        config.listen.set_port(ports.allocate_port().unwrap());
+        config.validators.iter_mut().for_each(|peer| peer.address.set_port(ports.allocate_port().unwrap()));
+        let directory = center.cluster.get_directory().join("new-validator");
+        std::fs::create_dir(&directory).unwrap();
+        config.node.key = directory.join("secret.key");
+        config.node.data_directory = directory.join("data");
+        let seed = center.fleet.fleet.derive_seed(KeyOwner::Validator(log, ValidatorId(1)));
+        orbital_config::write_key_file(&config.node.key, &seed).unwrap();
+        gateway.addresses.send_replace(vec![(log.center, ValidatorId(1), config.listen)]);
+        let data = orbital_storage::Directory::open(&config.node.data_directory).unwrap();
+        let (stop_signal, stopped) = tokio::sync::oneshot::channel::<()>();
+        let thread_config = config.clone();
+        let thread = std::thread::spawn(move || {
+            orbital_validator::run_validator_until(thread_config, data, async { stopped.await.or(Ok(())) })
+        });
+        Self { config, _ports: ports, stop_signal, thread }
+    }
+
+    fn stop_thread(self) {
+        drop(self.stop_signal);
+        self.thread.join().unwrap().unwrap();
+    }
+}
