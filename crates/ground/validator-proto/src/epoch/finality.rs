@@ -297,14 +297,15 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         self.log.center != self.config.center
     }
 
-    /// A mirror does not speak for the log's center. It exposes a fork, and gives its own gateway the commands, which prove
-    /// themselves, so that they are delivered while their center is down.
+    /// A mirror does not speak for the log's center. It exposes a fork, and gives its own gateway the commands and the
+    /// signed governance operations, which prove themselves, so that they are delivered while their center is down.
     fn send_to_gateways(&mut self, recipient: Option<NodeId>, messages: impl IntoIterator<Item = ToGateway>) {
         for message in messages {
             let recipient = match message {
                 _ if !self.is_mirror() => recipient,
                 ToGateway::Evidence(_) => recipient,
                 ToGateway::Command(_) => Some(self.config.center),
+                ToGateway::Governance(ref signed) if !signed.signatures.is_empty() => Some(self.config.center),
                 _ => continue,
             };
             self.output.gateway_messages.push((recipient, message));
