@@ -121,6 +121,16 @@ impl ArchivedCenter {
         let report = audit_source(&self.center, &[&self.mount_path.join("1")]).unwrap();
         assert_eq!((&report["finding"], &report["root_final_count"]), (&serde_json::Value::Null, &self.size.into()));
     }
+
+    async fn check_start_writes_no_object(&mut self, number: u8) {
+        let location = self.mount_path.join(number.to_string());
+        self.center.start_process(number);
+        let log_path = self.center.cluster.get_log_path(get_process_id(number));
+        let has_failed = || fs::read_to_string(&log_path).unwrap().contains("cannot archive the log");
+        let has_objects = || fs::read_dir(&location).is_ok_and(|mut entries| entries.next().is_some());
+        wait_until("the validator has tried to archive", async || has_failed() || has_objects()).await;
+        assert!(!has_objects(), "validator {number} archives below the mount point");
+    }
 }
 
 /// Opening a named pipe without a writer blocks, as any access to a dead file server does.
@@ -185,14 +195,21 @@ async fn mark_no_empty_mount_point_at_the_first_start_after_a_restore() {
     }
     fs::create_dir(location(1)).unwrap();
     for number in [1, 2] {
-        archived.center.start_process(number);
-        let log_path = archived.center.cluster.get_log_path(get_process_id(number));
-        let has_failed = || fs::read_to_string(&log_path).unwrap().contains("cannot archive the log");
-        let has_objects = || fs::read_dir(location(number)).is_ok_and(|mut entries| entries.next().is_some());
-        wait_until("the validator has tried to archive", async || has_failed() || has_objects()).await;
-        assert!(!has_objects(), "validator {number} archives below the mount point");
+        archived.check_start_writes_no_object(number).await;
     }
     archived.center.wait_until_ready([1, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "validator 1 archives below the mount point")]
+async fn mark_no_empty_mount_point_at_the_first_start_on_a_new_disk() {
+    let mut archived = ArchivedCenter::start().await;
+    let location = archived.mount_path.join("1");
+    archived.center.kill_process(1);
+    archived.center.cluster.wipe_data(get_process_id(1)).unwrap();
+    fs::rename(&location, location.with_extension("hidden")).unwrap();
+    fs::create_dir(&location).unwrap();
+    archived.check_start_writes_no_object(1).await;
 }
 
 /// An earlier release has left no pinned pages.

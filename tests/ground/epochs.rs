@@ -6,10 +6,9 @@ use super::{
     center::*,
     gateway::TestGateway,
     load::*,
-    maintenance::{commit_records, read_log_records, read_stored_records, replace_log, wait_for_status},
+    maintenance::{commit_records, read_stored_records, replace_log, wait_for_status},
 };
 use orbital_client::{ClientError, EntryLocation, Refusal};
-use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorConfig};
 use orbital_protocol::*;
 

@@ -10,7 +10,9 @@ pub struct TestGateway {
     pub heads: watch::Sender<RootSnapshot>,
     pub witnessed_anchors: watch::Sender<Vec<RootAnchor>>,
     pub addresses: watch::Sender<Vec<(NodeId, ValidatorId, std::net::SocketAddr)>>,
-    anchors: mpsc::UnboundedReceiver<Anchor>,
+    pub revocations: watch::Sender<Vec<SignedGovernance>>,
+    pub operations: mpsc::UnboundedReceiver<SignedGovernance>,
+    pub anchors: mpsc::UnboundedReceiver<Anchor>,
     pub evidence: mpsc::UnboundedReceiver<Box<ForkEvidence>>,
     task: tokio::task::JoinHandle<()>,
 }
@@ -26,6 +28,8 @@ impl TestGateway {
         let (heads, head_receiver) = watch::channel(center.head.clone());
         let (witnessed_anchors, witnessed_receiver) = watch::channel(Vec::new());
         let (addresses, address_receiver) = watch::channel(Vec::new());
+        let (revocations, revocation_receiver) = watch::channel(Vec::new());
+        let (operation_sender, operations) = mpsc::unbounded_channel();
         let (anchor_sender, anchors) = mpsc::unbounded_channel();
         let (evidence_sender, evidence) = mpsc::unbounded_channel();
         let serve_validator = move |Connection { mut reader, mut writer, .. }, ()| {
@@ -34,6 +38,8 @@ impl TestGateway {
             let evidence_sender = evidence_sender.clone();
             let mut witnessed_anchors = witnessed_receiver.clone();
             let mut addresses = address_receiver.clone();
+            let mut revocations = revocation_receiver.clone();
+            let operation_sender = operation_sender.clone();
             heads.mark_changed();
             async move {
                 loop {
@@ -50,9 +56,16 @@ impl TestGateway {
                             let message = FromGateway::ValidatorAddresses(addresses.borrow_and_update().clone());
                             let _closed = writer.write_message(&message).await;
                         }
+                        Ok(()) = revocations.changed() => {
+                            let pending = revocations.borrow_and_update().clone();
+                            for signed in pending {
+                                let _closed = writer.write_message(&FromGateway::Revocation(signed)).await;
+                            }
+                        }
                         message = reader.read_message() => match message {
                             Ok(ToGateway::Anchor(anchor)) => drop(anchor_sender.send(anchor)),
                             Ok(ToGateway::Evidence(evidence)) => drop(evidence_sender.send(evidence)),
+                            Ok(ToGateway::Governance(signed)) => drop(operation_sender.send(signed)),
                             Ok(_) => {}
                             Err(_) => return,
                         },
@@ -64,6 +77,8 @@ impl TestGateway {
             heads,
             witnessed_anchors,
             addresses,
+            revocations,
+            operations,
             anchors,
             evidence,
             task: tokio::spawn(endpoint.serve_connections(listener, |_, _| Ok(()), serve_validator)),

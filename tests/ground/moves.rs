@@ -1,7 +1,7 @@
 //! Validators on new machines, which fetch the logs of those that they replace.
 
 use super::{center::*, gateway::TestGateway, maintenance::*, mirrors::MIRROR_CENTER};
-use orbital_client::{Session, SessionOptions};
+use orbital_client::{Client, Session, SessionOptions, ValidatorStatus};
 use orbital_cluster::ProcessId;
 use orbital_config::{ConfigFile, ValidatorAddress, ValidatorConfig};
 use orbital_protocol::*;
@@ -39,18 +39,11 @@ async fn list_no_branches_of_a_closed_epoch_before_it_is_fetched() {
 
     NUMBERS.for_each(|number| center.supervisor.pause_process(get_process_id(number)).unwrap());
     let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
-    let validators = vec![ValidatorAddress { center: CENTER, number: ValidatorId(1), address: moved.config.listen }];
-    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
-    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
-    wait_until("the new validator knows its epoch", async || {
-        let statuses = client.get_validator_statuses(CENTER, TIMEOUT).await.unwrap_or_default();
-        statuses.into_iter().any(|(_, status)| status.is_ok_and(|status| status.log == next_log))
-    })
-    .await;
-    assert_eq!(client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
+    moved.wait_for_status(next_log).await;
+    assert_eq!(moved.client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
     NUMBERS.for_each(|number| center.supervisor.resume_process(get_process_id(number)).unwrap());
     wait_until("the new validator lists the branches", async || {
-        client.collect_certified_trees(LOG).await.unwrap().unread_validators.is_empty()
+        moved.client.collect_certified_trees(LOG).await.unwrap().unread_validators.is_empty()
     })
     .await;
     moved.stop_thread();
@@ -73,16 +66,9 @@ async fn list_no_branches_at_a_new_validator_that_lacks_the_closing_head() {
         .finalize_block(&center.head, |state| state.apply_governance(&center.fleet.context, &governance).unwrap());
 
     let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
-    let validators = vec![ValidatorAddress { center: CENTER, number: ValidatorId(1), address: moved.config.listen }];
-    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
-    session.accept_head(head).unwrap();
-    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
-    wait_until("the new validator answers", async || {
-        let statuses = client.get_validator_statuses(CENTER, TIMEOUT).await.unwrap_or_default();
-        statuses.into_iter().any(|(_, status)| status.is_ok())
-    })
-    .await;
-    assert_eq!(client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
+    moved.client.get_session().accept_head(head).unwrap();
+    moved.wait_for_status(LOG).await;
+    assert_eq!(moved.client.collect_certified_trees(LOG).await.unwrap().unread_validators, [ValidatorId(1)]);
     moved.stop_thread();
 }
 
@@ -131,25 +117,73 @@ async fn check_fetch_from_replaced_mirrors(is_closed: bool) {
 
     mirrors.iter().for_each(|mirror| center.supervisor.pause_process(*mirror).unwrap());
     let moved = MovedValidator::start(&center, &gateway, mirrors[0], next_log);
-    let validators =
-        vec![ValidatorAddress { center: MIRROR_CENTER, number: ValidatorId(1), address: moved.config.listen }];
-    let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
-    let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
-    let is_incomplete = async || {
-        let statuses = client.get_validator_statuses(MIRROR_CENTER, TIMEOUT).await.ok()?;
-        let status = statuses.into_iter().find_map(|(_, status)| status.ok())?;
-        (status.log == next_log).then(|| status.has_incomplete_epoch())
-    };
-    wait_until("the status shows the missing log", async || is_incomplete().await == Some(true)).await;
+    let is_incomplete = async || moved.wait_for_status(next_log).await.has_incomplete_epoch();
+    wait_until("the status shows the missing log", is_incomplete).await;
     mirrors.iter().for_each(|mirror| center.supervisor.resume_process(*mirror).unwrap());
-    wait_until("the status shows a complete log", async || is_incomplete().await == Some(false)).await;
+    wait_until("the status shows a complete log", async || !is_incomplete().await).await;
     wait_until("the log is stored", async || read_mirror(&moved.config.node.data_directory).is_some()).await;
     moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_new_validator_as_incomplete_until_its_head_closes_the_earlier_epoch() {
+    let mut center = TestCenter::create();
+    let gateway = TestGateway::start(&center);
+    let next_log = LogId { epoch: 1, ..LOG };
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    check_status_stays_incomplete(&moved, LOG).await;
+
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    check_status_stays_incomplete(&moved, next_log).await;
+
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_new_validator_as_incomplete_until_it_holds_the_orphaned_entries() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let mut connection = center.connect_client(CLIENTS[0], 1).await;
+    assert_eq!(connection.submit_signed(&center.sign_submission(LOG, CLIENTS[0], 0, 1, 0)).await, Ok(0));
+    gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 1).await;
+    let orphaned = center.sign_submission(LOG, CLIENTS[1], 0, 1, 0);
+    for number in 1..=3 {
+        assert_eq!(center.connect_client(CLIENTS[1], number).await.submit_signed(&orphaned).await, Ok(1));
+    }
+    NUMBERS.for_each(|number| drop(center.supervisor.stop_process(get_process_id(number), TIMEOUT)));
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    // The entry of a revoked client is accepted only from three sources, so validator 1 alone supplies only the anchor.
+    gateway.finalize_governance(&mut center, GovernanceAction::RevokePrincipal { id: CLIENTS[1] });
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    center.start_process(1);
+    let log_path = orbital_validator::get_log_directory(&moved.config.node.data_directory, LOG);
+    let count_records = || read_log_records(&log_path).map_or(0, |records| records.len());
+    wait_until("the anchored entry is stored", async || count_records() == 1).await;
+    check_status_stays_incomplete(&moved, next_log).await;
+
+    (2..=3).for_each(|number| center.start_process(number));
+    wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
+    moved.stop_thread();
+    assert_eq!(count_records(), 2);
+}
+
+async fn check_status_stays_incomplete(moved: &MovedValidator, log: LogId) {
+    assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the first status for {log} is complete");
+    tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;
+    assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the second status for {log} is complete");
 }
 
 /// Validator 1 of a new epoch, on a machine from which it reaches no peer.
 struct MovedValidator {
     config: ValidatorConfig,
+    /// Reaches only this validator.
+    client: Client,
     _ports: orbital_cluster::PortReservation,
     stop_signal: tokio::sync::oneshot::Sender<()>,
     thread: std::thread::JoinHandle<anyhow::Result<()>>,
@@ -174,7 +208,19 @@ impl MovedValidator {
         let thread = std::thread::spawn(move || {
             orbital_validator::run_validator_until(thread_config, data, async { stopped.await.or(Ok(())) })
         });
-        Self { config, _ports: ports, stop_signal, thread }
+        let validators = vec![ValidatorAddress { center: log.center, number: ValidatorId(1), address: config.listen }];
+        let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
+        let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
+        Self { config, client, _ports: ports, stop_signal, thread }
+    }
+
+    /// Returns the next status that describes `log`.
+    async fn wait_for_status(&self, log: LogId) -> ValidatorStatus {
+        wait_for_value("a status of the new validator", async || {
+            let statuses = self.client.get_validator_statuses(log.center, TIMEOUT).await.ok()?;
+            statuses.into_iter().flat_map(|(_, status)| status).find(|status| status.log == log)
+        })
+        .await
     }
 
     fn stop_thread(self) {

@@ -1,6 +1,6 @@
 //! What a key can still do while its revocation is pending.
 
-use super::center::*;
+use super::{center::*, gateway::TestGateway, mirrors::*};
 use orbital_client::{ClientError, Refusal, Session, SessionOptions};
 use orbital_config::ValidatorAddress;
 use orbital_net::ledger::{ClientMessage, Request};
@@ -83,4 +83,36 @@ async fn let_revoked_key_neither_read_nor_log() {
     let request = Request::GetEntry { log: LOG, index: 0, leaf_hash: None };
     connection.send_message(ClientMessage::Request { id: 1, request }).await;
     assert!(timeout(TIMEOUT, connection.0.reader.read_frame()).await.unwrap().is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keep_revocation_of_another_center_through_restart() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let revocation = center.fleet.sign_governance(0, vec![GovernanceAction::RevokePrincipal { id: CLIENTS[0] }]);
+    gateway.revocations.send_replace(vec![revocation.clone()]);
+    wait_until_refused(&center, CLIENTS[0]).await;
+
+    NUMBERS.for_each(|number| drop(center.supervisor.stop_process(get_process_id(number), TIMEOUT)));
+    gateway.revocations.send_replace(Vec::new());
+    while gateway.operations.try_recv().is_ok() {}
+    center.start_process(1);
+    center.connect_client(CLIENTS[1], 1).await;
+    assert!(center.try_connect(CLIENTS[0], 1).await.is_none(), "validator 1 accepts the revoked key");
+    assert_eq!(timeout(TIMEOUT, gateway.operations.recv()).await.unwrap(), Some(revocation));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn send_pending_operation_of_dead_center_from_its_mirror() {
+    let mut center = TestCenter::start_with_mirror_center().await;
+    start_mirror(&mut center, |_| {});
+    let entries = create_revocation(&center, CLIENTS[0]);
+    let submitter = center.create_client(FleetSpec::FIRST_OPERATOR, NUMBERS).open_submitter(CENTER);
+    submitter.submit_entries(entries.clone()).await.unwrap();
+    wait_for_mirrored_receipt(&center, 1).await;
+    NUMBERS.for_each(|number| center.kill_process(number));
+
+    let mut gateway = TestGateway::start_at(&center, MIRROR_CENTER);
+    let operation = timeout(TIMEOUT, gateway.operations.recv()).await.expect("the mirror sends no operation").unwrap();
+    assert_eq!(entries, [Entry::Governance(Box::new(operation))]);
 }
