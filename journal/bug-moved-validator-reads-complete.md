@@ -24,3 +24,4 @@ that validator's tail. The old validator does know, since it asks its successors
 If an offered tail is destroyed before it is copied, the gauge stays 1 until a restart. No format changes.
 
 **Tests.** `report_new_validator_as_incomplete_until_*` in `tests/ground/moves.rs`, and `tails` in `crates/ground/transfer/tests`.
+The two tests of moved mirrors expected 0 while the mirror's own earlier epoch was `closing`. They now close it first, and require 1 both at once and after the survey.

@@ -73,6 +73,14 @@ impl TestCenter {
         self
     }
 
+    /// Advances `head`, and tells no validator.
+    pub fn finalize_governance(&mut self, action: GovernanceAction) {
+        let governance = self.fleet.sign_governance(self.head.state.registry.governance_sequence, vec![action]);
+        let context = &self.fleet.context;
+        self.head =
+            self.fleet.finalize_block(&self.head, |state| state.apply_governance(context, &governance).unwrap());
+    }
+
     pub fn start_process(&mut self, number: u8) {
         self.supervisor.start_process(get_process_id(number)).unwrap();
     }

@@ -86,10 +86,7 @@ impl TestGateway {
     }
 
     pub fn finalize_governance(&self, center: &mut TestCenter, action: GovernanceAction) {
-        let governance = center.fleet.sign_governance(center.head.state.registry.governance_sequence, vec![action]);
-        let context = &center.fleet.context;
-        center.head =
-            center.fleet.finalize_block(&center.head, |state| state.apply_governance(context, &governance).unwrap());
+        center.finalize_governance(action);
         self.heads.send_replace(center.head.clone());
     }
 

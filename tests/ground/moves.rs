@@ -114,11 +114,12 @@ async fn check_fetch_from_replaced_mirrors(is_closed: bool) {
     let next_log = LogId { center: MIRROR_CENTER, epoch: 1 };
     let validators = center.fleet.fleet.create_validator_set(next_log, 7);
     gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: MIRROR_CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LogId { epoch: 0, ..next_log } });
 
     mirrors.iter().for_each(|mirror| center.supervisor.pause_process(*mirror).unwrap());
     let moved = MovedValidator::start(&center, &gateway, mirrors[0], next_log);
     let is_incomplete = async || moved.wait_for_status(next_log).await.has_incomplete_epoch();
-    wait_until("the status shows the missing log", is_incomplete).await;
+    check_status_stays_incomplete(&moved, next_log).await;
     mirrors.iter().for_each(|mirror| center.supervisor.resume_process(*mirror).unwrap());
     wait_until("the status shows a complete log", async || !is_incomplete().await).await;
     wait_until("the log is stored", async || read_mirror(&moved.config.node.data_directory).is_some()).await;
@@ -130,11 +131,13 @@ async fn report_new_validator_as_incomplete_until_its_head_closes_the_earlier_ep
     let mut center = TestCenter::create();
     let gateway = TestGateway::start(&center);
     let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    center.finalize_governance(GovernanceAction::ReplaceValidators { center: CENTER, validators });
     let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    moved.client.get_session().accept_head(center.head.clone()).unwrap();
     check_status_stays_incomplete(&moved, LOG).await;
 
-    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
-    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.heads.send_replace(center.head.clone());
     check_status_stays_incomplete(&moved, next_log).await;
 
     gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
@@ -153,7 +156,7 @@ async fn report_new_validator_as_incomplete_until_it_holds_the_orphaned_entries(
     for number in 1..=3 {
         assert_eq!(center.connect_client(CLIENTS[1], number).await.submit_signed(&orphaned).await, Ok(1));
     }
-    NUMBERS.for_each(|number| drop(center.supervisor.stop_process(get_process_id(number), TIMEOUT)));
+    NUMBERS.for_each(|number| center.supervisor.stop_process(get_process_id(number), TIMEOUT));
     let next_log = LogId { epoch: 1, ..LOG };
     let validators = center.fleet.fleet.create_validator_set(next_log, 7);
     // The entry of a revoked client is accepted only from three sources, so validator 1 alone supplies only the anchor.

@@ -93,7 +93,7 @@ async fn keep_revocation_of_another_center_through_restart() {
     gateway.revocations.send_replace(vec![revocation.clone()]);
     wait_until_refused(&center, CLIENTS[0]).await;
 
-    NUMBERS.for_each(|number| drop(center.supervisor.stop_process(get_process_id(number), TIMEOUT)));
+    NUMBERS.for_each(|number| center.supervisor.stop_process(get_process_id(number), TIMEOUT));
     gateway.revocations.send_replace(Vec::new());
     while gateway.operations.try_recv().is_ok() {}
     center.start_process(1);
