@@ -202,6 +202,8 @@ pub enum StallCause {
     PredecessorUnverifiable,
     /// One of [`LinkReport::pending_rejoins`] voids the command. A client derives this cause.
     RejoinPending,
+    /// The command would start a cancelled one on board, and the target has not signed for that cancellation.
+    CancellationPending,
 }
 
 impl StallCause {

@@ -300,6 +300,10 @@ impl Explainer<'_> {
                      in its replacement.",
                 );
             }
+            StallCause::CancellationPending => {
+                "It would start a cancelled command on board, so gateways uplink it only once the satellite has signed for that \
+                 cancellation."
+            }
             StallCause::RejoinPending => {
                 return self.await_outcome("The satellite has lost its disk, and refuses it once its rejoin is final.");
             }

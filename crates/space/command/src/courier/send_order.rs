@@ -18,6 +18,7 @@ impl Courier {
         let candidates = self.list_candidates(now, peer, session);
         let mut candidates = self.sort_candidates(now, peer, session, candidates);
         candidates.retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held));
+        self.withhold_possible_triggers(peer, session, &mut candidates);
         let mut items = Vec::new();
         for (command, held) in candidates {
             let rank = match (held.priority, held.get_order().satellite == peer) {

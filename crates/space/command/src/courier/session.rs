@@ -387,7 +387,9 @@ impl Courier {
             match item {
                 Item::Bundle { command, tag, bundle, .. } => {
                     session.known.insert(*tag);
-                    if session.triggers.awaits_cancellation(&get_command(bundle).order) {
+                    if session.triggers.awaits_cancellation(&get_command(bundle).order)
+                        || (session.triggers.has_possible_trigger && rank <= Rank::CarriedCancellation)
+                    {
                         session.queue_revision = None;
                     }
                     if self.config.node.is_center() && peer.is_satellite() {

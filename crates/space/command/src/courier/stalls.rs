@@ -42,6 +42,7 @@ impl Courier {
             .chain(displaced.map(|command| (*command, StallCause::ImageNotStored)))
             .chain(unstored.map(|(command, _)| (*command, StallCause::GatewayFull)))
             .chain(self.list_unverifiable_successors().map(|command| (command, StallCause::PredecessorUnverifiable)))
+            .chain(self.list_stalled_triggers().into_iter().map(|command| (command, StallCause::CancellationPending)))
             .take(LinkReport::MAX_STALLED_COUNT)
             .collect()
     }

@@ -1,11 +1,15 @@
 //! Withholds the *triggers* of a cancelled command: its predecessors, and their and its own confirmations and images. If the
 //! command is on board, a trigger that overtakes the cancellation starts it.
 
-use super::bundles::Priority;
+use super::bundles::{HeldBundle, Priority};
+use super::session::CourierSession;
 use super::{Courier, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// A command follows at most this many cancellations that only may concern it, so that a flood delays it by part of a pass.
+const MAX_PRECEDING_CANCELLATION_COUNT: usize = 128;
 
 /// What one session must not send yet.
 #[derive(Default)]
@@ -15,7 +19,12 @@ pub(super) struct WithheldTriggers {
     pub images: BTreeSet<BlobId>,
     /// The cancelled commands that a trigger would start first.
     triggered_commands: BTreeSet<CommandId>,
+    /// [`Courier::withhold_possible_triggers`] has withheld something, which any sent cancellation may release.
+    pub has_possible_trigger: bool,
 }
+
+/// The target and the operator of cancellations, and whether the target has listed their commands in this pass.
+type CancellationGroup = (NodeId, PrincipalId, bool);
 
 impl WithheldTriggers {
     /// Returns whether a trigger waits for `order`, which must then precede the other cancellations of its operator.
@@ -37,13 +46,93 @@ impl Courier {
         // A command that is not known to be on board delays no trigger until the next downlink, which may come too late for it.
         cancelled.retain(|command, signed| {
             let target = signed.order.satellite;
-            let mut controls = self.bundles.list_control_orders(*command);
-            self.is_accepted(target, *command)
-                || (target == peer && known.contains(&Tag::from_command(target, *command)))
-                || !controls.any(|(_, held)| {
-                    held.priority == Priority::Cancellation && held.is_attached && known.contains(&held.copy_tag)
+            let has_cancellation = |tags: &BTreeSet<Tag>| {
+                self.bundles.list_control_orders(*command).any(|(_, held)| {
+                    held.priority == Priority::Cancellation && held.is_attached && tags.contains(&held.copy_tag)
                 })
+            };
+            let is_on_board = self.is_accepted(target, *command)
+                || (target == peer && known.contains(&Tag::from_command(target, *command)));
+            let is_delegated = self.can_carrier_order_triggers(peer, signed) && inventory.is_some_and(has_cancellation);
+            (is_on_board && !is_delegated) || !has_cancellation(known)
         });
+        self.collect_triggers(peer, &cancelled)
+    }
+
+    /// Lists the held commands that wait for their target's signature for a cancellation of a command on board.
+    pub(super) fn list_stalled_triggers(&self) -> BTreeSet<CommandId> {
+        let node = self.config.node;
+        let mut cancelled = self.list_withheld_commands(node, None);
+        cancelled
+            .retain(|id, signed| self.is_accepted(signed.order.satellite, *id) && self.has_cancellation(*id, signed));
+        let mut commands = self.collect_triggers(node, &cancelled).commands;
+        commands.retain(|id| self.bundles.find_bundle(*id).is_some_and(|held| !self.is_on_board(*id, held)));
+        commands
+    }
+
+    /// A node that lacks a cancelled command cannot tell its triggers. Removes each of `candidates` that may be one, and
+    /// withholds such images, while that cancellation is among `candidates` too.
+    pub(super) fn withhold_possible_triggers(
+        &self,
+        peer: NodeId,
+        session: &mut CourierSession,
+        candidates: &mut Vec<(CommandId, HeldBundle)>,
+    ) {
+        let cancellations = self.group_cancellations_of_unknown_commands(peer, session, candidates);
+        let is_below_limit = session.queue.count_sent_cancellations() < MAX_PRECEDING_CANCELLATION_COUNT;
+        let may_be_trigger = |held: &HeldBundle| {
+            let SignedCommand { order, signatures } = get_command(&held.bundle);
+            let must_precede = |(&(target, operator, is_listed), &logged_at): (&CancellationGroup, &MissionTime)| {
+                let is_signer = signatures.iter().any(|(signer, _)| *signer == operator);
+                let was_issued = order.extensions.issued_at <= Some(logged_at);
+                target == order.satellite
+                    && if is_listed { is_signer || is_below_limit } else { is_signer && is_below_limit && was_issued }
+            };
+            held.priority != Priority::Cancellation && cancellations.iter().any(must_precede)
+        };
+        let loads = self.bundles.list_bundles().filter(|held| held.get_image().is_some() && may_be_trigger(held));
+        let images = Vec::from_iter(loads.filter_map(HeldBundle::get_image));
+        let removed_count = candidates.extract_if(.., |(_, held)| may_be_trigger(held)).count();
+        session.triggers.has_possible_trigger = removed_count > 0 || !images.is_empty();
+        session.triggers.images.extend(images);
+    }
+
+    /// Returns the latest ledger time of each group. A gateway rarely lacks a command on board, so it counts only listed ones.
+    fn group_cancellations_of_unknown_commands(
+        &self,
+        peer: NodeId,
+        session: &CourierSession,
+        candidates: &[(CommandId, HeldBundle)],
+    ) -> BTreeMap<CancellationGroup, MissionTime> {
+        let mut groups = BTreeMap::<_, MissionTime>::new();
+        for (_, held) in candidates {
+            let target = held.get_order().satellite;
+            let Some(command) = held.get_order().compute_cancelled_id() else { continue };
+            let has_answered = target == peer && session.peer_inventory_time.is_some();
+            let is_listed = has_answered && session.inventory.contains(&Tag::from_command(target, command));
+            let may_be_on_board =
+                is_listed || (!has_answered && self.config.node.is_satellite() && peer.is_satellite());
+            let has_ended = self.find_kind(target, command).is_some_and(OutcomeKind::is_terminal);
+            if may_be_on_board && !has_ended && self.find_open_command(target, command).is_none() {
+                let time = groups.entry((target, held.operator, is_listed)).or_default();
+                *time = held.bundle.leaf.time.max(*time);
+            }
+        }
+        groups
+    }
+
+    /// Returns whether `peer` may get the triggers of the cancelled `signed` once it has stored the cancellation. A carrier that
+    /// lacks the command sends the cancellation first, but awaits no signature, which is too weak for a hazardous command.
+    fn can_carrier_order_triggers(&self, peer: NodeId, signed: &SignedCommand) -> bool {
+        let target = signed.order.satellite;
+        peer.is_satellite()
+            && peer != target
+            && !self.has_earlier_image(peer)
+            && !self.has_earlier_image(target)
+            && self.root.registry.hazard_table.classify_action(&signed.order.action) == CommandClass::Routine
+    }
+
+    fn collect_triggers(&self, peer: NodeId, cancelled: &BTreeMap<CommandId, &SignedCommand>) -> WithheldTriggers {
         // A lone operator must not be able to delay another's command by naming it as a predecessor.
         let find_lone_operator = |signed: &SignedCommand| match signed.order.needs_two_signers(&self.root.registry) {
             true => None,
@@ -53,7 +142,7 @@ impl Courier {
             BTreeMap::from_iter(cancelled.iter().map(|(id, signed)| (*id, find_lone_operator(signed))));
         let mut triggers = WithheldTriggers::default();
         let mut visited = BTreeSet::new();
-        for (&command, &signed) in &cancelled {
+        for (&command, &signed) in cancelled {
             let order = &signed.order;
             let has_own_trigger = self.add_confirmations_and_image(peer, command, &mut triggers);
             let lone_operator = lone_operators[&command];

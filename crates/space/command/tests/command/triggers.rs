@@ -151,7 +151,6 @@ fn withhold_predecessor_of_cancelled_burn_across_cancelled_routine_step_of_anoth
 
 /// A carrier gets neither an accepted routine command nor the link with its copy.
 #[test]
-#[should_panic(expected = "the burn overtakes the cancellation")]
 fn send_cancellation_of_unknown_command_before_its_possible_predecessor() {
     use SessionKind::{OneWayPass, TwoWayPass};
     let cases = [
@@ -174,21 +173,17 @@ fn send_cancellation_of_unknown_command_before_its_possible_predecessor() {
             _ => open_session(&mut carrier, peer, kind, orders.iter().map(Tag::from_order).collect()),
         }
         let indexes = poll_indexes(&mut carrier, peer);
-        assert_eq!(
-            (indexes.len(), indexes.last()),
-            (62, Some(&burn.index)),
-            "the burn overtakes the cancellation: {peer}, {kind:?}, {signer:?}"
-        );
+        assert_eq!((indexes.len(), indexes.last()), (62, Some(&burn.index)), "{peer}, {kind:?}, {signer:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "the burn is withheld from the carrier")]
 fn give_predecessor_to_carrier_that_lists_the_cancellation_of_its_successor_and_report_the_wait() {
     let mut ledger = Ledger::new();
     let burn = ledger.finalize_order(&create_burn(1));
-    let order = create_successor(create_routine(2), &create_burn(1));
-    let successor = ledger.log_order(&order, &[OWNER]);
+    let mut order = create_successor(create_routine(2), &create_burn(1));
+    order.extensions.needs_approver = true;
+    let successor = ledger.log_order(&order, &BOTH_OPERATORS);
     let cancellation = log_cancellation(&mut ledger, &order, OWNER);
     let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &successor, &cancellation]);
     report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&successor]);
@@ -197,7 +192,7 @@ fn give_predecessor_to_carrier_that_lists_the_cancellation_of_its_successor_and_
     carrier.open_session(START, GATEWAY, SessionKind::TwoWayPass);
     gateway.open_session(START, NodeId(1), SessionKind::TwoWayPass);
     gateway.handle_message(START, NodeId(1), carrier.poll_message(START, GATEWAY, Urgency::Normal).unwrap(), true);
-    assert_eq!(poll_indexes(&mut gateway, NodeId(1)), [burn.index], "the burn is withheld from the carrier");
+    assert_eq!(poll_indexes(&mut gateway, NodeId(1)), [burn.index]);
     let stalled = Vec::from_iter(gateway.list_stalled_commands().into_iter().map(|(command, _)| command));
     assert_eq!(stalled, [create_burn(1).compute_id()]);
 }
