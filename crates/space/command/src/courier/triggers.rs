@@ -46,15 +46,12 @@ impl Courier {
         // A command that is not known to be on board delays no trigger until the next downlink, which may come too late for it.
         cancelled.retain(|command, signed| {
             let target = signed.order.satellite;
-            let has_cancellation = |tags: &BTreeSet<Tag>| {
-                self.bundles.list_control_orders(*command).any(|(_, held)| {
-                    held.priority == Priority::Cancellation && held.is_attached && tags.contains(&held.copy_tag)
+            let mut controls = self.bundles.list_control_orders(*command);
+            self.is_accepted(target, *command)
+                || (target == peer && known.contains(&Tag::from_command(target, *command)))
+                || !controls.any(|(_, held)| {
+                    held.priority == Priority::Cancellation && held.is_attached && known.contains(&held.copy_tag)
                 })
-            };
-            let is_on_board = self.is_accepted(target, *command)
-                || (target == peer && known.contains(&Tag::from_command(target, *command)));
-            let is_delegated = self.can_carrier_order_triggers(peer, signed) && inventory.is_some_and(has_cancellation);
-            (is_on_board && !is_delegated) || !has_cancellation(known)
         });
         self.collect_triggers(peer, &cancelled)
     }
@@ -119,17 +116,6 @@ impl Courier {
             }
         }
         groups
-    }
-
-    /// Returns whether `peer` may get the triggers of the cancelled `signed` once it has stored the cancellation. A carrier that
-    /// lacks the command sends the cancellation first, but awaits no signature, which is too weak for a hazardous command.
-    fn can_carrier_order_triggers(&self, peer: NodeId, signed: &SignedCommand) -> bool {
-        let target = signed.order.satellite;
-        peer.is_satellite()
-            && peer != target
-            && !self.has_earlier_image(peer)
-            && !self.has_earlier_image(target)
-            && self.root.registry.hazard_table.classify_action(&signed.order.action) == CommandClass::Routine
     }
 
     fn collect_triggers(&self, peer: NodeId, cancelled: &BTreeMap<CommandId, &SignedCommand>) -> WithheldTriggers {
