@@ -140,6 +140,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A cancellation hid a run that the flight software remembered](bug-cancellation-hides-remembered-run.md)
 - [A cancellation was void once its epoch had ended](bug-cancellation-of-ended-epoch.md)
 - [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
+- [A cancelled pass hid the run of a burn](bug-cancelled-pass-hides-run.md)
+- [A carrier started a cancelled successor, or never got its predecessor](bug-carrier-starts-cancelled-successor.md)
 - [A current client logs nothing at a center of 10e8ad4](bug-client-before-center.md)
 - [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)
 - [`close-epoch` of a dead center reported its log as unread](bug-close-epoch-leaves-dead-center-unread.md)
@@ -181,6 +183,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An evicted plan change returned, and reverted a newer one](bug-evicted-plan-change-returns.md)
 - [`plan expedite` booked passes that could not be used](bug-expedite-books-unusable-passes.md)
 - [Expediting booked passes in a declared outage](bug-expedite-in-outage.md)
+- [Governance refused the fleet's own plan after a retirement](bug-exported-plan-names-retired-node.md)
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
 - [A validator that fetched a log larger than its disk archived nothing](bug-fetch-exceeds-disk.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)
@@ -236,11 +239,15 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A mirror proved nothing while a fork's winner was only witnessed](bug-mirror-ignores-witnessed-winner.md)
 - [A killed mirror kept a branch that it could not prove](bug-mirror-keeps-branch-without-receipt.md)
 - [Root-final entries read as absent or lost while a mirror held them](bug-mirror-not-asked.md)
+- [Mirrors kept a dead center's pending operations to themselves](bug-mirror-withholds-pending-operations.md)
 - [The mission gate acted on its saved root head](bug-mission-gate-stale-head.md)
 - [The mission gate lost digests, telecommands and telemetry without a count](bug-mission-gate-uncounted-losses.md)
 - [Validators on new machines could not fetch from the old ones](bug-moved-center-loses-epochs.md)
 - [A moved mirror read as complete without a dead center's log](bug-moved-mirror-lacks-open-log.md)
 - [Moving both mirrors of a retired center lost its log](bug-moved-mirrors-lose-retired-log.md)
+- [Moved validators read as complete without the old machines' entries](bug-moved-validator-reads-complete.md)
+- [A new command overtakes an overdue one after a restart (open)](bug-new-command-overtakes-overdue-one.md)
+- [The first start on a new disk takes an empty mount point for the archive](bug-new-disk-marks-mount-point.md)
 - [Without a WAN, a replacement of the governance keys lost revocations](bug-new-governance-keys-lose-operations.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
 - [The observer expected a command that no gateway could have](bug-observer-ignores-hidden-branch.md)
@@ -251,6 +258,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
 - [An orphaned governance entry left every history proof incomplete](bug-orphaned-operation-breaks-proofs.md)
 - [Another operator's commands moved a backlog ahead of a timed command](bug-other-operator-promotes-backlog.md)
+- [A new base plan voided a declared outage without a message](bug-outage-voided-silently.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
@@ -302,6 +310,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Requeued digests follow later ones](bug-requeued-digests-out-of-order.md)
 - [A restarted server dropped a proven culprit](bug-restart-drops-culprit.md)
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
+- [A restart made a center accept a revoked key again](bug-restart-forgets-relayed-revocation.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
 - [A validator's restart revived a voided plan change](bug-restart-revives-voided-plan-change.md)
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
@@ -327,6 +336,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
 - [A satellite dropped the only anchor of a fork's first branch](bug-satellite-drops-forked-anchor.md)
 - [The scenario's operator gave up on a retirement](bug-scenario-abandons-retirement.md)
+- [The simulated operator expected an answer from a center without a quorum](bug-scenario-overcounts-quorum.md)
 - [Searches failed after the loss of indexed entries](bug-search-fails-after-lost-epoch.md)
 - [The search index could be of another branch than the log](bug-search-index-of-other-branch.md)
 - [The approver of a second copy could not cancel](bug-second-approver-cannot-cancel.md)
@@ -339,6 +349,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A mission gate kept its operator from cancelling a burn](bug-shared-key-starves-cancellation.md)
 - [A command overtook an earlier one in a pass](bug-shared-proof-reorders-commands.md)
 - [A silent gateway hid a pending operation from a retirement](bug-silent-gateway-hides-operation.md)
+- [Simulated operators ignored a hold from another incarnation](bug-simulated-operators-ignore-later-hold.md)
 - [A log had one mirror, so root-final entries could have one copy](bug-single-mirror.md)
 - [Backup, restore and audit skipped epochs, and exited with 0](bug-skipped-epochs.md)
 - [A cancellation was void on a node that had never seen its key](bug-skipped-key-voids-cancellation.md)
@@ -352,6 +363,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The burn of a stopped center had no alert](bug-stopped-center-has-no-alert.md)
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
 - [A restore refused a mount point, and an audit a reference with released segments](bug-store-tools-refuse-valid-directories.md)
+- [A cancellation that no gateway had was expected in time](bug-stranded-cancellation-reads-in-time.md)
 - [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
 - [`governance submit` reported the opposite of what happened](bug-submit-misreports-operation.md)
