@@ -20,3 +20,4 @@ records without a receipt: a mistake there destroys released segments. They are 
 again, and a backup from a lagging validator those that it shares with the location. A location whose lost entries no validator has fails for good, although a restore installs the rest. None of this was timed.
 
 **Tests.** `tests/ground/backup_losses.rs`.
+`fail_on_the_absent_last_epoch_with_unchanged_validators_in_a_backup_of_an_earlier_release` is an expected failure: an intact backup of an empty last epoch has the same objects.

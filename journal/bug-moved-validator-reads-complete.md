@@ -25,3 +25,4 @@ If an offered tail is destroyed before it is copied, the gauge stays 1 until a r
 
 **Tests.** `report_new_validator_as_incomplete_until_*` in `tests/ground/moves.rs`, and `tails` in `crates/ground/transfer/tests`.
 The two tests of moved mirrors expected 0 while the mirror's own earlier epoch was `closing`. They now close it first, and require 1 both at once and after the survey.
+`report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_has_connected` is an expected failure.

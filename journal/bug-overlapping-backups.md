@@ -13,3 +13,4 @@
 **Cost.** One of two overlapping backups fails. The S3 library does not repeat a conditional write after a timeout. A server without conditional writes has no protection.
 
 **Tests.** `refuse_a_backup_to_a_directory_that_another_backup_has_locked`, `replace_no_head_that_another_backup_has_written_meanwhile`, `accept_a_failed_condition_after_the_own_write`.
+`replace_no_head_of_another_backup_on_a_server_without_conditional_writes` is an expected failure.

@@ -128,6 +128,32 @@ async fn fail_on_the_absent_unanchored_last_epoch_of_a_retired_center() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restore passes without the entry of epoch 4")]
+async fn fail_on_the_absent_last_epoch_with_unchanged_validators_in_a_backup_of_an_earlier_release() {
+    let log = LogId { epoch: 4, ..LOG };
+    let mut stored = StoredCenter::create(2);
+    let fleet = stored.center.fleet.clone();
+    for epoch in [2, 3] {
+        let validators = fleet.fleet.create_validator_set(log, 7);
+        let replacement = GovernanceAction::ReplaceValidators { center: CENTER, validators };
+        let closing = GovernanceAction::CloseEpoch { log: LogId { epoch, ..LOG } };
+        finalize_actions(&mut stored.center, vec![replacement, closing]);
+    }
+    finalize_actions(&mut stored.center, vec![GovernanceAction::CloseEpoch { log }]);
+    let actions = stored.center.head.state.registry.create_retirement_actions(&*fleet.context.scheme, CENTER);
+    finalize_actions(&mut stored.center, actions.unwrap());
+    write_stored_state(&stored.data_path, LOG, stored.center.head.clone(), None).unwrap();
+    stored.append_tail(1, 4, 1);
+    stored.run_store(1, "backup").unwrap();
+    assert_eq!(stored.audit_epochs(&stored.backup), json!([true, [2, 2, 3, 0, 1]]));
+    fs::remove_dir_all(format!("{}/epoch-4", stored.backup)).unwrap();
+    // Release 59c83e23 did not write this object.
+    stored.destroy_object("epoch-3/successor", true);
+    let error = stored.run_store(2, "restore").expect_err("the restore passes without the entry of epoch 4");
+    assert!(error.contains("epoch-4 is absent"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn fail_a_backup_and_an_audit_whose_location_has_lost_a_branch_chunk() {
     let mut center = TestCenter::create();
     let backup = back_up_losing_branch(&mut center, true);

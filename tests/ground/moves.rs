@@ -176,6 +176,25 @@ async fn report_new_validator_as_incomplete_until_it_holds_the_orphaned_entries(
     assert_eq!(count_records(), 2);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the status is complete without the orphaned entry")]
+async fn report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_has_connected() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    commit_records(&center, 1, 1).await;
+    NUMBERS.for_each(|number| center.supervisor.stop_process(get_process_id(number), TIMEOUT));
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    moved.wait_for_status(next_log).await;
+    let is_complete = async || !moved.wait_for_status(next_log).await.has_incomplete_epoch();
+    let completion = tokio::time::timeout(TIMEOUT * 3 / 4, wait_until("no log is incomplete", is_complete)).await;
+    moved.stop_thread();
+    assert!(completion.is_err(), "the status is complete without the orphaned entry");
+}
+
 async fn check_status_stays_incomplete(moved: &MovedValidator, log: LogId) {
     assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the first status for {log} is complete");
     tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;

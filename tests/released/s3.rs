@@ -65,8 +65,11 @@ fn name_permissions_after_refused_read() {
 }
 
 /// The first write of an object whose name ends with `/head` meets `replace_head`, which returns what the server stores
-/// before it evaluates the condition.
-fn back_up_with_conflict(replace_head: fn(Bytes) -> Bytes) -> (std::process::Output, Vec<Bytes>) {
+/// before it evaluates the condition. Unless `supports_conditions`, the server ignores every condition.
+fn back_up_with_conflict(
+    supports_conditions: bool,
+    replace_head: fn(Bytes) -> Bytes,
+) -> (std::process::Output, Vec<Bytes>) {
     let state = std::sync::Arc::new(Mutex::new((HashMap::<Uri, Bytes>::new(), Vec::new())));
     let server_state = state.clone();
     let handle_request = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
@@ -83,7 +86,8 @@ fn back_up_with_conflict(replace_head: fn(Bytes) -> Bytes) -> (std::process::Out
         let e_tag = objects.get(&uri).map(format_e_tag);
         let has_other_e_tag =
             headers.get("if-match").is_some_and(|expected| expected.to_str().ok() != e_tag.as_deref());
-        if has_other_e_tag || (headers.contains_key("if-none-match") && e_tag.is_some()) {
+        let has_conflict = has_other_e_tag || (headers.contains_key("if-none-match") && e_tag.is_some());
+        if supports_conditions && has_conflict {
             return StatusCode::PRECONDITION_FAILED.into_response();
         }
         let replaced = objects.insert(uri.clone(), body.clone());
@@ -99,7 +103,7 @@ fn back_up_with_conflict(replace_head: fn(Bytes) -> Bytes) -> (std::process::Out
 
 #[test]
 fn replace_no_head_that_another_backup_has_written_meanwhile() {
-    let (output, replaced_heads) = back_up_with_conflict(|_| "the head of another backup".into());
+    let (output, replaced_heads) = back_up_with_conflict(true, |_| "the head of another backup".into());
     assert_eq!(replaced_heads, Vec::<Bytes>::new());
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("another process"),
@@ -109,6 +113,14 @@ fn replace_no_head_that_another_backup_has_written_meanwhile() {
 
 #[test]
 fn accept_a_failed_condition_after_the_own_write() {
-    let (output, _) = back_up_with_conflict(|head| head);
+    let (output, _) = back_up_with_conflict(true, |head| head);
     assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+#[should_panic(expected = "the backup has replaced the head of another one")]
+fn replace_no_head_of_another_backup_on_a_server_without_conditional_writes() {
+    const OTHER_HEAD: &str = "the head of another backup";
+    let (_, replaced_heads) = back_up_with_conflict(false, |_| OTHER_HEAD.into());
+    assert!(!replaced_heads.contains(&OTHER_HEAD.into()), "the backup has replaced the head of another one");
 }
