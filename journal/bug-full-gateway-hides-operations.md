@@ -9,6 +9,6 @@
 **Fix.** If any gateway answers with that many, the client reads every active log. For the same reason, proposers cannot put a replacement of the keys after the drafts that they do not hold,
 so `submit` refuses one that precedes a pending draft while 16 are pending.
 
-**Cost.** With 16 pending operations, `draft` and `submit` read all governance entries of the active logs. The warning in a command's status still rests on the gateways alone.
+**Cost.** With 16 pending operations, `draft` and `submit` read all governance entries of the active logs. So does [a command's status](bug-status-misses-pending-operations.md).
 
 **Test.** `find_the_pending_operations_that_a_full_gateway_does_not_hold`.

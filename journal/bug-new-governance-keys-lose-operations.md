@@ -14,3 +14,4 @@ An operation that no reachable gateway or log shows can still be voided.
 
 **Tests.** `take_an_operation_that_is_logged_before_the_head_with_its_governance_keys`, `keep_an_operation_that_only_the_keys_between_two_replacements_have_not_signed`,
 `refuse_new_governance_keys_that_would_void_a_pending_operation`.
+`refuse_new_governance_keys_that_would_void_a_revocation_in_an_unread_log` is an expected failure. Refusing whenever a log is unread would let one unreachable center block the replacement of leaked keys.

@@ -2,6 +2,7 @@
 
 use super::{ALL_NODES, TestCluster, get_error, get_stdout};
 use orbital_cluster::wait_until;
+use orbital_config::{ClientProfile, ConfigFile};
 use std::time::Duration;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -77,13 +78,17 @@ fn keep_accepted_burn_through_routine_rotation() {
 /// Without satellites, the operation that gives operator-2 a new key and `roles` stays pending.
 fn start_with_pending_rotation(roles: &str) -> TestCluster {
     let cluster = TestCluster::start_cluster("validator,gateway");
+    submit_rotation(&cluster, roles);
+    cluster
+}
+
+fn submit_rotation(cluster: &TestCluster, roles: &str) {
     get_stdout(cluster.run_orbital("key generate new.key"));
     get_stdout(cluster.run_client(&DRAFT_ROTATION.replace("operator,approver", roles)));
     for number in 1..=2 {
-        get_stdout(sign_rotation(&cluster, number, ""));
+        get_stdout(sign_rotation(cluster, number, ""));
     }
     get_stdout(cluster.run_client("governance submit rotate.json"));
-    cluster
 }
 
 #[test]
@@ -103,9 +108,24 @@ fn warn_of_pending_operation_that_voids_a_later_cancellation() {
 fn warn_of_pending_operation_that_voids_a_later_burn() {
     let cluster = start_with_pending_rotation("operator,approver");
     let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01");
-    cluster.wait_for_status(&burn, |status| {
-        status["explanation"].to_string().contains("pending governance operation voids it")
-    });
+    cluster.wait_for_status(&burn, has_voiding_warning);
+}
+
+#[test]
+fn warn_of_voiding_operation_while_another_gateway_is_silent() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    submit_rotation(&cluster, "operator,approver");
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --valid-for 600h");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let profile_path = cluster.directory.path().join("cluster/clients/operator-1/profile.toml");
+    ClientProfile::update_file(&profile_path, |profile| profile.gateways[1].address = listener.local_addr().unwrap())
+        .unwrap();
+    cluster.wait_for_status(&burn, has_voiding_warning);
+}
+
+fn has_voiding_warning(status: &serde_json::Value) -> bool {
+    status["explanation"].to_string().contains("pending governance operation voids it")
 }
 
 #[test]
@@ -240,11 +260,20 @@ fn refuse_new_governance_keys_that_would_void_a_pending_operation() {
 }
 
 #[test]
-fn find_the_pending_operations_that_a_full_gateway_does_not_hold() {
-    let cluster = TestCluster::start_cluster("validator,gateway");
+#[should_panic(expected = "the new keys are logged without the revocation")]
+fn refuse_new_governance_keys_that_would_void_a_revocation_in_an_unread_log() {
+    let cluster = start_with_drafted_retirement();
     get_stdout(cluster.run_orbital("key generate new.key"));
-    let replacement = "set-governance-keys --threshold 1 new.key.pub";
-    cluster.draft_and_sign("early.json", &[replacement]);
+    cluster.draft_and_sign("keys.json", &["set-governance-keys --threshold 1 new.key.pub"]);
+    get_stdout(cluster.run_client("governance submit rotate.json --center 1002"));
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {}", format_validator_selectors(1001))));
+    let output = cluster.run_client("governance submit keys.json");
+    assert!(!output.status.success(), "the new keys are logged without the revocation: {output:?}");
+}
+
+/// Leaves 16 operations pending, and a signed one in `116.json`.
+fn fill_gateway(cluster: &TestCluster) {
     for id in 100..117 {
         get_stdout(cluster.run_orbital(&format!("key generate {id}.key")));
         let action = format!("set-principal {id} {id}.key.pub --name user-{id} --roles auditor");
@@ -255,6 +284,24 @@ fn find_the_pending_operations_that_a_full_gateway_does_not_hold() {
     }
     let get_state = || cluster.run_operator(async |client| client.get_pending_state(None).await);
     assert!(wait_until(TIMEOUT, || get_state().registry.governance_sequence == 16));
+}
+
+#[test]
+fn warn_of_voiding_operation_that_a_full_gateway_does_not_hold() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    fill_gateway(&cluster);
+    submit_rotation(&cluster, "operator,approver");
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01");
+    cluster.wait_for_status(&burn, has_voiding_warning);
+}
+
+#[test]
+fn find_the_pending_operations_that_a_full_gateway_does_not_hold() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    let replacement = "set-governance-keys --threshold 1 new.key.pub";
+    cluster.draft_and_sign("early.json", &[replacement]);
+    fill_gateway(&cluster);
     // On a slow machine, a log counts as unread.
     let wait_for_refusal = |file: &str, expected: &str| {
         let is_refused = || {

@@ -12,7 +12,7 @@ use serde::Serialize;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
-/// A silent gateway delays a forecast by no more than this.
+/// A silent gateway or log delays a forecast by no more than this.
 const PENDING_STATE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 /// The same for a center without a quorum.
 const QUORUM_PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
@@ -330,9 +330,9 @@ impl Client {
         futures::future::join_all(logs.into_iter().map(probe_center)).await.into_iter().flatten().collect()
     }
 
-    /// Returns the state after the operations that are pending at the gateways, if they change the registry.
+    /// Returns the state after the pending operations, if they change the registry.
     pub(crate) async fn fetch_pending_change(&self) -> Option<RootState> {
-        let after = self.limit_time(PENDING_STATE_TIMEOUT, self.get_pending_state(None)).await?;
+        let after = self.fetch_pending_state_with_overflow(PENDING_STATE_TIMEOUT).await;
         (after.registry != self.get_session().get_head().state.registry).then_some(after)
     }
 

@@ -42,14 +42,11 @@ impl Client {
     /// gateway is full.
     pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> PendingGovernance {
         let mut operations = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
-        let state = &self.get_session().get_head().state;
-        let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
-        let has_full_gateway = operations.values().any(|held| held.len() >= MAX_GOVERNANCE_COUNT);
-        let needs_all_logs = has_full_gateway
-            || (!state.registry.parameters.has_wan && excluded.is_some_and(|operation| !operation.is_queued()));
-        logs.retain(|log| {
-            state.get_active_validators(*log).is_some() && (needs_all_logs || !operations.contains_key(&log.center))
-        });
+        let has_wan = self.get_session().get_head().state.registry.parameters.has_wan;
+        let needs_all_logs =
+            has_full_gateway(&operations) || (!has_wan && excluded.is_some_and(|operation| !operation.is_queued()));
+        let mut logs = self.list_active_logs();
+        logs.retain(|log| needs_all_logs || !operations.contains_key(&log.center));
         let mut unread_logs = Vec::new();
         for (log, result) in logs.iter().zip(join_all(logs.iter().map(|log| self.list_logged_operations(*log))).await) {
             match result {
@@ -59,6 +56,20 @@ impl Client {
         }
         let state = self.apply_pending_operations(operations.values().flatten().cloned().collect(), excluded);
         PendingGovernance { state, operations, unread_logs }
+    }
+
+    /// Like [`Self::fetch_pending_state`]. If a gateway is full, it also waits `timeout` for each active log.
+    pub(crate) async fn fetch_pending_state_with_overflow(&self, timeout: Duration) -> RootState {
+        let held = self.fetch_gateway_operations(timeout).await;
+        let logs = if has_full_gateway(&held) { self.list_active_logs() } else { Vec::new() };
+        let read_log = |log| async move { self.limit_time(timeout, self.list_logged_operations(log)).await?.ok() };
+        let logged = join_all(logs.into_iter().map(read_log)).await.into_iter().flatten();
+        self.apply_pending_operations(held.into_values().chain(logged).flatten().collect(), None)
+    }
+
+    fn list_active_logs(&self) -> Vec<LogId> {
+        let state = &self.get_session().get_head().state;
+        state.chain.logs.keys().copied().filter(|log| state.get_active_validators(*log).is_some()).collect()
     }
 
     /// Returns the pending operations of each gateway that answers.
@@ -119,4 +130,8 @@ impl Client {
         self.get_session().accept_head(*head)?;
         Ok(report)
     }
+}
+
+fn has_full_gateway(operations: &BTreeMap<NodeId, Vec<SignedGovernance>>) -> bool {
+    operations.values().any(|held| held.len() >= MAX_GOVERNANCE_COUNT)
 }

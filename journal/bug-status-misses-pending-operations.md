@@ -1,0 +1,15 @@
+# A command's status missed a pending operation that voids it
+
+**Found by** a review.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| 16 other operations are pending | The status asked only the gateways, which [hold no more](bug-full-gateway-hides-operations.md) | If a gateway is full, it reads the active logs |
+| Any gateway is silent | A timeout of 1 s enclosed those of 5 s for each gateway, and discarded the others' answers | The timeout of 1 s applies to each gateway and each log |
+
+**Rejected.** Calling `collect_pending_state`: a silent center would delay each status by 8 s.
+
+**Cost.** While a gateway is full, or a faulty one claims to be, each forecast reads all governance entries of the active logs, for up to 1 s. A slower log is skipped without a warning.
+The classification of new commands and the checks of plan changes still ask only the gateways.
+
+**Tests.** `warn_of_voiding_operation_that_a_full_gateway_does_not_hold`, `warn_of_voiding_operation_while_another_gateway_is_silent`.
