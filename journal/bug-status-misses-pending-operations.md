@@ -10,6 +10,7 @@
 **Rejected.** Calling `collect_pending_state`: a silent center would delay each status by 8 s.
 
 **Cost.** While a gateway is full, or a faulty one claims to be, each forecast reads all governance entries of the active logs, for up to 1 s. A slower log is skipped without a warning.
-The classification of new commands and the checks of plan changes still ask only the gateways.
+A mission gate's classification of packets (up to 2 s) and the checks of plan changes had the same fault, and share the fix and its cost.
 
-**Tests.** `warn_of_voiding_operation_that_a_full_gateway_does_not_hold`, `warn_of_voiding_operation_while_another_gateway_is_silent`.
+**Tests.** `warn_of_voiding_operation_that_a_full_gateway_does_not_hold`, `warn_of_voiding_operation_while_another_gateway_is_silent`,
+`find_the_pending_operations_that_a_full_gateway_does_not_hold`.

@@ -243,8 +243,7 @@ fn refuse_new_governance_keys_that_would_void_a_pending_operation() {
         let file = format!("pending-{pending_count}.json");
         cluster.draft_and_sign(&file, &[action]);
         get_stdout(cluster.run_client(&format!("governance submit {file} --center 1002")));
-        let get_state = || cluster.run_operator(async |client| client.get_pending_state(None).await);
-        assert!(wait_until(TIMEOUT, || get_state().registry.governance_sequence == pending_count));
+        wait_for_pending_count(&cluster, pending_count);
     };
     cluster.draft_and_sign("outdated.json", &[replacement]);
     submit_pending_operation("revoke-principal 2", 1);
@@ -282,8 +281,13 @@ fn fill_gateway(cluster: &TestCluster) {
     for id in 100..116 {
         get_stdout(cluster.run_client(&format!("governance submit {id}.json")));
     }
+    wait_for_pending_count(cluster, 16);
+}
+
+fn wait_for_pending_count(cluster: &TestCluster, pending_count: u64) {
     let get_state = || cluster.run_operator(async |client| client.get_pending_state(None).await);
-    assert!(wait_until(TIMEOUT, || get_state().registry.governance_sequence == 16));
+    let is_pending = || get_state().registry.governance_sequence == pending_count;
+    assert!(wait_until(TIMEOUT, is_pending), "pending_count is not {pending_count}");
 }
 
 #[test]
@@ -312,6 +316,7 @@ fn find_the_pending_operations_that_a_full_gateway_does_not_hold() {
     };
     cluster.draft_and_sign("late.json", &[replacement]);
     get_stdout(cluster.run_client("governance submit late.json"));
+    wait_for_pending_count(&cluster, 17);
     wait_for_refusal("116.json", "pending governance keys");
     wait_for_refusal("early.json", "could void later drafts");
 }

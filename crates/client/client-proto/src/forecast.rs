@@ -332,7 +332,7 @@ impl Client {
 
     /// Returns the state after the pending operations, if they change the registry.
     pub(crate) async fn fetch_pending_change(&self) -> Option<RootState> {
-        let after = self.fetch_pending_state_with_overflow(PENDING_STATE_TIMEOUT).await;
+        let after = self.fetch_pending_state(None, PENDING_STATE_TIMEOUT).await;
         (after.registry != self.get_session().get_head().state.registry).then_some(after)
     }
 

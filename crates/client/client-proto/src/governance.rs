@@ -24,15 +24,18 @@ pub struct PendingGovernance {
 
 impl Client {
     /// Returns the state that the session's head would have after the operations that any responding gateway holds,
-    /// other than `excluded`.
+    /// other than `excluded`. If a gateway is full, it adds those of the active logs.
     pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> RootState {
         self.fetch_pending_state(excluded, PENDING_STATE_TIMEOUT).await
     }
 
-    /// Like [`Self::get_pending_state`], and waits `timeout` for each gateway.
+    /// Like [`Self::get_pending_state`], and waits `timeout` for each gateway, and then for each log.
     pub async fn fetch_pending_state(&self, excluded: Option<&GovernanceOperation>, timeout: Duration) -> RootState {
-        let operations = self.fetch_gateway_operations(timeout).await.into_values().flatten().collect();
-        self.apply_pending_operations(operations, excluded)
+        let held = self.fetch_gateway_operations(timeout).await;
+        let logs = if has_full_gateway(&held) { self.list_active_logs() } else { Vec::new() };
+        let read_log = |log| async move { self.limit_time(timeout, self.list_logged_operations(log)).await?.ok() };
+        let logged = join_all(logs.into_iter().map(read_log)).await.into_iter().flatten();
+        self.apply_pending_operations(held.into_values().chain(logged).flatten().collect(), excluded)
     }
 
     /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer.
@@ -56,15 +59,6 @@ impl Client {
         }
         let state = self.apply_pending_operations(operations.values().flatten().cloned().collect(), excluded);
         PendingGovernance { state, operations, unread_logs }
-    }
-
-    /// Like [`Self::fetch_pending_state`]. If a gateway is full, it also waits `timeout` for each active log.
-    pub(crate) async fn fetch_pending_state_with_overflow(&self, timeout: Duration) -> RootState {
-        let held = self.fetch_gateway_operations(timeout).await;
-        let logs = if has_full_gateway(&held) { self.list_active_logs() } else { Vec::new() };
-        let read_log = |log| async move { self.limit_time(timeout, self.list_logged_operations(log)).await?.ok() };
-        let logged = join_all(logs.into_iter().map(read_log)).await.into_iter().flatten();
-        self.apply_pending_operations(held.into_values().chain(logged).flatten().collect(), None)
     }
 
     fn list_active_logs(&self) -> Vec<LogId> {
