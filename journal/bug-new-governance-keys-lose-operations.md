@@ -6,6 +6,7 @@
 |---|---|---|
 | An operation under the new keys was logged and became root-final, but never took effect | Its center did not have the head with those keys yet, and validators verified an entry only once | They keep the index of each operation that the root has not taken, and verify it again when the keys change. The first fix kept only those that failed, which lost one between two pending replacements. |
 | A revocation that was logged between the draft of the replacement and its `submit` was undone | Only `draft` looked at the pending revocations | `submit` refuses a replacement that omits one. Without a WAN it also refuses one that could overtake another center's pending operation. |
+| The same, for a principal whose registration was pending too | That check compared only the principals of the head | It also requires each key that a new draft would revoke |
 
 **Rejected.** Refusing an operation at a center with an older head: a revocation would wait for a pass before it is even logged. Keeping the unverified operations themselves: any operator can log them.
 

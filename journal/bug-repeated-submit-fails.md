@@ -13,7 +13,7 @@ Another tester (a model) found two gaps:
 | Symptom | Cause | Fix |
 |---|---|---|
 | During an outage, the repeat of a retirement still asked for a new draft | An incomplete history counted as "not taken" | The error says that the operation may be in effect |
-| A repeated `submit --wait` of `close-epoch` logged no orphaned entry again | It could not tell whether another profile had done that | The profile that logs the operation creates its `relog` directory first, and its repeats continue there. Others get the note that names `relog`. |
+| A repeated `submit --wait` of `close-epoch` logged no orphaned entry again | It could not tell whether another profile had done that | The profile that logs the operation with `--wait` creates its `relog` directory first, and its repeats continue there. Others get the note that names `relog`. The first fix also created it without `--wait`, and an independent tester (a model) showed that a repeat then duplicated another profile's `relog`. That remains possible after a `--wait` that ends before its relog. |
 
 Adding the file's own operation to the incomplete history was rejected: two operations that differ only in `close-epoch` lead to the same registry.
 

@@ -255,7 +255,12 @@ fn refuse_new_governance_keys_that_would_void_a_pending_operation() {
     submit_pending_operation("set-principal 20 auditor.key.pub --name new --roles auditor", 2);
     let error = get_error(cluster.run_client("governance submit current.json"));
     assert!(error.contains("--center 1002"), "{error}");
-    get_stdout(cluster.run_client("governance submit current.json --center 1002"));
+
+    submit_pending_operation("revoke-principal 20", 3);
+    let error = get_error(cluster.run_client("governance submit current.json --center 1002"));
+    assert!(error.contains("pending revocation"), "{error}");
+    cluster.draft_and_sign("last.json", &[replacement]);
+    get_stdout(cluster.run_client("governance submit last.json --center 1002"));
 }
 
 #[test]

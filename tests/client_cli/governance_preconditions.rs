@@ -111,13 +111,22 @@ fn ask_for_no_new_draft_of_an_applied_retirement_whose_entry_cannot_be_read() {
 
 #[test]
 fn relog_in_a_repeated_submit_only_with_the_profile_that_logged_the_closing() {
+    check_relog_in_repeated_submit(true);
+}
+
+#[test]
+fn relog_nothing_in_a_repeated_submit_if_the_first_one_did_not_wait() {
+    check_relog_in_repeated_submit(false);
+}
+
+fn check_relog_in_repeated_submit(has_waited: bool) {
     let cluster = TestCluster::start_with_passes(2, ALL_NODES);
     cluster.draft_and_sign("close.json", &["close-epoch 1002 0"]);
-    cluster.run_json("governance submit close.json");
+    cluster.run_json(if has_waited { "governance submit close.json --wait" } else { "governance submit close.json" });
     let is_effective = || cluster.run_json("governance registry")["governance_sequence"] == 1;
     let is_known = || cluster.run_json("governance registry --as operator-2")["governance_sequence"] == 1;
     assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(240), || is_effective() && is_known()));
-    for (options, has_relogged) in [("--as operator-2 --wait", false), ("--json", false), ("--wait", true)] {
+    for (options, has_relogged) in [("--as operator-2 --wait", false), ("--json", false), ("--wait", has_waited)] {
         let output = cluster.run_client(&format!("governance submit close.json {options}"));
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert_eq!(stderr.contains("Logged 0 orphaned"), has_relogged, "{options}: {stderr}");

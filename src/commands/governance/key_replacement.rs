@@ -5,18 +5,26 @@ use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Checks a `replacement` that is submitted through `center`, and that alone leads from the registry `head` to `after`.
-/// `operations` are what each center holds.
+/// `operations` are what each center holds, and lead to `pending`.
 pub fn check_pending_operations(
     context: &CryptoContext,
-    replacement: OperationId,
+    replacement: &GovernanceOperation,
     center: NodeId,
     operations: &BTreeMap<NodeId, Vec<SignedGovernance>>,
     head: &Registry,
+    pending: &Registry,
     after: &Registry,
 ) -> anyhow::Result<()> {
+    let replacement_id = replacement.compute_id();
+    // These include the keys of principals whose registration is pending too, and which `after` therefore lacks.
+    let mut omitted_revocations = Vec::new();
+    for key in pending.extensions.governance.list_keys_revoked_since(head.governance_sequence) {
+        omitted_revocations.push(GovernanceAction::RevokeKey { key });
+    }
+    omitted_revocations.retain(|action| !replacement.actions.contains(action));
     let is_voided = |signed: &&SignedGovernance| {
         !signed.operation.compute_id().is_superseded(head)
-            && signed.operation.compute_id() != replacement
+            && signed.operation.compute_id() != replacement_id
             && signed.verify(context, &head.governance_keys).is_ok()
             && signed.verify(context, &after.governance_keys).is_err()
     };
@@ -26,8 +34,9 @@ pub fn check_pending_operations(
         for signed in held.iter().filter(is_voided) {
             let mut remaining = after.clone();
             remaining.remove_revoked_principals(&signed.operation);
+            let is_omitted = signed.operation.actions.iter().any(|action| omitted_revocations.contains(action));
             ensure!(
-                remaining.principals == after.principals,
+                !is_omitted && remaining.principals == after.principals,
                 "the new governance keys could void a pending revocation; draft the replacement again, into a new file, \
                  which repeats that revocation"
             );
@@ -45,7 +54,7 @@ pub fn check_pending_operations(
                  or retry once it is in effect"
             );
             ensure!(
-                !exceeds_pool || is_revocation_only || signed.operation.compute_id() < replacement,
+                !exceeds_pool || is_revocation_only || signed.operation.compute_id() < replacement_id,
                 "the new governance keys could void later drafts, since at least {MAX_GOVERNANCE_COUNT} operations are pending; \
                  draft the replacement again, into a new file, or retry once they are in effect"
             );

@@ -51,9 +51,11 @@ pub async fn submit_operation(
         client.refresh_head(session.center).await?;
         prediction = check_operation(session, &governance, should_wait).await?;
     }
-    for log in list_closed_logs(operation) {
-        // A failure must not stop the operation. It leads to the note that names `orbital relog`.
-        let _best_effort = std::fs::create_dir_all(get_relog_directory(session, log));
+    if should_wait {
+        for log in list_closed_logs(operation) {
+            // A failure must not stop the operation. It leads to the note that names `orbital relog`.
+            let _best_effort = std::fs::create_dir_all(get_relog_directory(session, log));
+        }
     }
     let Prediction { pending_state, expected_state, before, after } = prediction;
     let voided_notices =
@@ -165,10 +167,11 @@ async fn check_operation(
     if operation.replaces_governance_keys() {
         key_replacement::check_pending_operations(
             context,
-            operation.compute_id(),
+            operation,
             session.center,
             &operations,
             &head.state.registry,
+            &pending_state.registry,
             &expected_state.registry,
         )?;
     }
