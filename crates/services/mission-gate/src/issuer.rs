@@ -13,7 +13,7 @@ use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
 };
 use orbital_protocol::ledger::list_mirror_centers;
-use orbital_protocol::{CommandClass, Entry, Hash, NodeId};
+use orbital_protocol::{CommandClass, CommandError, CommandOrder, Entry, Hash, NodeId};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -84,7 +84,7 @@ impl CommandIssuer<'_> {
             let was_logged = result.is_ok();
             return Ok((result, was_logged));
         }
-        Ok((self.submit_command(&mut route, number, command, pending_class).await?, false))
+        Ok((self.submit_command(&mut route, number, command, may_be_submitted, pending_class).await?, false))
     }
 
     /// Completes once the gate's key is revoked or replaced, which the route would treat as an outage without an end. A
@@ -158,6 +158,7 @@ impl CommandIssuer<'_> {
         route: &mut SubmissionRoute,
         number: u64,
         mut command: QueuedCommand,
+        is_recovered: bool,
         pending_class: CommandClass,
     ) -> Result<IssueResult, OutboxError> {
         loop {
@@ -169,8 +170,12 @@ impl CommandIssuer<'_> {
             }
             self.queue.wait_until_commands_durable().await?;
             let submitter = route.get_submitter();
-            // The sender of a packet may be an approver, so the gate's key must not count as one of two people.
-            let is_signed = self.sign_hazardous_commands || self.is_routine(&command, pending_class);
+            let is_routine = self.is_routine(&command, pending_class);
+            let is_signed =
+                match decide_signature(&command.order, is_routine, is_recovered, self.sign_hazardous_commands) {
+                    Ok(is_signed) => is_signed,
+                    Err(error) => return Ok(Err(format!("{error}; it may be in a log"))),
+                };
             let submit_order = async {
                 match is_signed {
                     true => submitter.issue_command(command.order.clone()).await,
@@ -283,5 +288,47 @@ impl CommandIssuer<'_> {
             }
             Err(error) => return Err(error),
         })
+    }
+}
+
+/// Returns whether the gate signs `order`. The sender of a packet may be an approver, so the gate's key must not count as one
+/// of two people. The routine-only mark decides, since it is part of the identifier and cannot follow a later `is_routine`.
+/// If `is_recovered`, the order may be of an earlier release, which marked none.
+fn decide_signature(
+    order: &CommandOrder,
+    is_routine: bool,
+    is_recovered: bool,
+    sign_hazardous_commands: bool,
+) -> Result<bool, CommandError> {
+    match (order.is_routine_only(), is_routine) {
+        _ if sign_hazardous_commands => Ok(true),
+        (true, true) => Ok(true),
+        (true, false) => Err(CommandError::NoLongerRoutine),
+        (false, _) => Ok(is_routine && is_recovered),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_protocol::HOUSEKEEPING_APID;
+
+    #[test]
+    fn keep_signature_consistent_with_routine_only_mark_after_class_change() {
+        let mut order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0);
+        let decisions = [false, true].map(|is_routine_only| {
+            order.set_routine_only(is_routine_only);
+            [false, true].map(|is_routine| decide_signature(&order, is_routine, false, false))
+        });
+        assert_eq!(decisions, [[Ok(false), Ok(false)], [Err(CommandError::NoLongerRoutine), Ok(true)]]);
+    }
+
+    /// See `journal/bug-gate-signature-contradicts-mark.md`.
+    #[test]
+    #[should_panic(expected = "signed without the routine-only mark")]
+    fn sign_no_recovered_order_that_was_hazardous_at_first_submission() {
+        let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0);
+        assert_eq!(decide_signature(&order, true, true, false), Ok(false), "signed without the routine-only mark");
     }
 }
