@@ -53,6 +53,9 @@ pub struct CommandProgress {
     /// The start in a forecast that was removed. It assumes that the command has not run and is not cancelled.
     #[serde(skip)]
     pub hypothetical_start: Option<MissionTime>,
+    /// The `on_time_probability` of that forecast.
+    #[serde(skip)]
+    pub hypothetical_probability: Option<f64>,
     /// When the target is expected to be heard next.
     #[serde(skip)]
     pub next_downlink: Option<MissionTime>,
@@ -70,6 +73,8 @@ impl CommandProgress {
             && now > report.command.order.get_start_deadline()
             && self.forecast.is_some_and(|forecast| forecast.on_time_probability == 0.0);
         if report.is_run_plausible(self.evidence, now) || (obstacle.is_some() && !shows_miss) {
+            let probability = self.forecast.map(|forecast| forecast.on_time_probability);
+            self.hypothetical_probability = self.hypothetical_probability.or(probability);
             let start = self.forecast.take().and_then(|forecast| forecast.executed.expected);
             self.hypothetical_start = self.hypothetical_start.or(start);
             self.miss_probability = None;
@@ -309,6 +314,7 @@ impl Client {
                 is_cancellation_voiding_pending: false,
                 cancellation_arrival: None,
                 hypothetical_start: None,
+                hypothetical_probability: None,
                 next_downlink: downlinks.get(&subject.order.satellite).map(|contact| contact.start.max(now)),
                 missing_quorum: lacks_quorum.then_some(health.quorum),
             }

@@ -165,6 +165,9 @@ fn classify_command(
         None => report.is_authorized && progress.stall_cause.is_some_and(|cause| !cause.is_capacity_limit()),
     };
     let may_have_run = report.may_have_run_given(progress.evidence, now);
+    // The forecast is removed if an uplink may be unlogged, for example at an unread center.
+    let is_unlikely_unless_sent = report.deliveries.is_empty()
+        && progress.hypothetical_probability.is_some_and(|probability| probability < MIN_ON_TIME_PROBABILITY);
     match report.stage {
         CommandStage::Reported(OutcomeKind::Held) => Some(AlertKind::Held),
         CommandStage::Reported(OutcomeKind::Missed | OutcomeKind::Expired) => Some(AlertKind::Missed),
@@ -174,7 +177,7 @@ fn classify_command(
         }
         CommandStage::AwaitingApproval if !is_near || deadline < now => None,
         _ if deadline < now => Some(AlertKind::Overdue),
-        _ if progress.is_late_unless_received => Some(AlertKind::AtRisk),
+        _ if progress.is_late_unless_received || is_unlikely_unless_sent => Some(AlertKind::AtRisk),
         // If it has not run yet, it is expected to start in time.
         _ if may_have_run && progress.hypothetical_start.is_some_and(|start| start <= deadline) => None,
         _ if may_have_run && progress.hypothetical_start.is_some() => Some(AlertKind::AtRisk),
@@ -191,6 +194,7 @@ fn classify_command(
 mod tests {
     use super::*;
     use orbital_fixtures::TestFleet;
+    use orbital_forecast::{Estimate, Forecast};
     use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
     use orbital_protocol::*;
 
@@ -219,6 +223,12 @@ mod tests {
         progress: CommandProgress,
         now: MissionTime,
     ) -> Option<AlertKind> {
+        let report = create_report(fleet, entries, id);
+        let kind = classify_command(&report, &progress, &fleet.genesis.create_snapshot().state, now);
+        if is_watched(&report, now) { kind } else { None }
+    }
+
+    fn create_report(fleet: &TestFleet, entries: Vec<Entry>, id: CommandId) -> CommandReport {
         let mut catalog = CommandCatalog::default();
         for (entry, index) in entries.into_iter().zip(0..) {
             let location = EntryLocation { log: TestFleet::LOG, index };
@@ -229,9 +239,7 @@ mod tests {
         let registry = fleet.genesis.create_snapshot().state.registry;
         let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &registry, []);
         let keys = FleetKeys { verifier: &fleet.create_verifier(), registries: &registries };
-        let report = catalog.create_report(keys, id).unwrap();
-        let kind = classify_command(&report, &progress, &fleet.genesis.create_snapshot().state, now);
-        if is_watched(&report, now) { kind } else { None }
+        catalog.create_report(keys, id).unwrap()
     }
 
     #[test]
@@ -273,6 +281,39 @@ mod tests {
             let entries = vec![Entry::Command(Box::new(signed.clone())), entry];
             assert_eq!(classify_entries(&fleet, entries.clone(), command, Default::default(), now), None);
             assert_eq!(classify_entries(&fleet, entries, command, progress, now), Some(AlertKind::AtRisk));
+        }
+    }
+
+    #[test]
+    fn keep_alert_of_unlikely_burn_that_may_have_unlogged_uplink() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let burn = TestFleet::create_order(NodeId(1), BURN_APID, 0);
+        let now = burn.not_before;
+        let signed = fleet.sign_command(burn.clone(), &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+        let mut report = create_report(&fleet, vec![Entry::Command(Box::new(signed))], burn.compute_id());
+        let state = fleet.genesis.create_snapshot().state;
+        let estimate = Estimate { expected: Some(burn.not_after), late: None };
+        for unread_centers in [vec![], vec![NodeId(1002)]] {
+            report.unread_centers = unread_centers;
+            for (on_time_probability, expected) in [(0.7, Some(AlertKind::AtRisk)), (0.95, None)] {
+                let forecast = Forecast {
+                    root_final: estimate,
+                    uplinked: estimate,
+                    executed: estimate,
+                    on_time_probability,
+                    warning: None,
+                    awaited: None,
+                };
+                let mut progress = CommandProgress { forecast: Some(forecast), ..Default::default() };
+                progress.evidence.may_lack_uplink_entry = false;
+                progress.restrict_forecast(&report, &state, now);
+                assert_eq!(
+                    classify_command(&report, &progress, &state, now),
+                    expected,
+                    "unread_centers {:?}",
+                    report.unread_centers
+                );
+            }
         }
     }
 
