@@ -21,4 +21,4 @@ The later operation did apply, at 67.3 h. The check read the head of center 1003
 
 **Test.** `retire_second_center_although_the_first_retirement_outlasts_the_transition`.
 
-**Cost.** None.
+**Cost.** A review found that late drafts would hide a product that loses every draft for a live center. They now exist only in rounds with two retirements.

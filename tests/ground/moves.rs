@@ -74,15 +74,22 @@ async fn list_no_branches_at_a_new_validator_that_lacks_the_closing_head() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fetch_the_log_of_a_removed_center_from_replaced_mirrors() {
-    check_fetch_from_replaced_mirrors(true).await;
+    check_fetch_from_replaced_mirrors(true, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn report_moved_mirror_as_incomplete_until_it_holds_the_open_log_of_a_dead_center() {
-    check_fetch_from_replaced_mirrors(false).await;
+    check_fetch_from_replaced_mirrors(false, true).await;
 }
 
-async fn check_fetch_from_replaced_mirrors(is_closed: bool) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetch_from_replaced_mirrors_while_their_epoch_is_closing() {
+    for is_closed in [true, false] {
+        check_fetch_from_replaced_mirrors(is_closed, false).await;
+    }
+}
+
+async fn check_fetch_from_replaced_mirrors(is_closed: bool, is_mirror_epoch_closed: bool) {
     let mut center = TestCenter::start_with_mirror_center().await;
     let mut gateway = TestGateway::start(&center);
     let mirrors = [1, 2, 3].map(|number| ProcessId::Validator { center: MIRROR_CENTER, number: ValidatorId(number) });
@@ -114,15 +121,21 @@ async fn check_fetch_from_replaced_mirrors(is_closed: bool) {
     let next_log = LogId { center: MIRROR_CENTER, epoch: 1 };
     let validators = center.fleet.fleet.create_validator_set(next_log, 7);
     gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: MIRROR_CENTER, validators });
-    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LogId { epoch: 0, ..next_log } });
+    if is_mirror_epoch_closed {
+        gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LogId { epoch: 0, ..next_log } });
+    }
 
     mirrors.iter().for_each(|mirror| center.supervisor.pause_process(*mirror).unwrap());
     let moved = MovedValidator::start(&center, &gateway, mirrors[0], next_log);
     let is_incomplete = async || moved.wait_for_status(next_log).await.has_incomplete_epoch();
     check_status_stays_incomplete(&moved, next_log).await;
     mirrors.iter().for_each(|mirror| center.supervisor.resume_process(*mirror).unwrap());
-    wait_until("the status shows a complete log", async || !is_incomplete().await).await;
     wait_until("the log is stored", async || read_mirror(&moved.config.node.data_directory).is_some()).await;
+    if is_mirror_epoch_closed {
+        wait_until("the status shows a complete log", async || !is_incomplete().await).await;
+    } else {
+        check_status_stays_incomplete(&moved, next_log).await;
+    }
     moved.stop_thread();
 }
 

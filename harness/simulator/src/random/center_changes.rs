@@ -8,6 +8,7 @@ use orbital_scenario::{Fault, FaultKind, VALIDATOR_COUNT};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+use std::ops::Range;
 
 pub(super) const CENTER_COUNT: u16 = 4;
 /// Commands and samples end here, so that they are anchored before a center is destroyed.
@@ -49,6 +50,7 @@ impl RandomRun {
         let mut centers = Vec::from_iter(self.scenario.fleet.get_centers());
         for round_time in ROUND_TIMES {
             centers.shuffle(random);
+            let mut retirements = Vec::new();
             for center in [centers[0], centers[1]] {
                 let changes: &[_] = match center {
                     NodeId::FIRST_CENTER => &[ReplaceDisks, ReplaceValidators],
@@ -60,8 +62,18 @@ impl RandomRun {
                     self.add_delayed_cancellations(random, center, MissionTime(round_time.0 - 120_000));
                 }
                 let max_delay_ms = choose(random, &[10, HOUR_MS]);
-                self.add_center_change(center, change, round_time.add_ms(random.random_range(0..max_delay_ms)));
-                centers.retain(|other| *other != center || !matches!(change, DestroyAndRetire | Retire));
+                let time = round_time.add_ms(random.random_range(0..max_delay_ms));
+                self.add_center_change(center, change, time);
+                if matches!(change, DestroyAndRetire | Retire) {
+                    centers.retain(|other| *other != center);
+                    retirements.push((center, time));
+                }
+            }
+            // One retirement voids every draft of the other until it is final. A single one must apply within the transition.
+            if retirements.len() > 1 {
+                for (center, time) in retirements {
+                    self.add_retirement_drafts(center, time.add_ms(TRANSITION_MS)..LAST_AUDIT_TIME, true);
+                }
             }
         }
         if random.random_ratio(1, 3) {
@@ -93,12 +105,14 @@ impl RandomRun {
                 let is_destroyed = change == CenterChange::DestroyAndRetire;
                 self.add_destruction(center, if is_destroyed { time } else { end }, None);
                 self.cut_passes(center, time..MissionTime::MAX, |_| 0);
-                for draft_time in (time.0..LAST_AUDIT_TIME.0).step_by(REDRAFT_INTERVAL_MS as usize).map(MissionTime) {
-                    let is_destroyed = is_destroyed || draft_time >= end;
-                    self.disruptions.push((draft_time, Disruption::CenterRetirement { center, is_destroyed }));
-                }
+                self.add_retirement_drafts(center, time..end, is_destroyed);
             }
         }
+    }
+
+    fn add_retirement_drafts(&mut self, center: NodeId, period: Range<MissionTime>, is_destroyed: bool) {
+        let times = (period.start.0..period.end.0).step_by(REDRAFT_INTERVAL_MS as usize).map(MissionTime);
+        self.disruptions.extend(times.map(|time| (time, Disruption::CenterRetirement { center, is_destroyed })));
     }
 
     /// Repeats the last draft of each retirement that has not taken effect after the last disruption.

@@ -288,6 +288,8 @@ async fn report_no_entry_in_the_epoch_that_a_retirement_opens_and_closes() {
     let result = client.get_entry(EntryLocation { log, index: 0 }, None).await;
     assert!(matches!(result, Err(ClientError::EntryNotFound(_))), "{result:?}");
     assert!(!client.get_session().may_have_branches(log));
-    let result = client.read_entries(EntryLocation { log, index: 0 }, 1).await;
+    let new_client = fleet.create_client(OPERATOR);
+    new_client.get_session().accept_head((*client.get_session().get_head()).clone()).unwrap();
+    let result = new_client.read_entries(EntryLocation { log, index: 0 }, 1).await;
     assert!(matches!(result, Err(ClientError::EntryNotFound(_))), "{result:?}");
 }
