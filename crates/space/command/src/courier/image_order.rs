@@ -25,6 +25,7 @@ struct RunTime {
 }
 
 /// A held software load.
+#[derive(Clone, Copy)]
 struct RankedLoad<'a> {
     command: CommandId,
     held: &'a HeldBundle,
@@ -50,7 +51,8 @@ impl Courier {
         }
         let claims = [&own, &carried].map(|loads| self.list_image_claims(now, loads, &load_signers));
         let carried_images = claims[1].iter().map(|claim| claim.image);
-        let transfer_order = Vec::from_iter(own.iter().map(|load| load.image).chain(carried_images));
+        let own_images = self.order_transfers(now, &own).into_iter().map(|load| load.image);
+        let transfer_order = Vec::from_iter(own_images.chain(carried_images));
         self.load_signers = load_signers;
         let plan = Some(self.root.registry.contact_plan);
         let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
@@ -61,8 +63,46 @@ impl Courier {
 
     /// Lists the held loads of `target` in the order of their images' transfer.
     pub(super) fn list_loads(&self, now: MissionTime, target: NodeId) -> impl Iterator<Item = &HeldBundle> {
-        let loads = self.rank_loads(now, target).into_iter().map(|load| load.held);
-        loads.filter(move |held| held.get_order().satellite == target)
+        let mut loads = self.rank_loads(now, target);
+        loads.retain(|load| load.held.get_order().satellite == target);
+        self.order_transfers(now, &loads).into_iter().map(|load| load.held)
+    }
+
+    /// Orders the ranked `loads` of one target for transfer. The rank of a timed load has a margin of its image's size.
+    /// Untimed loads whose windows end before it is due use that margin, and precede it.
+    fn order_transfers<'a>(&'a self, now: MissionTime, loads: &[RankedLoad<'a>]) -> Vec<RankedLoad<'a>> {
+        let mut expiring = self.list_loads_by_window_end(now, loads).into_iter().peekable();
+        let mut transfers = Vec::new();
+        let mut listed = BTreeSet::new();
+        for load in loads {
+            if listed.contains(&load.command) {
+                continue;
+            }
+            let mut margin_bytes = load.image.size;
+            while let Some(earlier) = expiring.next_if(|next| {
+                listed.contains(&next.command) || (next.deadline < load.deadline && next.image.size <= margin_bytes)
+            }) {
+                if listed.insert(earlier.command) {
+                    margin_bytes -= earlier.image.size;
+                    transfers.push(earlier);
+                }
+            }
+            if listed.insert(load.command) {
+                transfers.push(*load);
+            }
+        }
+        transfers
+    }
+
+    /// Lists the untimed `loads` that can still start, predecessors first, with the end of the window as `deadline`.
+    fn list_loads_by_window_end(&self, now: MissionTime, loads: &[RankedLoad<'_>]) -> Vec<RankedLoad<'_>> {
+        let untimed = loads.iter().filter(|load| load.held.get_order().execute_at.is_none());
+        let mut windows =
+            Vec::from_iter(untimed.map(|load| (load.command, load.held.get_order().get_start_deadline())));
+        windows.retain(|(_, end)| now <= *end);
+        windows.sort_by_key(|(_, end)| *end);
+        let mut visited = BTreeSet::new();
+        windows.into_iter().flat_map(|(command, end)| self.list_required_loads(command, end, &mut visited)).collect()
     }
 
     /// Orders the images of `loads` by their right to the store. The urgent ones go round-robin by set of signers: by operator,
@@ -84,7 +124,7 @@ impl Courier {
         for load in loads.iter().filter(is_urgent) {
             self.list_required_loads(load.command, load.deadline, &mut urgent_commands);
         }
-        let (urgent, mut deferrable): (Vec<_>, Vec<_>) =
+        let (urgent, mut deferrable): (Vec<&RankedLoad<'_>>, Vec<_>) =
             loads.iter().partition(|load| urgent_commands.contains(&load.command));
         deferrable.sort_by_key(|load| {
             let blob = self.blobs.get_blob(load.image);
@@ -109,7 +149,7 @@ impl Courier {
         time.clamp(now.add_ms(MIN_SHARE_LEAD_MS), now.add_ms(MAX_SHARE_LEAD_MS))
     }
 
-    /// Lists the loads in the order of their transfer, by the passes of `target`. Each load precedes its successors.
+    /// Lists the loads by urgency, given the passes of `target`. Each load precedes its successors.
     fn rank_loads(&self, now: MissionTime, target: NodeId) -> Vec<RankedLoad<'_>> {
         if self.bundles.list_bundles().all(|held| held.get_image().is_none()) {
             return Vec::new();

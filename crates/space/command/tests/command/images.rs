@@ -13,6 +13,8 @@ struct Fixture {
     ledger: Ledger,
     target: Courier,
     gateway: Courier,
+    /// The end of the window of each new load.
+    not_after: MissionTime,
 }
 
 impl Fixture {
@@ -25,7 +27,7 @@ impl Fixture {
             Contact { start, end: start.add_ms(240_000), sender: GATEWAY, receiver: TARGET, bytes_per_s: 2000 }
         }));
         let [target, gateway] = [TARGET, GATEWAY].map(|node| create_courier(&ledger, node, plan.clone()));
-        Self { ledger, target, gateway }
+        Self { ledger, target, gateway, not_after: from_hours(100) }
     }
 
     /// Gives both nodes a load, and the gateway its image.
@@ -34,7 +36,7 @@ impl Fixture {
         let order = CommandOrder {
             action: CommandAction::SoftwareLoad { image },
             execute_at: hour.map(from_hours),
-            not_after: from_hours(100),
+            not_after: self.not_after,
             ..create_burn(0)
         };
         let bundle = self.ledger.log_order(&order, &[operator, BOTH_OPERATORS[1]]);
@@ -115,6 +117,35 @@ fn collect_timed_images_by_due_time_once_they_need_the_remaining_passes() {
         let expected = if is_urgent { [first, second, untimed] } else { [untimed, first, second] };
         assert_eq!(fixture.target.list_missing_blobs(), expected, "size {size}");
     }
+}
+
+#[test]
+fn collect_untimed_images_that_expire_earlier_first_up_to_the_size_of_a_timed_image() {
+    let mut fixture = Fixture::new();
+    let (_, timed) = fixture.add_load(0, MAX_BLOB_BYTES, Some(24), OWNER);
+    fixture.not_after = from_hours(4);
+    let (_, small) = fixture.add_load(1, 20_000, None, OWNER);
+    fixture.not_after = from_hours(20);
+    let (_, large) = fixture.add_load(2, MAX_BLOB_BYTES - 20_000, None, OWNER);
+    assert_eq!(fixture.target.list_missing_blobs(), [small, large, timed]);
+}
+
+#[test]
+fn collect_timed_image_before_untimed_ones_that_expire_earlier_and_exceed_its_size() {
+    let mut fixture = Fixture::new();
+    let (_, timed) = fixture.add_load(0, 40_000, Some(3), OWNER);
+    fixture.not_after = from_hours(2);
+    let [first, second] = [1, 2].map(|number| fixture.add_load(number, 30_000, None, OWNER).1);
+    assert_eq!(fixture.target.list_missing_blobs(), [first, timed, second]);
+}
+
+#[test]
+fn keep_complete_timed_image_against_an_untimed_load_that_expires_earlier() {
+    let mut fixture = Fixture::new();
+    let (_, image) = fixture.fill_store([3, 8]);
+    fixture.not_after = from_hours(2);
+    fixture.add_load(2, 1000, None, OWNER);
+    assert!(fixture.target.read_blob(image).is_some());
 }
 
 #[test]
