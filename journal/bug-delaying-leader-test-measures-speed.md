@@ -13,5 +13,5 @@ refused 795, 2,359 and 4,504 entries, each with one view change, and with over 1
 
 **Cost.** No other test runs during its 6 s of load.
 
-`grow_from_six_to_seven_centers_under_load` also runs alone. Beside other tests it once took 79 s instead of 15 s, and a submission failed. A refusal under overload is likely, but not shown:
-the test discarded the error, and now prints it.
+A submission of `grow_from_six_to_seven_centers_under_load` once failed, in a run of 79 s instead of 15 s. The test discarded the error, and now prints it. I guessed overload and
+ran it alone for a while. But it passes on three busy cores, so the cause is unknown, and it runs beside other tests again.
