@@ -6,6 +6,8 @@ use orbital_storage::{Directory, StateStore, StorageError, StoredState};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+const FORMAT_VERSION: u8 = 1;
+
 pub(crate) struct RevocationStore {
     directory: PathBuf,
     operations: PendingOperations,
@@ -52,8 +54,11 @@ impl RevocationStore {
     fn merge_with_disk(&mut self) -> Result<(), StorageError> {
         let (mut store, state) = StateStore::open(&Directory::open(&self.directory)?, "pending")?;
         if let StoredState::Intact { payload, .. } = state {
-            self.insert_operations(&codec::decode::<Vec<_>>(&payload).unwrap_or_default());
+            let stored = codec::decode_versioned::<Vec<_>>(FORMAT_VERSION, &payload);
+            self.insert_operations(
+                &stored.map_err(|_| StorageError::Corrupt { path: self.directory.clone(), offset: 0 })?,
+            );
         }
-        store.write_state(&codec::encode(&Vec::from_iter(self.operations.list_operations())))
+        store.write_state(&codec::encode_versioned(FORMAT_VERSION, &Vec::from_iter(self.operations.list_operations())))
     }
 }
