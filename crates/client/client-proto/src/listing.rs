@@ -5,7 +5,7 @@ use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, ProvenEntry};
 use futures::StreamExt;
 use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, Refusal, Request};
-use orbital_protocol::{Leaf, LogId};
+use orbital_protocol::{EntryStatus, Leaf, LogId};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
@@ -42,8 +42,10 @@ impl Client {
             location.log == log && *location >= start && leaf.entry.is_control()
         };
         let mut listing = self.collect_listing(log, &request, &is_expected, Agreement::Quorum).await?;
-        // A contested or orphaned entry may be on a single validator.
-        if listing.proven_end.is_none() && !listing.has_unproven_entry && self.get_session().may_have_branches(log) {
+        // A contested or orphaned entry may be on a single validator. A root-final one shows that the lists are incomplete.
+        let is_branch_tail = self.get_session().may_have_branches(log)
+            && listing.entries.iter().all(|(_, proven)| proven.entry.status != EntryStatus::RootFinal);
+        if listing.proven_end.is_none() && !listing.has_unproven_entry && is_branch_tail {
             return Ok(listing.entries);
         }
         if listing.proven_end.is_none() && !listing.has_unproven_entry && !listing.entries.is_empty() {

@@ -300,3 +300,17 @@ fn end_lease_during_pause_that_stops_the_clocks() {
     simulation.log_note(CENTERS[0], Branch::First, "during the pause");
     assert_eq!(simulation.create_report().violations, []);
 }
+
+/// The satellite restarts during a rejoin that a lost vote began. The command is issued and cancelled while it is off.
+/// See `journal/bug-restart-in-rejoin-makes-disk-old.md`.
+#[test]
+#[should_panic(expected = "command 4 is EffectUnknown, but its target's disk was current since its issue")]
+fn cancel_command_issued_after_the_start_that_found_a_lost_vote() {
+    assert_seeds_pass_in_mode([4001340], FinalityMode::TwoPhase);
+}
+
+/// The log's center is destroyed, and one of its mirrors has just been rebuilt.
+#[test]
+fn list_every_control_entry_of_a_destroyed_center_while_its_mirror_is_rebuilt() {
+    assert_seeds_pass_in_mode([7001372], FinalityMode::TwoPhase);
+}
