@@ -108,3 +108,19 @@ fn release_no_overdue_burn_while_a_backlog_of_cancellations_arrives() {
     fleet.run_for(2 * HOUR_MS);
     assert_eq!(fleet.count_executions(order.compute_id()), 0);
 }
+
+/// See journal/bug-started-gateway-ignores-other-centers.md.
+#[test]
+#[should_panic(expected = "the cancelled burn has run")]
+fn release_no_overdue_burn_before_another_center_connects_within_the_timeout() {
+    let (mut fleet, order) = start_with_overdue_burn(false);
+    let signed = fleet.keys.sign_command(order.create_cancellation([0; 16]), &BOTH_OPERATORS[..1]);
+    let cancellation = fleet.ground.log_entry(fleet.now, CENTERS[1], Entry::Command(Box::new(signed)));
+    fleet.stopped_ledgers.retain(|center| *center != GATEWAY);
+    fleet.run_for(25_000);
+    fleet.stopped_ledgers.clear();
+    fleet.start_node(CENTERS[1]);
+    fleet.ground.release_bundle(cancellation);
+    fleet.run_for(2 * HOUR_MS);
+    assert_eq!(fleet.count_executions(order.compute_id()), 0, "the cancelled burn has run");
+}

@@ -133,7 +133,7 @@ impl Courier {
         let copy_tag = held.copy_tag;
         let target = held.get_order().compute_target_id();
         self.requested_outcomes.is_request_due |=
-            held.get_order().predecessor.is_some() || self.is_center_retired(&held);
+            held.get_order().predecessor.is_some() || self.lacks_active_log(&held);
         self.bundles.insert_bundle(command, held);
         if let Some(target) = target {
             self.unstored_cancellations.remove_cancellation(target, copy_tag);

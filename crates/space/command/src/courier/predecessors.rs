@@ -27,7 +27,7 @@ impl Courier {
     pub fn insert_requested_report(&mut self, now: MissionTime, report: &Report) {
         let Some(outcome) = report.get_outcome().filter(|outcome| outcome.kind.is_terminal()) else { return };
         let key = (report.get_satellite(), outcome.command);
-        if self.bundles.find_bundle(outcome.command).is_some_and(|held| self.is_center_retired(held))
+        if self.bundles.find_bundle(outcome.command).is_some_and(|held| self.lacks_active_log(held))
             && let Err(error) = self.insert_report(now, report.clone())
         {
             tracing::debug!(command = %outcome.command, %error, "ignored a logged outcome");
@@ -87,7 +87,7 @@ impl Courier {
                 .iter()
                 .all(|report| report.to_entry().verify_satellite_signature(verifier) == Ok(KeyStatus::Current))
         };
-        let of_retired_centers = self.bundles.list_entries().filter(|(_, held)| self.is_center_retired(held));
+        let of_retired_centers = self.bundles.list_entries().filter(|(_, held)| self.lacks_active_log(held));
         missing.extend(of_retired_centers.map(|(command, held)| (held.get_order().satellite, *command)));
         let reports = &mut self.requested_outcomes.reports;
         reports.retain(|key, held| missing.contains(key) && held.as_ref().is_none_or(has_current_key));
@@ -110,7 +110,8 @@ impl Courier {
         })
     }
 
-    pub(super) fn is_center_retired(&self, held: &HeldBundle) -> bool {
+    /// Returns whether the current log of the center of `held` is inactive, as after that center's retirement.
+    pub(super) fn lacks_active_log(&self, held: &HeldBundle) -> bool {
         let current_log = self.root.registry.get_current_log(held.get_center());
         current_log.is_some_and(|log| self.root.get_active_validators(log).is_none())
     }

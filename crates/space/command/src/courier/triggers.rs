@@ -82,8 +82,8 @@ impl Courier {
             let must_precede = |(&(target, operator, is_listed), &logged_at): (&CancellationGroup, &MissionTime)| {
                 let is_signer = signatures.iter().any(|(signer, _)| *signer == operator);
                 let was_issued = order.extensions.issued_at <= Some(logged_at);
-                target == order.satellite
-                    && if is_listed { is_signer || is_below_limit } else { is_signer && is_below_limit && was_issued }
+                let precedes_unlisted = (is_signer || target == peer) && is_below_limit && was_issued;
+                target == order.satellite && if is_listed { is_signer || is_below_limit } else { precedes_unlisted }
             };
             held.priority != Priority::Cancellation && cancellations.iter().any(must_precede)
         };

@@ -7,6 +7,8 @@ use orbital_protocol::*;
 
 /// The courier offers a command that the gate has refused at least every 10 minutes.
 const ADMISSION_LEAD_MS: u64 = HOUR_MS;
+/// A blocked timed command occupies the reserve of [`AdmissionPriority::Ready`] at most this long.
+const MAX_BLOCKED_RESERVE_MS: u64 = 2 * ADMISSION_LEAD_MS;
 /// A hold needs a downlink, the operators' check and an uplink.
 const CONFIRMATION_LEAD_MS: u64 = 24 * HOUR_MS;
 
@@ -35,7 +37,9 @@ impl Gate {
             AdmissionPriority::Normal
         } else if self.is_due_within(order, ADMISSION_LEAD_MS) {
             // A timed command frees its record at the end of its tolerance.
-            let is_ready = order.execute_at.is_some() || !self.is_blocked(inputs, command, bundle);
+            let horizon = self.clock.get_bounds().latest.add_ms(MAX_BLOCKED_RESERVE_MS);
+            let ends_soon = order.execute_at.is_some() && order.get_start_deadline() <= horizon;
+            let is_ready = ends_soon || !self.is_blocked(inputs, command, bundle);
             if is_ready { AdmissionPriority::Ready } else { AdmissionPriority::Imminent }
         } else if self.needs_confirmation(command, bundle) && self.is_due_within(order, CONFIRMATION_LEAD_MS) {
             AdmissionPriority::Imminent

@@ -144,6 +144,22 @@ fn execute_burn_although_successors_of_an_absent_command_fill_the_gate() {
 }
 
 #[test]
+fn execute_burn_although_blocked_timed_commands_with_a_long_tolerance_fill_the_gate() {
+    let mut satellite = create_small_gate_with_old_disk();
+    let load = satellite.uplink_order(&satellite.issue_order(create_load(0, 1000, None, None)));
+    let error = (1..100).find_map(|nonce| {
+        let mut order = CommandOrder { predecessor: Some(load), ..create_timed_burn(nonce, from_hours(2), None) };
+        order.extensions.tolerance_ms = Some(from_hours(6).0);
+        let order = satellite.issue_order(order);
+        let bundle = satellite.ledger.finalize_order(&order);
+        satellite.uplink_bundle(&bundle).err()
+    });
+    assert_eq!(error, Some(GateError::Full));
+    let burn = satellite.uplink_order(&satellite.issue_order(create_burn(2)));
+    assert_eq!(satellite.executed, [burn]);
+}
+
+#[test]
 fn hold_burn_hours_before_its_time_although_later_ones_fill_the_gate() {
     let mut satellite = create_small_gate_with_old_disk();
     (0..4).for_each(|nonce| _ = satellite.uplink_order(&create_timed_burn(nonce, from_hours(23), None)));

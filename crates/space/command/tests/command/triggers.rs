@@ -157,6 +157,7 @@ fn send_cancellation_of_unknown_command_before_its_possible_predecessor() {
         (TARGET, TwoWayPass, OWNER),
         (TARGET, TwoWayPass, THIRD_OPERATOR),
         (TARGET, OneWayPass, OWNER),
+        (TARGET, OneWayPass, THIRD_OPERATOR),
         (NodeId(2), TwoWayPass, OWNER),
     ];
     for (peer, kind, signer) in cases {
@@ -180,11 +181,21 @@ fn send_cancellation_of_unknown_command_before_its_possible_predecessor() {
 #[test]
 #[should_panic(expected = "the burn is withheld from the carrier")]
 fn give_predecessor_to_carrier_that_lists_the_cancellation_of_its_successor_and_report_the_wait() {
+    assert_carrier_gets_predecessor(&BOTH_OPERATORS);
+}
+
+#[test]
+#[should_panic(expected = "the burn is withheld from the carrier")]
+fn give_predecessor_to_carrier_that_lists_the_cancellation_of_its_successor_with_one_signer() {
+    assert_carrier_gets_predecessor(&[OWNER]);
+}
+
+fn assert_carrier_gets_predecessor(successor_signers: &[PrincipalId]) {
     let mut ledger = Ledger::new();
     let burn = ledger.finalize_order(&create_burn(1));
     let mut order = create_successor(create_routine(2), &create_burn(1));
-    order.extensions.needs_approver = true;
-    let successor = ledger.log_order(&order, &BOTH_OPERATORS);
+    order.extensions.needs_approver = successor_signers.len() > 1;
+    let successor = ledger.log_order(&order, successor_signers);
     let cancellation = log_cancellation(&mut ledger, &order, OWNER);
     let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &successor, &cancellation]);
     report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&successor]);
