@@ -208,3 +208,19 @@ fn assert_carrier_gets_predecessor(successor_signers: &[PrincipalId]) {
     assert_eq!(stalled, [create_burn(1).compute_id()]);
     assert_eq!(poll_indexes(&mut gateway, NodeId(1)), [burn.index], "the burn is withheld from the carrier");
 }
+
+/// See journal/bug-cancelled-campaign-delays-later-burn.md.
+#[test]
+#[should_panic(expected = "the burn follows every cancellation")]
+fn send_burn_before_the_last_of_many_earlier_cancellations_of_its_operator() {
+    let mut ledger = Ledger::new();
+    let create_step = |number| CommandOrder { not_after: from_hours(48).add_ms(number), ..create_routine(0) };
+    let orders = Vec::from_iter((0..300).map(create_step));
+    let cancellations = Vec::from_iter(orders.iter().map(|order| log_cancellation(&mut ledger, order, OWNER)));
+    ledger.time = START.add_ms(1000);
+    let burn = ledger.finalize_order(&create_burn(1));
+    let mut carrier = create_filled_courier(&ledger, NodeId(1), &Vec::from_iter(cancellations.iter().chain([&burn])));
+    open_session(&mut carrier, TARGET, SessionKind::TwoWayPass, orders.iter().map(Tag::from_order).collect());
+    let position = poll_indexes(&mut carrier, TARGET).iter().position(|index| *index == burn.index).unwrap();
+    assert!(position < cancellations.len(), "the burn follows every cancellation");
+}
