@@ -96,3 +96,52 @@ impl CatchUp {
         registry.get_validators(current_log).is_some_and(|validators| count >= validators.get_quorum_size())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_protocol::FleetSpec;
+
+    const CATCHING_UP: StoreStatus = StoreStatus::CatchingUp { start_time: MissionTime::ZERO };
+
+    /// A quorum less `missing_count` confirms at `confirmation_ms`. Each of `polls` has a time, and the expected status and deadline.
+    fn assert_polls(missing_count: usize, confirmation_ms: u64, polls: &[(u64, StoreStatus, Option<u64>)]) {
+        let head = TestFleet::create_stand_in(&FleetSpec::new(4, 1)).genesis.create_snapshot();
+        let registry = &head.state.registry;
+        let quorum_size = registry.get_validators(TestFleet::LOG).unwrap().get_quorum_size();
+        let mut catch_up = CatchUp::new(TestFleet::LOG.center, 1.0);
+        assert_eq!(catch_up.poll_status(MissionTime::ZERO, registry), CATCHING_UP);
+        for validator in (1..).map(ValidatorId).take(quorum_size - missing_count) {
+            catch_up.record_confirmation(MissionTime(confirmation_ms), TestFleet::LOG, validator);
+        }
+        for &(time_ms, status, deadline_ms) in polls {
+            assert_eq!(catch_up.poll_status(MissionTime(time_ms), registry), status, "time_ms {time_ms}");
+            assert_eq!(catch_up.get_deadline(), deadline_ms.map(MissionTime), "time_ms {time_ms}");
+        }
+    }
+
+    #[test]
+    fn report_current_store_after_two_seconds_with_a_quorum() {
+        assert_polls(0, 100, &[(1999, CATCHING_UP, Some(2000)), (2000, StoreStatus::Current, None)]);
+    }
+
+    #[test]
+    fn report_current_store_one_second_after_a_late_quorum() {
+        assert_polls(0, 10_000, &[(10_999, CATCHING_UP, Some(11_000)), (11_000, StoreStatus::Current, None)]);
+    }
+
+    #[test]
+    fn report_unconfirmed_store_after_thirty_seconds_without_a_quorum() {
+        let deadline_ms = Some(30_000);
+        assert_polls(
+            1,
+            100,
+            &[
+                (2000, CATCHING_UP, deadline_ms),
+                (29_999, CATCHING_UP, deadline_ms),
+                (30_000, StoreStatus::Unconfirmed, None),
+            ],
+        );
+    }
+}
