@@ -139,6 +139,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [One operator's cancellations made another's burn miss](bug-cancellation-flood-delays-burn.md)
 - [A cancellation hid a run that the flight software remembered](bug-cancellation-hides-remembered-run.md)
 - [A cancellation was void once its epoch had ended](bug-cancellation-of-ended-epoch.md)
+- [A cancelled campaign delays a later burn on a crosslink](bug-cancelled-campaign-delays-later-burn.md)
 - [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
 - [A cancelled pass hid the run of a burn](bug-cancelled-pass-hides-run.md)
 - [A carrier started a cancelled successor, or never got its predecessor](bug-carrier-starts-cancelled-successor.md)
@@ -200,6 +201,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The mission gate kept too little state per telecommand](bug-gate-forgets-telecommand-state.md)
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
 - [A mission gate with a replaced key queued telecommands without a report](bug-gate-queues-commands-under-replaced-key.md)
+- [A mission gate's signature contradicted the routine-only mark](bug-gate-signature-contradicts-mark.md)
 - [A mission gate signed a packet that a pending table made hazardous](bug-gate-signs-under-pending-hazard-table.md)
 - [Valid operations could end governance for good](bug-governance-lockout.md)
 - [The server's root head went back at a restart](bug-head-goes-back-after-restart.md)
@@ -253,11 +255,13 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The observer expected a command that no gateway could have](bug-observer-ignores-hidden-branch.md)
 - [Seed 701482 reported a broken P5](bug-observer-phase-count.md)
 - [Seed 701176: the observer did not read a log whose validators had all forked](bug-observer-skips-fully-forked-log.md)
+- [A carrier started a successor that another operator had cancelled](bug-one-way-carrier-starts-cancelled-successor.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
 - [A routine step that had run read "ended before approval"](bug-orphaned-approval-reads-never-run.md)
 - [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
 - [An orphaned governance entry left every history proof incomplete](bug-orphaned-operation-breaks-proofs.md)
 - [Another operator's commands moved a backlog ahead of a timed command](bug-other-operator-promotes-backlog.md)
+- [Another center's outage cleared the alert of a burn](bug-outage-clears-alert-of-unlikely-burn.md)
 - [A new base plan voided a declared outage without a message](bug-outage-voided-silently.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
@@ -285,6 +289,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
 - [A rebuilt center denied entries that its mirror held](bug-rebuilt-center-denies-tail.md)
 - [A rebuilt center hid its commands while it fetched their epoch](bug-rebuilt-center-hides-commands.md)
+- [A page of control entries had gaps while a mirror was rebuilt](bug-rebuilt-mirror-omits-control-entries.md)
 - [A stored recovery command ran at any restart](bug-recovery-command-after-restart.md)
 - [A corrected hazard table kept the recovery rule of a pending one](bug-recovery-rule-kept.md)
 - [A refusal was final although the submission could still commit](bug-refusal-after-role-change.md)
@@ -312,6 +317,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart made a center accept a revoked key again](bug-restart-forgets-relayed-revocation.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
+- [A restart during a rejoin makes a current disk count as old (open)](bug-restart-in-rejoin-makes-disk-old.md)
 - [A validator's restart revived a voided plan change](bug-restart-revives-voided-plan-change.md)
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
 - [A restarted gateway hid a pending operation from a retirement](bug-restarted-gateway-hides-operation.md)
@@ -358,8 +364,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Reads and checkpoints took a log's size from validators that were behind](bug-stale-log-size.md)
 - [The planner service sent a stale plan to the stations](bug-stale-plan-reaches-stations.md)
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
+- [A gateway that starts before its WAN releases a cancelled burn](bug-started-gateway-ignores-other-centers.md)
 - [A gateway that had just started released a cancelled burn](bug-started-gateway-releases-cancelled-burn.md)
 - [The plan and the stations disagreed](bug-station-answers.md)
+- [A command's status missed a pending operation that voids it](bug-status-misses-pending-operations.md)
 - [The burn of a stopped center had no alert](bug-stopped-center-has-no-alert.md)
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
 - [A restore refused a mount point, and an audit a reference with released segments](bug-store-tools-refuse-valid-directories.md)
@@ -375,6 +383,8 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A terminal `orphaned` changed to `cancelled`](bug-terminal-stage-of-orphaned-command.md)
 - [A terminal `withdrawn` changed to `cancelled`](bug-terminal-stage-of-unapproved-command.md)
 - [A pending hazard table reopened a terminal `window-ended`](bug-terminal-stage-under-pending-hazard-table.md)
+- [A small untimed load expired behind a large timed one](bug-timed-image-expires-untimed-load.md)
+- [Blocked timed commands filled the gate's reserve for ready ones](bug-timed-successors-fill-gate-reserve.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
 - [Without a WAN, two retirements left one open log](bug-two-closings-leave-one-center.md)
 - [A gateway evicts the image of a load that awaits approval (partly open)](bug-unapproved-load-loses-image.md)
