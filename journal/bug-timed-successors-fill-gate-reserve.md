@@ -6,10 +6,12 @@
 
 **Cause.** Every timed command counted as ready, on the assumption that its tolerance ends soon.
 
-**Fix.** A blocked timed command counts as ready only in the last 2 hours before its tolerance ends.
+**First fix.** A blocked timed command counted as ready only in the last 2 hours before its tolerance ends. A review found that it could still fill the reserve then, which with the default
+tolerance is its whole last hour. So could the successors of an `effect-unknown` command, which wait for a ground pass.
 
-**Cost.** If the other reserve is full, such a command stays with the courier until then, or until it is no longer blocked.
+**Fix.** Both kinds have a reserve of their own, below that of ready commands. Every command has at least its earlier limit.
 
-**Remainder,** by reading. In those 2 hours blocked commands can still fill the reserve, and the status does not name that limit.
+**Cost.** An operator can have 512 waiting commands of a class instead of 384. If the lower reserves are full, a blocked command stays with the courier until those 2 hours, or until it is no longer blocked.
 
-**Test.** `execute_burn_although_blocked_timed_commands_with_a_long_tolerance_fill_the_gate` in `orbital-command`.
+**Tests,** in `orbital-command`: `execute_burn_although_blocked_timed_commands_with_a_long_tolerance_fill_the_gate`, `execute_burn_although_blocked_commands_at_the_end_of_their_tolerance_fill_the_gate`
+and `execute_burn_although_successors_of_an_unknown_effect_fill_the_gate`.

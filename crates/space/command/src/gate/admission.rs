@@ -7,7 +7,7 @@ use orbital_protocol::*;
 
 /// The courier offers a command that the gate has refused at least every 10 minutes.
 const ADMISSION_LEAD_MS: u64 = HOUR_MS;
-/// A blocked timed command occupies the reserve of [`AdmissionPriority::Ready`] at most this long.
+/// A blocked timed command occupies the reserve of [`AdmissionPriority::BrieflyBlocked`] at most this long.
 const MAX_BLOCKED_RESERVE_MS: u64 = 2 * ADMISSION_LEAD_MS;
 /// A hold needs a downlink, the operators' check and an uplink.
 const CONFIRMATION_LEAD_MS: u64 = 24 * HOUR_MS;
@@ -18,7 +18,9 @@ pub(super) enum AdmissionPriority {
     Normal,
     /// The command is due soon, or its hold must be reported.
     Imminent,
-    /// The command is due soon, and cannot occupy the reserve until an operator acts or an image arrives.
+    /// The command is due soon and blocked, but frees its record without an operator's action or an image.
+    BrieflyBlocked,
+    /// The command is due soon, and waits for no confirmation, predecessor or image.
     Ready,
     Recovery,
 }
@@ -36,15 +38,32 @@ impl Gate {
         } else if order.action.is_control() {
             AdmissionPriority::Normal
         } else if self.is_due_within(order, ADMISSION_LEAD_MS) {
-            // A timed command frees its record at the end of its tolerance.
-            let horizon = self.clock.get_bounds().latest.add_ms(MAX_BLOCKED_RESERVE_MS);
-            let ends_soon = order.execute_at.is_some() && order.get_start_deadline() <= horizon;
-            let is_ready = ends_soon || !self.is_blocked(inputs, command, bundle);
-            if is_ready { AdmissionPriority::Ready } else { AdmissionPriority::Imminent }
+            self.compute_due_priority(inputs, command, bundle)
         } else if self.needs_confirmation(command, bundle) && self.is_due_within(order, CONFIRMATION_LEAD_MS) {
             AdmissionPriority::Imminent
         } else {
             AdmissionPriority::Normal
+        }
+    }
+
+    /// Returns the priority of `command`, which is due within [`ADMISSION_LEAD_MS`].
+    fn compute_due_priority(
+        &self,
+        inputs: &GateInputs,
+        command: CommandId,
+        bundle: &CommandBundle,
+    ) -> AdmissionPriority {
+        let order = get_order(bundle);
+        if self.is_blocked(inputs, command, bundle) {
+            // A timed command frees its record at the end of its tolerance.
+            let horizon = self.clock.get_bounds().latest.add_ms(MAX_BLOCKED_RESERVE_MS);
+            let ends_soon = order.execute_at.is_some() && order.get_start_deadline() <= horizon;
+            if ends_soon { AdmissionPriority::BrieflyBlocked } else { AdmissionPriority::Imminent }
+        } else if self.has_inconclusive_predecessor(order) {
+            // It waits for one ground pass, which may return the predecessor's lost outcome.
+            AdmissionPriority::BrieflyBlocked
+        } else {
+            AdmissionPriority::Ready
         }
     }
 

@@ -159,6 +159,39 @@ fn execute_burn_although_blocked_timed_commands_with_a_long_tolerance_fill_the_g
     assert_eq!(satellite.executed, [burn]);
 }
 
+/// Uplinks successors of `predecessor` until the gate is full.
+fn fill_gate_with_successors(satellite: &mut TestSatellite, predecessor: CommandId, execute_at: Option<MissionTime>) {
+    for nonce in 100..200 {
+        let order = CommandOrder { predecessor: Some(predecessor), execute_at, ..create_burn(nonce) };
+        let order = satellite.issue_order(order);
+        let bundle = satellite.ledger.finalize_order(&order);
+        if let Err(error) = satellite.uplink_bundle(&bundle) {
+            assert_eq!(error, GateError::Full);
+            return;
+        }
+    }
+    panic!("the gate has admitted 100 successors of {predecessor}");
+}
+
+#[test]
+fn execute_burn_although_blocked_commands_at_the_end_of_their_tolerance_fill_the_gate() {
+    let mut satellite = create_small_gate_with_old_disk();
+    let load = satellite.uplink_order(&satellite.issue_order(create_load(0, 1000, None, None)));
+    fill_gate_with_successors(&mut satellite, load, Some(from_minutes(150)));
+    let burn = satellite.uplink_order(&satellite.issue_order(create_burn(2)));
+    assert_eq!(satellite.executed, [burn]);
+}
+
+#[test]
+fn execute_burn_although_successors_of_an_unknown_effect_fill_the_gate() {
+    let mut satellite = create_small_gate_with_old_disk();
+    let predecessor = satellite.uplink_order(&create_timed_burn(0, from_minutes(30), None));
+    assert_eq!(satellite.list_outcomes(predecessor), [EffectUnknown]);
+    fill_gate_with_successors(&mut satellite, predecessor, None);
+    let burn = satellite.uplink_order(&satellite.issue_order(create_burn(2)));
+    assert_eq!(satellite.executed, [burn]);
+}
+
 #[test]
 fn hold_burn_hours_before_its_time_although_later_ones_fill_the_gate() {
     let mut satellite = create_small_gate_with_old_disk();
