@@ -9,7 +9,7 @@
 | A second rejoin | The root state has only the last request, and [its marker](bug-rejoin-voids-confirmed-burn.md) kept one incarnation | One byte of the nonce counts the kept incarnations. The satellite derives it from the state that its request extends, so no void order becomes valid again |
 | A restart during the rejoin | The vote record does not say why the satellite rejoins, so the new nonce had no marker, and the gate accepted no new command | A record from a rejoin gets the marker if it has an outcome chain. A wiped satellite has none |
 
-The second fix alone would be unsafe if the counter had been restored with the disk, since the gate then holds nothing. During such a rejoin the gate writes no counter value, so the next start finds the disk old.
+The second fix alone would be unsafe if the counter had been restored with the disk, since the gate then holds nothing. The gate therefore [stores that such a rejoin has no marker](bug-restart-in-rejoin-makes-disk-old.md).
 
 | Option, by reading | Why not |
 |---|---|
@@ -18,11 +18,9 @@ The second fix alone would be unsafe if the counter had been restored with the d
 | Hold everything again at each restart of a rejoin | A plain restart would undo confirmations |
 | Make the gate's disk old when a lost vote appears, and always set the marker | The boot has signed that its disk is current, so gateways would not return lost predecessors |
 
-**Open.** A satellite that restarts after an old disk, but before any peer has shown it the lost vote, has a current disk that lacks a vote. So has one whose counter was restored, and only
-voiding keeps its burns from running twice. Votes have no time that could tell the two apart. Its commands end as `wrong-incarnation`, which [their status announces](bug-pending-rejoin-reads-on-time.md)
-(`execute_confirmed_burn_although_its_satellite_restarts_before_it_finds_its_lost_vote`, an expected failure).
+**Limit.** A restart before any peer had shown the lost vote [still voided them](bug-restart-before-lost-vote-voids-burn.md).
 
-**Cost.** A marked nonce has 7 random bytes instead of 8. A disk that is copied during such a rejoin, and restored with its counter, no longer voids earlier orders. It has the protection of any other disk that is restored with its counter and lacks no vote.
+**Cost.** A marked nonce has 7 random bytes instead of 8. A disk that is copied during a marked rejoin, and restored with its counter, no longer voids earlier orders. It has the protection of any other disk that is restored with its counter and lacks no vote.
 
 **Tests,** in `orbital-byzantine`: `execute_confirmed_burn_after_two_rejoins_from_an_old_disk`, `execute_confirmed_burn_although_its_satellite_restarts_during_the_rejoin`,
 `execute_new_command_after_a_restart_during_the_rejoin_from_an_old_disk`, `execute_no_earlier_burn_after_a_restart_during_the_rejoin_from_a_restored_counter` and

@@ -111,7 +111,8 @@ impl SatelliteNode {
         let mut relay = Relay::new(now, setup, votes.clone(), &mut records);
         let config = GateConfig { satellite, boot: BootId::derive(&entropy), clock_speed, limits: gate_limits };
         let (mut gate, first_write) = Gate::new(now, config, gate_state, counter);
-        if !gate.create_chain_config().is_disk_current {
+        // The gate still holds the commands from before an earlier start from an old disk, whose lost vote may yet appear.
+        if !gate.create_chain_config().is_disk_current || chain_state.has_unproven_old_disk_start() {
             relay.get_replica_mut().enable_old_disk_marker();
         }
         for outcome in relay.get_courier().list_own_outcomes() {
@@ -122,8 +123,8 @@ impl SatelliteNode {
             let _ = relay.get_courier_mut().insert_bundle(now, Source::Local, bundle.clone());
         }
         let reporter = Reporter::new(now, &mut relay, &gate, chain_state);
-        // A wiped satellite has no chain. Any other has found its disk old, then or now; see `Gate::set_unmarked_rejoin`.
-        if votes.is_rejoining() && relay.get_courier().has_chain_tip() {
+        // A wiped satellite has no chain. For any other, the gate has stored that the rejoin is unmarked, or has found a disk old.
+        if votes.is_rejoining() && relay.get_courier().has_chain_tip() && !gate.has_unmarked_rejoin() {
             relay.get_replica_mut().mark_resumed_rejoin();
         }
         Self {

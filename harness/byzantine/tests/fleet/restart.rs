@@ -650,9 +650,60 @@ fn keep_orders_from_before_a_lost_disk_void_after_a_rejoin_from_an_old_disk() {
     assert_eq!([incarnation - 1, incarnation].map(is_obsolete), [true, false]);
 }
 
-/// See `journal/bug-repeated-rejoin-voids-confirmed-burn.md`.
 #[test]
-#[should_panic(expected = "the rejoin has voided the confirmed burn")]
+fn cancel_burn_issued_between_two_starts_in_the_rejoin_from_a_restored_counter() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(HOUR_MS);
+    begin_rejoin_from_old_disk(&mut fleet, true);
+    fleet.stop_node(TARGET);
+    let mut order = fleet.create_order(TARGET, BURN_APID);
+    order.extensions.owner = Some(BOTH_OPERATORS[0]);
+    let burn = fleet.submit_order(&order);
+    for _ in 0..2 {
+        fleet.run_for(2 * HOUR_MS);
+        fleet.start_node(TARGET);
+    }
+    fleet.submit_order(&order.create_cancellation([1; 16]));
+    fleet.run_for(4 * HOUR_MS);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, burn), [Cancelled]);
+}
+
+/// The status of such an order has announced its refusal, so its operator may have issued a replacement.
+#[test]
+fn keep_orders_void_after_restarts_during_the_rejoin_from_a_restored_counter() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(HOUR_MS);
+    begin_rejoin_from_old_disk(&mut fleet, true);
+    let void_burn = fleet.submit_burn(TARGET);
+    for uptime_ms in [1, 1000, 2 * HOUR_MS] {
+        fleet.start_node(TARGET);
+        fleet.run_for(uptime_ms);
+    }
+    finish_rejoin(&mut fleet, 1);
+    assert_eq!(fleet.ground.list_outcomes(TARGET, void_burn), [WrongIncarnation]);
+    fleet.run_for(12 * HOUR_MS);
+    let new_burn = fleet.submit_burn(TARGET);
+    fleet.run_for(MINUTE_MS);
+    fleet.start_node(TARGET);
+    fleet.wait_for_outcome(TARGET, new_burn, Executed);
+}
+
+#[test]
+fn void_orders_after_a_restored_counter_if_an_earlier_start_from_an_old_disk_is_root_final() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(HOUR_MS);
+    fleet.counters.insert(TARGET, 1000);
+    fleet.start_node(TARGET);
+    fleet.run_for(2 * HOUR_MS);
+    let burn = fleet.submit_burn(TARGET);
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    fleet.run_for(6 * HOUR_MS);
+    begin_rejoin_from_old_disk(&mut fleet, true);
+    finish_rejoin(&mut fleet, 1);
+    assert!(fleet.ground.head.state.is_incarnation_obsolete(TARGET, 0));
+}
+
+#[test]
 fn execute_confirmed_burn_although_its_satellite_restarts_before_it_finds_its_lost_vote() {
     let mut fleet = VirtualFleet::start();
     let order = create_timed_burn(&mut fleet, 40 * HOUR_MS, None);

@@ -304,7 +304,6 @@ fn end_lease_during_pause_that_stops_the_clocks() {
 /// The satellite restarts during a rejoin that a lost vote began. The command is issued and cancelled while it is off.
 /// See `journal/bug-restart-in-rejoin-makes-disk-old.md`.
 #[test]
-#[should_panic(expected = "command 4 is EffectUnknown, but its target's disk was current since its issue")]
 fn cancel_command_issued_after_the_start_that_found_a_lost_vote() {
     assert_seeds_pass_in_mode([4001340], FinalityMode::TwoPhase);
 }

@@ -340,6 +340,19 @@ impl OutcomeChainState {
         self.last_heartbeat_time.is_none()
     }
 
+    /// Returns whether the current incarnation has a start from an old disk that no center has proven root-final yet.
+    pub fn has_unproven_old_disk_start(&self) -> bool {
+        let Some(tip) = self.tip else { return false };
+        let unproven = self.unproven.iter().filter(|unproven| unproven.final_centers.is_empty());
+        let links = unproven.map(|unproven| &unproven.get_signed_link().link).filter(|link| {
+            // The first link after any rejoin reports an old disk.
+            let ends_rejoin = link.incarnation > 0 && link.sequence == 0;
+            link.incarnation == tip.incarnation && !ends_rejoin
+        });
+        let mut events = links.map(|link| &link.event).chain(self.unsigned.iter().map(|unsigned| &unsigned.event));
+        events.any(|event| matches!(event, ChainEvent::Start { is_disk_current: false, .. }))
+    }
+
     /// Lists the links that are not proven root-final yet.
     pub fn list_unproven_links(&self) -> impl Iterator<Item = &ChainLink> {
         self.unproven.iter().map(|unproven| &unproven.get_signed_link().link)

@@ -148,7 +148,7 @@ impl Gate {
             return Some(if awaits_outcomes { Decision::Defer } else { Decision::Refuse(kind) });
         }
         // The head on an old disk may have revoked keys. If the counter did not show its age, a hold can be missing.
-        let may_accept = || !self.has_unmarked_rejoin && self.has_caught_up(inputs, command);
+        let may_accept = || !self.has_unmarked_rejoin() && self.has_caught_up(inputs, command);
         let may_proceed = inputs.is_rejoining_with_chain && (needs_confirmation || may_accept());
         if (inputs.is_suspended && !may_proceed && !self.state.is_accepted(&command)) || (is_overdue && awaits_outcomes)
         {

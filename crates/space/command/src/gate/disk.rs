@@ -11,6 +11,8 @@ use orbital_protocol::MissionTime;
 
 /// A gate writes its time this often, so that the next boot can tell whether its clock is plausible.
 const TIME_WRITE_INTERVAL_MS: u64 = 600_000;
+/// Inverted in [`GateState::counter`] during an [`UnmarkedRejoin`]. An earlier release finds such a disk old.
+const UNMARKED_REJOIN_BIT: u64 = 1 << 63;
 
 /// A state to make durable.
 #[derive(Debug, Clone)]
@@ -29,22 +31,45 @@ pub enum DiskStatus {
     Old,
 }
 
+/// A rejoin that voids earlier orders, because a lost vote, and not the counter, has shown that the disk is old.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UnmarkedRejoin {
+    /// This boot has found the lost vote, so records from before its start may be missing.
+    Begun,
+    /// An earlier boot has found it, and has stored its start as [`GateState::complete_after`].
+    Resumed,
+}
+
 impl DiskStatus {
     pub fn from_state(state: &GateState, counter: Option<u64>) -> Self {
-        match (state.counter, counter) {
-            (Some(written), Some(counter)) if matches!(written.checked_sub(counter), Some(0 | 1)) => {
-                Self::Current { complete_after: state.complete_after }
-            }
-            _ => Self::Old,
+        if matches_counter(state.counter, counter) || UnmarkedRejoin::from_state(state, counter).is_some() {
+            Self::Current { complete_after: state.complete_after }
+        } else {
+            Self::Old
         }
     }
 }
 
+impl UnmarkedRejoin {
+    pub fn from_state(state: &GateState, counter: Option<u64>) -> Option<Self> {
+        matches_counter(state.counter.map(|written| written ^ UNMARKED_REJOIN_BIT), counter).then_some(Self::Resumed)
+    }
+}
+
+fn matches_counter(written: Option<u64>, counter: Option<u64>) -> bool {
+    written.zip(counter).is_some_and(|(written, counter)| matches!(written.checked_sub(counter), Some(0 | 1)))
+}
+
 impl Gate {
     /// Reports whether the satellite rejoins because a lost vote, and not the counter, has shown that its disk is old.
-    /// Meanwhile the gate accepts nothing, and writes states that the next start finds old.
+    /// Meanwhile the gate accepts nothing, and a later boot holds the commands from before this one.
     pub fn set_unmarked_rejoin(&mut self, has_unmarked_rejoin: bool) {
-        self.has_unmarked_rejoin = has_unmarked_rejoin;
+        self.unmarked_rejoin = has_unmarked_rejoin.then_some(self.unmarked_rejoin.unwrap_or(UnmarkedRejoin::Begun));
+    }
+
+    /// Returns the last value of [`Self::set_unmarked_rejoin`], which a current disk keeps across a restart.
+    pub fn has_unmarked_rejoin(&self) -> bool {
+        self.unmarked_rejoin.is_some()
     }
 
     /// Returns the state if a write is due, or if `is_forced`.
@@ -59,7 +84,10 @@ impl Gate {
 
     pub(super) fn create_write(&mut self, needs_next_value: bool) -> GateWrite {
         self.counter = self.counter.map(|counter| counter + u64::from(needs_next_value));
-        let completeness_time = self.get_completeness_time();
+        let completeness_time = match self.unmarked_rejoin {
+            Some(UnmarkedRejoin::Begun) if self.clock.has_peer_time() => Some(self.clock.get_latest_boot_time()),
+            _ => self.get_completeness_time(),
+        };
         self.state.counter = self.get_stored_counter();
         self.state.complete_after = completeness_time.unwrap_or(self.state.complete_after);
         self.state.written_at = match self.clock.get_max_stored_time() {
@@ -71,7 +99,8 @@ impl Gate {
 
     /// Returns the value for [`GateState::counter`]. An old disk stays old until the time of this boot is known.
     fn get_stored_counter(&self) -> Option<u64> {
-        if self.has_unmarked_rejoin { None } else { self.get_completeness_time().and(self.counter) }
+        let counter = self.get_completeness_time().and(self.counter)?;
+        Some(if self.has_unmarked_rejoin() { counter ^ UNMARKED_REJOIN_BIT } else { counter })
     }
 
     /// Returns the gate's time at which the stored time is outdated.

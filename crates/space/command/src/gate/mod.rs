@@ -25,7 +25,7 @@ use crate::{ExecutionRequest, ExecutionResult};
 use clock::GateClock;
 use control::{Authority, TARGET_TIMEOUT_MS};
 use decision::Decision;
-use disk::DiskStatus;
+use disk::{DiskStatus, UnmarkedRejoin};
 use orbital_protocol::*;
 use predecessor::GroundPasses;
 use state::{Category, Record, Stage, compute_runnable_time, get_creation_time, get_issue_time};
@@ -110,8 +110,7 @@ pub struct Gate {
     briefings: BTreeMap<NodeId, (Briefing, bool)>,
     ground_passes: GroundPasses,
     disk_status: DiskStatus,
-    /// See [`Self::set_unmarked_rejoin`].
-    has_unmarked_rejoin: bool,
+    unmarked_rejoin: Option<UnmarkedRejoin>,
     /// The value of the monotonic counter.
     counter: Option<u64>,
     has_changed_records: bool,
@@ -147,7 +146,7 @@ impl Gate {
             briefings: BTreeMap::new(),
             ground_passes: GroundPasses::default(),
             disk_status,
-            has_unmarked_rejoin: false,
+            unmarked_rejoin: UnmarkedRejoin::from_state(&state, counter),
             counter,
             has_changed_records: true,
             interrupted_command: state.find_started_command(),

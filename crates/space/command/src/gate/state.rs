@@ -45,6 +45,7 @@ pub struct GateState {
     /// `records` holds every command that has started or been cancelled after this time.
     pub(super) complete_after: MissionTime,
     /// The value of the monotonic counter while `records` is current. Absent unless `complete_after` is known.
+    /// Its highest bit is inverted during a [`super::disk::UnmarkedRejoin`].
     pub(super) counter: Option<u64>,
     pub(super) records: Arc<BTreeMap<CommandId, Record>>,
 }
