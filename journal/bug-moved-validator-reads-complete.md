@@ -14,15 +14,18 @@ connections, so a poll can fail while it runs. The answer that successors give t
 | Rejected option | Why |
 |---|---|
 | `has_whole_tail` | It can be true before a replaced validator has dialed, and stays true |
-| An answer from a quorum of the old validators | `close-epoch` exists for epochs without one. A rebuilt center would alert forever. |
+| An answer from a quorum of the old validators | `close-epoch` exists for epochs without one |
+| An answer from the mirrors instead | A center that is cut off from the WAN still confirms entries |
 | Every receipt of a growing mirrored log | The gauge would be 1 under any load |
 
-**What the gauge cannot know.** To a new validator, an old one that has never connected looks like a destroyed one. If the anchor is empty or comes from elsewhere, the gauge can be 0 without
-that validator's tail. The old validator does know, since it asks its successors for its own newest receipt. So the procedure also waits for its `the successors hold every log`.
+**Second form.** To a new validator, an old one that has never connected looks like a destroyed one, and the gauge assumed the latter. Now it assumes the former: if the predecessors' epoch has
+no closing entry, three of its seven validators must answer, which includes a signer of every receipt. Only the operator can know that they are destroyed, and says so in `destroyed_epochs`.
+The wait applies to [the first disk of a key](bug-new-disk-marks-mount-point.md), which a quorum of each new set has, and its end is stored. So a restart, a later disk and an upgrade raise no alert.
+It does not cover a forked epoch, or mirrored logs after an orderly close: for those the gauge still counts only the validators that have connected.
 
 **Cost.** The gauge is 1 at new validators while the old epoch is `closing`, which can raise the warning during a slow move. After a start it is 1 until each source has been polled, up to 10 s for a silent one.
-If an offered tail is destroyed before it is copied, the gauge stays 1 until a restart. No format changes.
+If an offered tail is destroyed before it is copied, the gauge stays 1 until a restart. The rebuild of a destroyed center needs one more line in each `node.toml`.
 
 **Tests.** `report_new_validator_as_incomplete_until_*` in `tests/ground/moves.rs`, and `tails` in `crates/ground/transfer/tests`.
 The two tests of moved mirrors expected 0 while the mirror's own earlier epoch was `closing`. They now close it first, and require 1 both at once and after the survey.
-`report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_has_connected` is an expected failure.
+`report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_has_connected` shows the second form. The test of a center whose old validators never ran now sets `destroyed_epochs`.

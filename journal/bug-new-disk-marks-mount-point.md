@@ -1,22 +1,28 @@
 # The first start on a new disk takes an empty mount point for the archive
 
-**Found by** an independent tester (a model), by reading. A test on real processes confirmed it. **It is open.**
+**Found by** an independent tester (a model), by reading. A test on real processes confirmed it.
 
 **Symptom.** A validator starts with an empty data directory while its archive, whose location is the mount point itself, is unmounted. It creates the marker there, and then treats that directory as its archive.
 After the mount, the real archive lacks what was released meanwhile, until the archiver's pass has fetched it from peers. The copy below the mount point remains.
 
 **Cause.** The only record that the location has been used was on the lost disk.
 
-**Why no fix is compatible.** Release 59c83e23 documents an existing empty directory as a new archive. A validator that first starts later than its peers with such a directory has the same files,
-configuration and messages as this one, and must archive. None of these options was built:
+**Fix.** The root head is a record that outlives the disk. A new disk stores its origin once: from its first head after genesis, or when a quorum confirms genesis.
+If an epoch that lists its key has an anchor by then, an earlier disk may have archived. The validator then follows the rule for restored disks, and marks only a directory that has its objects or a marker.
+The archiver waits for that decision.
 
-| Option | Why not |
+**Wrong guess.** This option was first rejected because a validator that starts late with a new archive has the same inputs. It does, but it loses nothing: it releases no segment, and its log names the file to create.
+
+| Rejected option | Why |
 |---|---|
-| Only the operator creates the marker | It is sound, but a validator that is set up by the released manual would archive nothing and fill its disk |
-| No marker if the log is older than the disk | The same for each late starter, and new keys at an old location still pass |
+| Only the operator creates the marker | It is sound, but every validator that is set up by the released manual would archive nothing |
 | No marker on the root or data file system | Valid archives are there too |
 | A record beside the key file | That directory can be write-protected, or on the lost disk |
 
-A location below the mount point is safe: it does not exist while unmounted, so the validator does not start.
+**Cost.** Whoever gives a new disk a new archive directory after the first anchor must create `orbital-archive`. One more state store, `disk-origin`.
 
-**Test.** `mark_no_empty_mount_point_at_the_first_start_on_a_new_disk` in `tests/ground` is expected to fail.
+**What remains (†).** Before its key's first anchor, and after a change of `location`, an unmounted mount point equals the empty directory that release 59c83e23 documents as a new archive.
+A first head that is older than that anchor has the same effect. A location below the mount point is safe: it does not exist while unmounted, so the validator does not start.
+
+**Tests.** `mark_no_empty_mount_point_at_the_first_start_on_a_new_disk` in `tests/ground`. `mark_no_empty_mount_point_before_the_first_anchor_of_a_key` is expected to fail.
+Three tests in `archives.rs` give a new disk a new archive, and now create the marker.

@@ -201,7 +201,6 @@ async fn mark_no_empty_mount_point_at_the_first_start_after_a_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "validator 1 archives below the mount point")]
 async fn mark_no_empty_mount_point_at_the_first_start_on_a_new_disk() {
     let mut archived = ArchivedCenter::start().await;
     let location = archived.mount_path.join("1");
@@ -209,6 +208,30 @@ async fn mark_no_empty_mount_point_at_the_first_start_on_a_new_disk() {
     archived.center.cluster.wipe_data(get_process_id(1)).unwrap();
     fs::rename(&location, location.with_extension("hidden")).unwrap();
     fs::create_dir(&location).unwrap();
+    let log_path = archived.center.cluster.get_log_path(get_process_id(1));
+    for _start in 0..2 {
+        archived.center.supervisor.stop_process(get_process_id(1), TIMEOUT);
+        fs::write(&log_path, "").unwrap();
+        archived.check_start_writes_no_object(1).await;
+    }
+
+    // The archive is of a release that wrote no marker.
+    fs::remove_file(location.with_extension("hidden").join("orbital-archive")).unwrap();
+    fs::rename(location.with_extension("hidden"), &location).unwrap();
+    wait_until("the mounted archive is marked", async || location.join("orbital-archive").exists()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "validator 1 archives below the mount point")]
+async fn mark_no_empty_mount_point_before_the_first_anchor_of_a_key() {
+    let mut center = TestCenter::create();
+    let mount_path = center.cluster.get_directory().join("mount");
+    let archive = ArchiveConfig { location: mount_path.join("1"), retained_bytes: 0 };
+    fs::create_dir_all(&archive.location).unwrap();
+    let config_path = center.cluster.get_config_path(get_process_id(1));
+    ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
+    (2..=7).for_each(|number| center.start_process(number));
+    let mut archived = ArchivedCenter { gateway: TestGateway::start(&center), center, mount_path, size: 0 };
     archived.check_start_writes_no_object(1).await;
 }
 

@@ -17,6 +17,15 @@ fn create_location(center: &TestCenter) -> String {
     path.to_str().unwrap().into()
 }
 
+/// Returns a new archive for a validator that starts on an empty disk after the first anchor.
+fn create_marked_location(center: &TestCenter) -> String {
+    let location = create_location(center);
+    if !location.contains("://") {
+        fs::write(format!("{location}/orbital-archive"), "").unwrap();
+    }
+    location
+}
+
 fn get_config_path(center: &TestCenter, number: u8) -> PathBuf {
     center.cluster.get_config_path(get_process_id(number))
 }
@@ -36,7 +45,7 @@ async fn serve_released_entries_and_restore_destroyed_center() {
     finalize_entries(&mut center, &mut gateway, 160_000).await;
 
     // Validator 1 gets an archive, and the same log in segments of 1 MiB.
-    let location = create_location(&center);
+    let location = create_marked_location(&center);
     let data_path = get_data_path(&center, 1);
     center.kill_process(1);
     center.cluster.wipe_data(get_process_id(1)).unwrap();
@@ -253,7 +262,7 @@ async fn fetch_log_that_exceeds_the_disk(is_end_lost: bool) {
     log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
     log.get_syncer().sync_log().unwrap();
     disk.set_free_bytes(Some(if is_end_lost { 90 << 20 } else { 70 << 20 }));
-    let archive = ArchiveConfig { location: create_location(&center).into(), retained_bytes: 0 };
+    let archive = ArchiveConfig { location: create_marked_location(&center).into(), retained_bytes: 0 };
     ValidatorConfig::update_file(&get_config_path(&center, 7), |config| config.archive = Some(archive)).unwrap();
     center.start_thread(7, &disk);
     center.wait_until_ready([7]).await;

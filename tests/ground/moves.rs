@@ -154,6 +154,8 @@ async fn report_new_validator_as_incomplete_until_its_head_closes_the_earlier_ep
     check_status_stays_incomplete(&moved, next_log).await;
 
     gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    check_status_stays_incomplete(&moved, next_log).await;
+    let moved = moved.restart_thread(|config| config.destroyed_epochs = vec![LOG.epoch]);
     wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
     moved.stop_thread();
 }
@@ -185,12 +187,17 @@ async fn report_new_validator_as_incomplete_until_it_holds_the_orphaned_entries(
 
     (2..=3).for_each(|number| center.start_process(number));
     wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
+    (1..=3).for_each(|number| center.kill_process(number));
+    let moved = moved.restart_thread(|_| {});
+    wait_until("the restart awaits no replaced validator", async || {
+        !moved.wait_for_status(next_log).await.has_incomplete_epoch()
+    })
+    .await;
     moved.stop_thread();
     assert_eq!(count_records(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the status is complete without the orphaned entry")]
 async fn report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_has_connected() {
     let mut center = TestCenter::start_processes().await;
     let gateway = TestGateway::start(&center);
@@ -204,8 +211,10 @@ async fn report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_
     moved.wait_for_status(next_log).await;
     let is_complete = async || !moved.wait_for_status(next_log).await.has_incomplete_epoch();
     let completion = tokio::time::timeout(TIMEOUT * 3 / 4, wait_until("no log is incomplete", is_complete)).await;
-    moved.stop_thread();
     assert!(completion.is_err(), "the status is complete without the orphaned entry");
+    let moved = moved.restart_thread(|_| {});
+    check_status_stays_incomplete(&moved, next_log).await;
+    moved.stop_thread();
 }
 
 async fn check_status_stays_incomplete(moved: &MovedValidator, log: LogId) {
@@ -220,8 +229,28 @@ struct MovedValidator {
     /// Reaches only this validator.
     client: Client,
     _ports: orbital_cluster::PortReservation,
+    thread: ValidatorThread,
+}
+
+struct ValidatorThread {
     stop_signal: tokio::sync::oneshot::Sender<()>,
     thread: std::thread::JoinHandle<anyhow::Result<()>>,
+}
+
+impl ValidatorThread {
+    fn spawn_thread(config: ValidatorConfig) -> Self {
+        let data = orbital_storage::Directory::open(&config.node.data_directory).unwrap();
+        let (stop_signal, stopped) = tokio::sync::oneshot::channel::<()>();
+        let thread = std::thread::spawn(move || {
+            orbital_validator::run_validator_until(config, data, async { stopped.await.or(Ok(())) })
+        });
+        Self { stop_signal, thread }
+    }
+
+    fn stop_thread(self) {
+        drop(self.stop_signal);
+        self.thread.join().unwrap().unwrap();
+    }
 }
 
 impl MovedValidator {
@@ -237,16 +266,11 @@ impl MovedValidator {
         let seed = center.fleet.fleet.derive_seed(KeyOwner::Validator(log, ValidatorId(1)));
         orbital_config::write_key_file(&config.node.key, &seed).unwrap();
         gateway.addresses.send_replace(vec![(log.center, ValidatorId(1), config.listen)]);
-        let data = orbital_storage::Directory::open(&config.node.data_directory).unwrap();
-        let (stop_signal, stopped) = tokio::sync::oneshot::channel::<()>();
-        let thread_config = config.clone();
-        let thread = std::thread::spawn(move || {
-            orbital_validator::run_validator_until(thread_config, data, async { stopped.await.or(Ok(())) })
-        });
+        let thread = ValidatorThread::spawn_thread(config.clone());
         let validators = vec![ValidatorAddress { center: log.center, number: ValidatorId(1), address: config.listen }];
         let session = Session::new(&center.fleet.genesis, SessionOptions::new(validators, Vec::new()));
         let client = session.create_client(center.get_secret_keys(KeyOwner::Principal(FleetSpec::AUDITOR)));
-        Self { config, client, _ports: ports, stop_signal, thread }
+        Self { config, client, _ports: ports, thread }
     }
 
     /// Returns the next status that describes `log`.
@@ -258,8 +282,13 @@ impl MovedValidator {
         .await
     }
 
+    fn restart_thread(mut self, edit_config: impl FnOnce(&mut ValidatorConfig)) -> Self {
+        self.thread.stop_thread();
+        edit_config(&mut self.config);
+        Self { thread: ValidatorThread::spawn_thread(self.config.clone()), ..self }
+    }
+
     fn stop_thread(self) {
-        drop(self.stop_signal);
-        self.thread.join().unwrap().unwrap();
+        self.thread.stop_thread();
     }
 }

@@ -81,6 +81,9 @@ pub struct ValidatorConfig {
     /// network it raises only the latency. See `journal/ground-throughput.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_latency_ms: Option<u64>,
+    /// The center's epochs whose validators will never connect. The status does not wait for their entries.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub destroyed_epochs: Vec<u32>,
     pub node: NodeFiles,
     /// Off by default, because it needs a location. It bounds the local disk and allows the center to be restored at
     /// another site, so set it on every validator in production. See `journal/retention.md`.

@@ -71,6 +71,8 @@ pub struct EpochView<Reader> {
     pub(crate) has_uncopied_source: bool,
     /// See [`orbital_transfer::Replicator::may_lack_tail`].
     pub(crate) may_lack_tail: bool,
+    /// See [`orbital_transfer::Replicator::lacks_answers_of_writers`].
+    pub(crate) lacks_answers_of_writers: bool,
     pub(crate) lag: CopyLag,
     /// What other centers hold of a log that this validator anchors. Its time is monotonic.
     pub(crate) mirror_progress: Option<MirrorProgress>,
@@ -217,6 +219,35 @@ impl<Reader> NodeView<Reader> {
     pub fn identify_validator(&self, center: NodeId, key: &Ed25519PublicKey) -> Option<u32> {
         let epochs = &self.snapshot.state.registry.centers.get(&center)?.epochs;
         epochs.iter().rposition(|validators| validators.find_validator(key).is_some())?.try_into().ok()
+    }
+}
+
+impl<Reader: BranchReader> NodeView<Reader> {
+    /// Returns whether the root has anchored an epoch that lists this validator's key. `None` while the head is genesis,
+    /// unless a quorum has confirmed that it knows no newer one.
+    pub fn has_anchor_of_own_key(&self) -> Option<bool> {
+        let is_confirmed = self.get_own_epoch().consensus.is_some_and(|status| status.confirmed_at.is_some());
+        if self.snapshot.head.header.height == 0 && !is_confirmed {
+            return None;
+        }
+        let mut logs = self.snapshot.state.chain.logs.iter();
+        Some(logs.any(|(log, state)| state.get_size() > 0 && self.config.find_member(&self.snapshot, *log).is_some()))
+    }
+
+    /// Returns the newest log of the center, up to the own epoch, that does not list this validator's key.
+    pub fn find_predecessor_log(&self) -> Option<LogId> {
+        let own_log = self.get_own_epoch().log;
+        Some(self.list_epochs().rfind(|epoch| epoch.log <= own_log && epoch.own_id.is_none())?.log)
+    }
+
+    /// Returns [`Self::find_predecessor_log`] if its validators may hold more of it, also those that have never connected.
+    pub fn find_awaited_log(&self) -> Option<LogId> {
+        let epoch = &self.copies[&self.find_predecessor_log()?];
+        let is_awaited = epoch.log == self.get_own_epoch().log
+            || epoch.get_root_log().status.is_active()
+            || epoch.is_incomplete()
+            || epoch.lacks_answers_of_writers;
+        is_awaited.then_some(epoch.log)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The validator's access to its archive. Only the `archiver` threads wait for it without a timeout.
 
+use crate::disk_origin::{DiskOrigin, DiskOriginStore};
 use crate::mirror::get_mirror_directory_name;
 use orbital_config::ArchiveConfig;
 use orbital_protocol::{LogId, NodeId};
@@ -23,6 +24,8 @@ const MARKER_NAME: &str = "orbital-archive";
 /// The state store, in the data directory, with the path of the directory in which the validator has seen the marker.
 /// The path is empty if the validator is known to have used none.
 const MARKED_PATH_NAME: &str = "archive-path";
+/// The stored path of a disk that has used no directory, but may replace one that has. Any real path is absolute.
+const NEW_DISK_PATH: &[u8] = b"new-disk";
 
 pub(crate) struct Archive {
     reads: Arc<BoundedStore>,
@@ -37,11 +40,15 @@ pub(crate) struct LogArchives {
 
 impl Archive {
     /// Touches the archive only if it is a directory that this validator cannot have used yet, which must exist.
-    pub fn open(config: Option<&ArchiveConfig>, data_directory: &Directory) -> anyhow::Result<Option<Self>> {
+    pub fn open(
+        config: Option<&ArchiveConfig>,
+        data_directory: &Directory,
+        disk_origin: &Arc<DiskOriginStore>,
+    ) -> anyhow::Result<Option<Self>> {
         // A data directory that was restored, or used by an earlier release, lacks this state and may have an archive.
         if matches!(StateStore::read_state(data_directory, MARKED_PATH_NAME)?, StoredState::Empty)
             && (config.is_none() || !has_earlier_state(data_directory.get_path()).unwrap_or(false))
-            && let Err(error) = write_marked_path(data_directory, &[])
+            && let Err(error) = write_marked_path(data_directory, if config.is_some() { NEW_DISK_PATH } else { &[] })
         {
             tracing::warn!(%error, "cannot record that no archive directory is in use");
         }
@@ -50,7 +57,8 @@ impl Archive {
         let (reads, uploads) = if location.contains("://") {
             (open_with_retry_policy(location, RetryPolicy::Interactive)?, open_object_store(location)?)
         } else {
-            let objects: Arc<dyn ObjectStore> = Arc::new(MarkedDirectory::open(&config.location, data_directory)?);
+            let objects: Arc<dyn ObjectStore> =
+                Arc::new(MarkedDirectory::open(&config.location, data_directory, disk_origin)?);
             (objects.clone(), objects)
         };
         Ok(Some(Self {
@@ -81,13 +89,16 @@ struct MarkedDirectory {
     unmarked_path: Mutex<Option<Vec<u8>>>,
     /// Whether the validator may have archived here without a marker, so that an empty directory is not the archive.
     expects_objects: bool,
+    /// Present if this is the first directory of a new disk. An earlier disk may have archived here.
+    disk_origin: Option<Arc<DiskOriginStore>>,
 }
 
 impl MarkedDirectory {
-    fn open(location: &Path, data_directory: &Directory) -> anyhow::Result<Self> {
+    fn open(location: &Path, data_directory: &Directory, disk_origin: &Arc<DiskOriginStore>) -> anyhow::Result<Self> {
         let path = normalize_path(location)?.into_os_string().into_encoded_bytes();
         let state = StateStore::read_state(data_directory, MARKED_PATH_NAME)?;
         let expects_objects = matches!(state, StoredState::Empty);
+        let is_new_disk = matches!(&state, StoredState::Intact { payload, .. } if payload == NEW_DISK_PATH);
         let is_marked = match state {
             StoredState::Intact { payload, .. } => payload == path,
             StoredState::Corrupt => true,
@@ -103,13 +114,21 @@ impl MarkedDirectory {
             data_directory: data_directory.clone(),
             unmarked_path: Mutex::new((!is_marked).then_some(path)),
             expects_objects,
+            disk_origin: is_new_disk.then(|| disk_origin.clone()),
         })
+    }
+
+    fn may_mark_empty_directory(&self) -> bool {
+        match &self.disk_origin {
+            Some(store) => matches!(store.get_origin(), DiskOrigin::First { .. }),
+            None => !self.expects_objects,
+        }
     }
 
     fn write_first_marker(&self) -> io::Result<()> {
         let mut unmarked_path = self.unmarked_path.lock();
         if let Some(path) = &*unmarked_path {
-            if self.expects_objects && !self.has_objects()? {
+            if !self.may_mark_empty_directory() && !self.has_objects()? {
                 return Ok(());
             }
             self.objects.write_object(MARKER_NAME, Vec::new())?;
@@ -120,12 +139,15 @@ impl MarkedDirectory {
     }
 
     fn has_objects(&self) -> io::Result<bool> {
+        if self.objects.read_object(MARKER_NAME, None)?.is_some() {
+            return Ok(true);
+        }
         for epoch in crate::list_stored_epochs(self.data_directory.get_path())? {
             if LogArchive::new(self.objects.clone(), epoch).has_objects().map_err(io::Error::other)? {
                 return Ok(true);
             }
         }
-        Ok(self.objects.read_object(MARKER_NAME, None)?.is_some())
+        Ok(false)
     }
 
     fn check_marker(&self) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! Serves [`Service::Ledger`] and [`Service::Receipts`]. One task per connection reads requests and writes the answers.
 
+use crate::disk_origin::DiskOrigin;
 use crate::node::{Node, run_blocking};
 use anyhow::Context;
 use orbital_ledger::SharedSubmission;
@@ -8,6 +9,7 @@ use orbital_net::{
     ledger::{ClientMessage, Refusal, Request, Response, ServerMessage},
     raise_connection_limit,
 };
+use orbital_protocol::ledger::{MirrorStatus, ValidatorStatus};
 use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId, Registry};
 use orbital_validator_proto::{AnswerEncoder, ClientRead, ReadEffects, SubmissionReply};
 use parking_lot::Mutex;
@@ -137,6 +139,18 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
     }
 }
 
+/// Lists the log of the replaced validators as incomplete, unless this disk has once had all that they hold.
+fn add_awaited_log(node: &Node, status: &mut ValidatorStatus) {
+    let view = node.get_view();
+    if node.disk_origin.get_origin() == (DiskOrigin::First { awaits_predecessors: true })
+        && let Some(log) = view.find_awaited_log()
+        && !node.config.destroyed_epochs.contains(&log.epoch)
+        && status.mirrors.iter().all(|copy| copy.log != log)
+    {
+        status.mirrors.push(MirrorStatus { log, size: view.copies[&log].get_matching_size(), lag_ms: None });
+    }
+}
+
 impl ClientConnection {
     async fn read_until_revoked(&self, reader: FrameReader, key: PeerKey) -> anyhow::Result<()> {
         tokio::select! {
@@ -204,6 +218,7 @@ impl ClientConnection {
                 status.scrub_error_count = node.scrub_error_count.load(Ordering::Relaxed);
                 status.available_disk_bytes = node.measure_available_disk_bytes();
                 status.is_ready &= !node.epochs.read().get(&status.log).is_some_and(|epoch| epoch.is_wal_blocked());
+                add_awaited_log(&node, status);
             }
             let frame = Frame::encode_message(&ServerMessage::Response { id, result });
             reply_address.send_answer(Answer::Response(frame, permits));

@@ -18,6 +18,7 @@
 
 mod archive;
 mod clients;
+mod disk_origin;
 mod driver;
 mod epoch;
 mod gateway_queue;

@@ -4,6 +4,7 @@ use crate::clients::ClientLimits;
 use crate::{
     ConnectionWrapper,
     archive::Archive,
+    disk_origin::DiskOriginStore,
     driver::{DriverHandle, LeaseClock},
     epoch::Epoch,
     gateways::Gateways,
@@ -45,6 +46,7 @@ pub(crate) struct Identity {
 pub(crate) struct Node {
     pub config: ValidatorConfig,
     pub directory: Directory,
+    pub disk_origin: Arc<DiskOriginStore>,
     /// `node.key`, then `node.next_key` if there is one.
     pub identities: Vec<Identity>,
     pub clock: MissionClock,
@@ -99,8 +101,10 @@ impl Node {
         let key_paths = [&config.node.key].into_iter().chain(&config.node.next_key);
         let identities: Vec<_> = key_paths.map(read_identity).collect::<Result<_, _>>()?;
         let clock = config.node.read_clock()?;
+        let disk_origin = Arc::new(DiskOriginStore::open(&directory)?);
         Ok(Self {
-            archive: Archive::open(config.archive.as_ref(), &directory)?,
+            archive: Archive::open(config.archive.as_ref(), &directory, &disk_origin)?,
+            disk_origin,
             operations: KnownOperations::open(&directory)?,
             revocations: RevocationStore::open(&directory)?,
             client_limits: ClientLimits::new(),
@@ -161,6 +165,7 @@ impl Node {
     }
 
     pub fn publish_view(&self, view: Arc<NodeView<LogReader>>) {
+        self.disk_origin.handle_view(&view);
         self.view.send_replace(Some(view.clone()));
         if !Arc::ptr_eq(&self.snapshot.borrow(), &view.snapshot) {
             self.snapshot.send_replace(view.snapshot.clone());

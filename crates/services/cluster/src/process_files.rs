@@ -55,6 +55,7 @@ impl ProcessWriter<'_> {
                     listen,
                     scrub_bytes_per_s,
                     target_latency_ms: None,
+                    destroyed_epochs: Vec::new(),
                     node,
                     archive: None,
                     mirror: Default::default(),

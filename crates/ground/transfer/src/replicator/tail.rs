@@ -40,6 +40,28 @@ impl Replicator {
         self.get_proven_size() < survey.required_size || self.sources.list_polled_sources().any(is_unanswered)
     }
 
+    /// Returns whether a log of the own center is active, or a quorum of its validators, which can hold a receipt that no
+    /// other source has, has yet to answer since it was closed without a closing entry.
+    pub fn lacks_answers_of_writers(&self) -> bool {
+        let log = self.config.log;
+        if log.center != self.config.own_center || !self.may_have_tail() {
+            return false;
+        }
+        if self.get_log_state().status.is_active() {
+            return true;
+        }
+        let epochs = &self.head.state.registry.centers[&log.center].epochs;
+        let writers = &epochs[log.epoch as usize];
+        let is_writer = |source: &&SourceId| {
+            // A validator that has kept its key answers as a peer.
+            let keys = epochs.last().and_then(|validators| validators.get_keys(source.number));
+            let has_kept_key = keys.is_some_and(|keys| writers.find_validator(&keys.ed25519).is_some());
+            source.center == SourceId::PREDECESSOR_CENTER || (source.center == log.center && has_kept_key)
+        };
+        let answer_count = self.tail_survey.answered_sources.iter().filter(is_writer).count();
+        answer_count + writers.get_quorum_size() <= writers.members.len()
+    }
+
     /// Follows the reply to a request for a summary that was sent at `sent_at`.
     pub(super) fn record_offered_tail(&mut self, id: SourceId, sent_at: Duration) {
         // A mirror is always a little behind a growing log, so only the first answer of a source that follows it counts.
