@@ -9,7 +9,13 @@
 **Fix.** A validator stores each revocation that it adopts, until a stored head supersedes it. At a start it verifies them before it serves a client, and repeats them to its peers and gateways.
 So the gateway needs no store of its own. The epoch's state was rejected as the location: a revocation outlives its epoch, and tools read that format.
 
-**Cost.** One more state store, written twice per revocation. The write starts at the adoption, and refusals do not wait for it, so a power loss at all seven validators within that sync still forgets the revocation.
+**Second form**, found by a review. Refusals did not wait for the write, so after a power loss at all seven validators a key that had been refused was accepted again. A validator still stops taking the key's
+submissions at once. But until the revocation is durable it closes that client's new connections without a reason, and holds back its answers. A power loss before that equals one before the revocation arrived.
+Adopting a revocation only after the write was rejected: its own center would accept the key for one more sync after ground finality.
+
+The validator and `orbital serve` now share `orbital_storage::RevocationStore`. Their files are unchanged.
+
+**Cost.** One more state store, written twice per revocation. A revoked client's last receipts wait for that write. While the disk is full, it must ask another validator.
 A restarted gateway accepts the key until a validator has connected, as for its own center's revocations.
 
-**Test.** `keep_revocation_of_another_center_through_restart` in `tests/ground`.
+**Tests.** `keep_revocation_of_another_center_through_restart` and `report_no_revocation_that_a_power_loss_would_undo` in `tests/ground`, and `revocation_store` in `crates/core/storage/tests`.

@@ -6,6 +6,7 @@
 //! | [`Wal`] | consensus records in preallocated, recycled files with group commit |
 //! | [`EntryLog`] | the committed submissions of one center and epoch, with their Merkle tree and indexes |
 //! | [`ItemFile`] | checksummed items that can be fetched again |
+//! | [`RevocationStore`] | the revocations that are not root-final yet |
 //!
 //! Their I/O goes through the [`disk::Disk`] trait, so that tests can inject faults. [`durable_file`] writes plain files.
 
@@ -21,6 +22,7 @@ mod lock;
 pub mod log;
 #[cfg(feature = "object-stores")]
 pub mod object_stores;
+mod revocation_store;
 mod state_store;
 pub mod wal;
 
@@ -29,6 +31,7 @@ pub use error::{RecordError, StorageError};
 pub use item_file::ItemFile;
 pub use lock::DirectoryLock;
 pub use log::{AppendedBatch, DurablePosition, EntryLog, LogOptions, LogReader, LogRecord, LogSyncer, PreparedBatch};
+pub use revocation_store::RevocationStore;
 pub use state_store::{StateCopies, StateStore, StoredState};
 pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
 

@@ -2,6 +2,7 @@
 
 mod item_file;
 mod log;
+mod revocation_store;
 mod state_store;
 mod system_disk;
 mod wal;

@@ -41,6 +41,7 @@ const MAX_ANSWERS_PER_WRITE: usize = 256;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the connection of a revoked key stays open for the answers to its earlier submissions.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 enum Answer {
     Submission(SubmissionReply),
@@ -134,7 +135,7 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
     };
     tokio::select! {
         biased;
-        result = session.write_answers(writer, answers) => result,
+        result = session.write_answers(writer, answers, peer_key) => result,
         result = session.read_until_revoked(reader, peer_key) => result,
     }
 }
@@ -248,6 +249,7 @@ impl ClientConnection {
         &self,
         mut writer: FrameWriter,
         mut queue: mpsc::UnboundedReceiver<Answer>,
+        key: PeerKey,
     ) -> anyhow::Result<()> {
         let mut answers = Vec::new();
         let mut encoder = AnswerEncoder::default();
@@ -270,6 +272,9 @@ impl ClientConnection {
                 }
             }
             frames.extend(encoder.take_messages(&self.node.get_view()).map(|message| Frame::encode_message(&message)));
+            while self.node.has_unsynced_revocation(&self.node.get_view(), &key) {
+                tokio::time::sleep(REVOCATION_POLL_INTERVAL).await;
+            }
             tokio::time::timeout(WRITE_TIMEOUT, writer.write_frames(&frames)).await??;
             self.submission_permits.add_permits(answer_count - request_permits.len());
         }

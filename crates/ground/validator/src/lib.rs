@@ -27,7 +27,6 @@ mod listener;
 mod maintenance;
 mod mirror;
 mod node;
-mod revocations;
 mod spill;
 mod transfer;
 

@@ -8,6 +8,8 @@ use tokio::net::TcpListener;
 
 enum Caller {
     Client(PrincipalId),
+    /// A client whose revocation is not durable yet. Its connection is closed, so it tries again.
+    SuspendedClient,
     /// A member of a validator set. Its first message names the epoch.
     Validator,
     /// A replaced validator of the center, with its last log and its number there.
@@ -27,6 +29,7 @@ fn identify_caller(node: &Node, key: &PeerKey, service: Service) -> Result<Calle
     let (view, center) = (node.get_view(), node.config.center);
     let describe_refusal = || format!("key {key} is not registered or was revoked");
     match service {
+        Service::Ledger if node.has_unsynced_revocation(&view, key) => Ok(Caller::SuspendedClient),
         Service::Ledger => view.find_client(key).map(Caller::Client).ok_or_else(describe_refusal),
         Service::Receipts => view.find_registered_client(key).map(Caller::Client).ok_or_else(describe_refusal),
         Service::CatchUp => {
@@ -51,6 +54,7 @@ async fn serve_connection(node: Arc<Node>, connection: Connection, caller: Calle
     let service = connection.service;
     let result = match (node.wrap_connection(connection).await, caller) {
         (Ok(connection), Caller::Client(client)) => clients::serve_client(node, connection, client).await,
+        (Ok(_), Caller::SuspendedClient) => return,
         (Ok(connection), Caller::Validator) if service == Service::CatchUp => {
             transfer::serve_peer(node, connection).await
         }

@@ -9,18 +9,17 @@ use crate::{
     epoch::Epoch,
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
-    revocations::RevocationStore,
     spill::create_spill_storage,
     transfer::{AddressBook, PeerLimits, Predecessors},
 };
 use anyhow::Context;
 use orbital_config::{GatewayAddress, MissionClock, ValidatorConfig};
 use orbital_ledger::Limits;
-use orbital_net::{Connection, Endpoint, GroundSigner};
+use orbital_net::{Connection, Endpoint, GroundSigner, PeerKey};
 use orbital_protocol::{
     CryptoContext, Genesis, Hashed, LogId, Registry, RootSnapshot, RootVerifier, SecretKeys, StandardScheme,
 };
-use orbital_storage::{Directory, LogReader};
+use orbital_storage::{Directory, LogReader, RevocationStore};
 use orbital_validator_proto::{Clocks, EpochView, NodeConfig, NodeView, ValidatorKey};
 use parking_lot::{Mutex, RwLock};
 use std::{
@@ -106,7 +105,7 @@ impl Node {
             archive: Archive::open(config.archive.as_ref(), &directory, &disk_origin)?,
             disk_origin,
             operations: KnownOperations::open(&directory)?,
-            revocations: RevocationStore::open(&directory)?,
+            revocations: RevocationStore::open(&directory, "revocations")?,
             client_limits: ClientLimits::new(),
             peer_limits: PeerLimits::default(),
             scrub_error_count: AtomicU64::new(0),
@@ -173,6 +172,14 @@ impl Node {
         if self.client_registry.borrow().get_hash() != view.client_registry.get_hash() {
             self.client_registry.send_replace(view.client_registry.clone());
         }
+    }
+
+    /// Returns whether `view` refuses `key`, but a power loss may undo that. The client is not told so until the write ends.
+    pub fn has_unsynced_revocation(&self, view: &NodeView<LogReader>, key: &PeerKey) -> bool {
+        !view.revocations.is_empty()
+            && view.find_client(key).is_none()
+            && view.find_registered_client(key).is_some()
+            && !self.revocations.contains_revocations(&view.revocations)
     }
 
     /// Returns the files of a log that the state machine has opened.

@@ -1,7 +1,7 @@
 //! Keeps the server from answering under an outdated root head, which decides tokens, roles and epochs.
 
 use crate::error::{ApiError, ApiResult};
-use crate::revocations::RevocationStore;
+use crate::revocations::PendingRevocations;
 use futures::future::{join_all, select_ok};
 use orbital_client::{Client, ClientError, StateSaver};
 use orbital_protocol::{Hashed, NodeId, Registry};
@@ -33,7 +33,7 @@ pub(crate) struct HeadTracker {
     /// The start of the last refresh or poll that succeeded.
     confirmation_time: Mutex<Option<Instant>>,
     ticks: Mutex<Ticks>,
-    revocations: Mutex<RevocationStore>,
+    revocations: Mutex<PendingRevocations>,
 }
 
 struct Refresh {
@@ -52,7 +52,7 @@ impl HeadTracker {
         let now = Instant::now();
         let session = client.get_session();
         Self {
-            revocations: Mutex::new(RevocationStore::open_store(
+            revocations: Mutex::new(PendingRevocations::open_store(
                 data_directory.join("revocations"),
                 session.get_context().clone(),
                 session.get_head(),

@@ -1,21 +1,19 @@
 //! Keeps the pending revocations across restarts, since the only center that has one may not answer afterwards.
 
 use orbital_finality::PendingOperations;
-use orbital_protocol::{CryptoContext, Hashed, Registry, RootSnapshot, SignedGovernance, codec};
-use orbital_storage::{Directory, StateStore, StorageError, StoredState};
+use orbital_protocol::{CryptoContext, Hashed, Registry, RootSnapshot, SignedGovernance};
+use orbital_storage::{Directory, RevocationStore, StorageError};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-const FORMAT_VERSION: u8 = 1;
-
-pub(crate) struct RevocationStore {
+pub(crate) struct PendingRevocations {
     directory: PathBuf,
     operations: PendingOperations,
     /// Whether the file and `operations` have been merged since the start, and since the last new revocation.
     is_merged: bool,
 }
 
-impl RevocationStore {
+impl PendingRevocations {
     pub fn open_store(directory: PathBuf, context: CryptoContext, head: Arc<RootSnapshot>) -> Self {
         let mut store = Self { directory, operations: PendingOperations::new(context, head.clone()), is_merged: false };
         store.add_revocations(head, &[]);
@@ -30,11 +28,11 @@ impl RevocationStore {
 
     /// Uses the disk only for a new revocation, and after a failure.
     pub fn add_revocations(&mut self, head: Arc<RootSnapshot>, revocations: &[SignedGovernance]) {
-        self.operations.set_head(head);
+        self.operations.set_head(head.clone());
         let was_merged = self.is_merged;
         self.insert_operations(revocations);
         if !self.is_merged {
-            match self.merge_with_disk() {
+            match self.merge_with_disk(&head.state.registry) {
                 Ok(()) => self.is_merged = true,
                 Err(error) if was_merged => tracing::warn!(%error, "cannot save the pending revocations"),
                 Err(error) => tracing::debug!(%error, "cannot save the pending revocations"),
@@ -51,14 +49,9 @@ impl RevocationStore {
         }
     }
 
-    fn merge_with_disk(&mut self) -> Result<(), StorageError> {
-        let (mut store, state) = StateStore::open(&Directory::open(&self.directory)?, "pending")?;
-        if let StoredState::Intact { payload, .. } = state {
-            let stored = codec::decode_versioned::<Vec<_>>(FORMAT_VERSION, &payload);
-            self.insert_operations(
-                &stored.map_err(|_| StorageError::Corrupt { path: self.directory.clone(), offset: 0 })?,
-            );
-        }
-        store.write_state(&codec::encode_versioned(FORMAT_VERSION, &Vec::from_iter(self.operations.list_operations())))
+    fn merge_with_disk(&mut self, registry: &Registry) -> Result<(), StorageError> {
+        let store = RevocationStore::open(&Directory::open(&self.directory)?, "pending")?;
+        self.insert_operations(&store.list_revocations());
+        store.update_store(&Vec::from_iter(self.operations.list_operations().cloned()), registry)
     }
 }
