@@ -8,9 +8,12 @@
 
 **Fix.** A backup locks a directory. In a bucket, each write is conditional on the version that the backup first read, or last wrote.
 
-**Rejected.** Reading an object again before its write: a process can stall between the two. A lease object: a stalled holder outlives any lease.
+**Second form.** A server can ignore conditions, or answer `NotImplemented`, after which the backup wrote without one. Now a backup first writes a probe object, and then twice more under false
+conditions. Unless both fail, it copies nothing. `--allow-unconditional-writes` is the operator's statement that backups do not overlap.
 
-**Cost.** One of two overlapping backups fails. The S3 library does not repeat a conditional write after a timeout. A server without conditional writes has no protection.
+**Rejected.** A lock object without a lease: each killed backup would block all later ones. Reading an object again before its write: a process can stall between the two. A lease object: a stalled holder outlives any lease.
+
+**Cost.** One of two overlapping backups fails. The S3 library does not repeat a conditional write after a timeout. Four more requests per backup. Backups to a server without conditional writes need the option. The probe has run only against the tests' mock servers.
 
 **Tests.** `refuse_a_backup_to_a_directory_that_another_backup_has_locked`, `replace_no_head_that_another_backup_has_written_meanwhile`, `accept_a_failed_condition_after_the_own_write`.
-`replace_no_head_of_another_backup_on_a_server_without_conditional_writes` is an expected failure.
+`replace_no_head_of_another_backup_on_a_server_without_conditional_writes` and `back_up_to_a_server_without_conditional_writes_with_consent` cover the second form.

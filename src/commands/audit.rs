@@ -63,8 +63,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let archive_location = if copy.is_archive() { Some(&*arguments.source) } else { arguments.archive.as_deref() };
     let verifier = super::store::create_verifier(&genesis);
     copy.audit_archived_branches(verifier.get_context(), &head);
+    copy.audit_absent_epoch(&genesis, &head)?;
     for mut mirror in copy.open_mirrors(archive_location, &head)? {
         mirror.audit_archived_branches(verifier.get_context(), &head);
+        mirror.audit_absent_epoch(&genesis, &head)?;
         copy.omissions.extend(mirror.omissions.iter().map(|omission| format!("mirror-{}/{omission}", mirror.center)));
         mirror_reports.extend(mirror.audit_logs(&genesis, Some(head.clone()), |_, _| Ok(()))?.0);
     }

@@ -27,6 +27,8 @@ pub struct CenterCopy {
     pub logs: BTreeMap<u32, LogCopy>,
     /// Describes what an archive lacks of `logs`: absent epochs, damaged objects, and records that no head or tail covers.
     pub omissions: Vec<String>,
+    /// The absent last epoch of a retired center, if the archive may never have had it. See [`Self::audit_absent_epoch`].
+    pub absent_last_log: Option<LogId>,
     /// The unverified root heads that were stored with the logs.
     pub heads: Vec<RootSnapshot>,
     /// The unverified witnessed anchors that were stored with the logs.
@@ -84,6 +86,7 @@ impl CenterCopy {
             center,
             logs: BTreeMap::new(),
             omissions: Vec::new(),
+            absent_last_log: None,
             heads: Vec::new(),
             witnessed_anchors: Vec::new(),
             receipts: BTreeMap::new(),
@@ -113,15 +116,22 @@ impl CenterCopy {
         Ok(())
     }
 
-    /// Turns each archived tail that has a damaged record into an omission, so that the records before it pass the audit.
+    /// Turns each archived tail that has a damaged record into an omission, so that the root-final records pass the audit.
     pub fn omit_damaged_tails(&mut self) -> Result<(), StorageError> {
         for (epoch, &offset) in &self.tail_offsets {
             if let Some(LogCopy::Archive { archive, log, byte_count }) = self.logs.get_mut(epoch)
                 && !archive.are_records_intact(offset..*byte_count)?
             {
-                *byte_count = offset;
+                let is_of_log = |anchor: &RootAnchor| anchor.get_checkpoint().log == *log;
+                let witnessed_end = match self.witnessed_anchors.iter().find(|anchor| is_of_log(anchor)) {
+                    Some(anchor) => archive.find_intact_end(offset..*byte_count, anchor.get_size())?,
+                    None => None,
+                };
+                if witnessed_end.is_none() {
+                    self.witnessed_anchors.retain(|anchor| !is_of_log(anchor));
+                }
+                *byte_count = witnessed_end.unwrap_or(offset);
                 self.receipts.remove(log);
-                self.witnessed_anchors.retain(|anchor| anchor.get_checkpoint().log != *log);
                 self.omissions.push(format!("epoch-{epoch} has damaged records after its anchor"));
             }
         }
@@ -360,11 +370,12 @@ impl CenterCopy {
         // The head of an earlier epoch need not show that a later one has entries, so an empty epoch has objects too.
         let Some(center) = self.find_center() else { return Ok(()) };
         for epoch in absent_epochs.into_iter().filter(|epoch| *epoch <= last_epoch) {
-            // Release 59c83e23 wrote none, and a removed center cannot repeat its backup.
-            let was_never_written =
-                self.heads.iter().any(|head| head.state.may_be_retirement_epoch(LogId { center, epoch }))
-                    && !LogArchive::new(objects.clone(), epoch - 1).has_successor()?;
-            if !was_never_written {
+            let log = LogId { center, epoch };
+            if self.heads.iter().any(|head| head.state.may_be_retirement_epoch(log))
+                && !LogArchive::new(objects.clone(), epoch - 1).has_successor()?
+            {
+                self.absent_last_log = Some(log);
+            } else {
                 self.omissions.push(format!("epoch-{epoch} is absent: it was deleted or is not uploaded yet"));
             }
         }

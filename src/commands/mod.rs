@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod absent_epoch;
 mod archived_branches;
 mod audit;
 #[cfg(feature = "harness")]

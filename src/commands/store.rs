@@ -9,7 +9,7 @@ use orbital_protocol::{Genesis, LogId, NodeId, RootSnapshot, RootVerifier, Stand
 use orbital_storage::archive::{LogArchive, ObjectStore, is_receipt_lost};
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
-use orbital_storage::object_stores::open_exclusive_store;
+use orbital_storage::object_stores::{OpenError, RetryPolicy, open_exclusive_store, open_with_retry_policy};
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
@@ -46,6 +46,9 @@ enum Action {
         /// Succeed although the validator lacks root-final entries of a closed epoch, which no other copy has either.
         #[arg(long)]
         allow_lost_entries: bool,
+        /// Use an S3 server without conditional writes. No other backup to LOCATION may run, since this one could undo it.
+        #[arg(long)]
+        allow_unconditional_writes: bool,
         #[command(flatten)]
         keys: KeyArguments,
     },
@@ -82,12 +85,28 @@ impl KeyArguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
-        Action::Backup { config, to, allow_lost_entries, keys } => {
-            back_up_logs(&ValidatorConfig::read_file(&config)?, &to, allow_lost_entries, &keys)
-        }
+        Action::Backup { config, to, allow_lost_entries, allow_unconditional_writes, keys } => back_up_logs(
+            &ValidatorConfig::read_file(&config)?,
+            &to,
+            allow_lost_entries,
+            allow_unconditional_writes,
+            &keys,
+        ),
         Action::Restore { config, from, allow_lost_entries, keys } => {
             restore_logs(&ValidatorConfig::read_file(&config)?, &from, allow_lost_entries, &keys)
         }
+    }
+}
+
+fn open_backup_location(location: &str, allows_unconditional_writes: bool) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    if allows_unconditional_writes && location.contains("://") {
+        return Ok(open_with_retry_policy(location, RetryPolicy::Extended)?);
+    }
+    match open_exclusive_store(location) {
+        Err(error @ OpenError::UnconditionalWrites(_)) => bail!(
+            "{error}, so overlapping backups could undo each other; pass --allow-unconditional-writes if they cannot overlap"
+        ),
+        result => Ok(result?),
     }
 }
 
@@ -95,6 +114,7 @@ fn back_up_logs(
     config: &ValidatorConfig,
     location: &str,
     allows_lost_entries: bool,
+    allows_unconditional_writes: bool,
     keys: &KeyArguments,
 ) -> anyhow::Result<()> {
     let data_directory = config.node.data_directory.to_str().context("data_directory is not UTF-8")?;
@@ -103,7 +123,7 @@ fn back_up_logs(
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
     let genesis = config.node.read_genesis()?;
-    let objects = open_exclusive_store(location)?;
+    let objects = open_backup_location(location, allows_unconditional_writes)?;
     let mut upload_errors = upload_logs(&copy, &genesis, &objects, false)?;
     let mut audit_result = audit_backup(&genesis, location);
     if let Err(error) = &audit_result {
@@ -283,6 +303,7 @@ fn audit_backup(genesis: &Genesis, location: &str) -> anyhow::Result<(CenterCopy
     copy.check_omissions()?;
     let (reports, head) = require_unaltered(&copy, genesis)?;
     copy.audit_archived_branches(create_verifier(genesis).get_context(), &head);
+    copy.audit_absent_epoch(genesis, &head)?;
     copy.check_omissions()?;
     Ok((copy, reports))
 }
@@ -464,6 +485,7 @@ fn restore_logs(
         }
     }
     copy.omissions.extend(omissions);
+    copy.audit_absent_epoch(&genesis, &head)?;
     install_staged_files(data_directory)?;
     reports.iter().for_each(|report| println!("{}", describe_extent(report)));
     copy.check_omissions().context("everything else was restored")?;

@@ -1,8 +1,9 @@
 //! A backup hides neither what its location has lost nor what it could not copy. No validator runs.
 
-use super::{archives::run_store, audit::*, backups::*, center::*};
+use super::{archives::run_store, audit::*, backups::*, center::*, maintenance::replace_log};
 use orbital_protocol::*;
-use orbital_validator::write_stored_state;
+use orbital_storage::LogRecord;
+use orbital_validator::{write_restored_operations, write_stored_state};
 use serde_json::json;
 use std::fs;
 
@@ -128,7 +129,6 @@ async fn fail_on_the_absent_unanchored_last_epoch_of_a_retired_center() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restore passes without the entry of epoch 4")]
 async fn fail_on_the_absent_last_epoch_with_unchanged_validators_in_a_backup_of_an_earlier_release() {
     let log = LogId { epoch: 4, ..LOG };
     let mut stored = StoredCenter::create(2);
@@ -151,6 +151,56 @@ async fn fail_on_the_absent_last_epoch_with_unchanged_validators_in_a_backup_of_
     stored.destroy_object("epoch-3/successor", true);
     let error = stored.run_store(2, "restore").expect_err("the restore passes without the entry of epoch 4");
     assert!(error.contains("epoch-4 is absent"), "{error}");
+}
+
+/// Returns a backup without epoch 1, as release 59c83e23 leaves it, of a center that is retired after `create_operations`.
+fn back_up_retired_center(
+    has_operations: bool,
+    create_operations: impl Fn(GovernanceAction, GovernanceAction) -> Vec<Vec<GovernanceAction>>,
+) -> StoredCenter {
+    let mut center = TestCenter::create_in_fleet(3);
+    let signed = center.sign_submission(LOG, CLIENTS[0], 0, 1, 0);
+    let reader = replace_log(&mut center, 1, &[LogRecord { first_index: 0, time: MissionTime::ZERO, signed }]);
+    center.head = center.fleet.finalize_log(&center.head, &reader, LOG);
+    let registry = center.head.state.registry.clone();
+    let [opening, closing] = registry.create_closing_actions(CENTER).unwrap().try_into().unwrap();
+    let mut action_lists = create_operations(opening, closing);
+    action_lists.push(registry.create_retirement_actions(&*center.fleet.context.scheme, CENTER).unwrap());
+    let operations = Vec::from_iter(action_lists.into_iter().map(|actions| LoggedOperation {
+        logged_at: MissionTime::ZERO,
+        governance: finalize_actions(&mut center, actions),
+    }));
+    let data_path = get_data_path(&center, 1);
+    write_stored_state(&data_path, LOG, center.head.clone(), None).unwrap();
+    if has_operations {
+        write_restored_operations(&orbital_storage::Directory::open(&data_path).unwrap(), &operations).unwrap();
+    }
+    let backup = center.cluster.get_directory().join("backup").to_str().unwrap().into();
+    let stored = StoredCenter { center, data_path, backup };
+    stored.run_store(1, "backup").unwrap();
+    fs::remove_dir_all(format!("{}/epoch-1", stored.backup)).unwrap();
+    stored.destroy_object("epoch-0/successor", true);
+    stored
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn decide_by_the_operations_whether_the_absent_last_epoch_was_open() {
+    let stored = back_up_retired_center(true, |opening, closing| vec![vec![opening], vec![closing]]);
+    stored.assert_failure(2, "restore", "epoch-1 is absent");
+    assert_eq!(stored.audit_epochs(&stored.backup), json!([false, [1, 0]]));
+
+    let stored = back_up_retired_center(true, |opening, closing| {
+        vec![vec![opening, closing], vec![GovernanceAction::CloseEpoch { log: LOG }]]
+    });
+    stored.run_store(2, "restore").unwrap();
+    assert_eq!(stored.audit_epochs(&stored.backup), json!([true, [1, 0]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the exit code is 0")]
+async fn fail_on_an_absent_epoch_that_an_earlier_backup_cannot_tell_from_a_retirement() {
+    let stored = back_up_retired_center(false, |opening, closing| vec![vec![opening], vec![closing]]);
+    stored.assert_failure(2, "restore", "epoch-1 is absent");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -177,6 +227,26 @@ async fn restore_the_root_final_entries_before_a_damaged_tail() {
         // Validator 2 repairs its records also where the tail of validator 1 has replaced them.
         assert_eq!(stored.run_store(2, "backup").is_ok(), number == 3);
         stored.run_store(5, "restore").unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_the_witnessed_entries_of_a_damaged_tail() {
+    let stored = StoredCenter::create(2);
+    let log_path = orbital_validator::get_log_directory(&stored.data_path, LAST_LOG);
+    let directory = orbital_storage::Directory::open(log_path).unwrap();
+    let reader = orbital_storage::LogReader::open_read_only(&directory).unwrap().unwrap();
+    let anchor = stored.center.fleet.witness_log(&stored.center.head, &reader, LAST_LOG).get_anchor(LAST_LOG).unwrap();
+    stored.append_tail(1, 2, 2);
+    orbital_validator::write_witnessed_anchor(&stored.data_path, &anchor).unwrap();
+    stored.run_store(1, "backup").unwrap();
+    let path = format!("{}/epoch-2/records-00000000", stored.backup);
+    let bytes = fs::read(&path).unwrap();
+    let witnessed_length = reader.get_record_stream_length() as usize;
+    for (number, length, expected_size) in [(2, bytes.len() - 1, 3), (3, witnessed_length - 1, 2)] {
+        fs::write(&path, [&bytes[..length], &[!bytes[length]]].concat()).unwrap();
+        stored.assert_failure(number, "restore", "everything else was restored");
+        assert_eq!(stored.audit_epochs(get_data_path(&stored.center, number)), json!([true, [2, 2, expected_size]]));
     }
 }
 

@@ -103,6 +103,41 @@ async fn keep_revocation_of_another_center_through_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_no_revocation_that_a_power_loss_would_undo() {
+    let mut center = TestCenter::create();
+    let gateway = TestGateway::start(&center);
+    let disk = orbital_faulty_disk::FaultyDisk::new(0);
+    center.start_thread(1, &disk);
+    (2..=7).for_each(|number| center.start_process(number));
+    center.wait_until_ready(NUMBERS).await;
+    let mut connection = center.connect_client(CLIENTS[0], 1).await;
+
+    disk.set_free_bytes(Some(0));
+    let revocation = center.fleet.sign_governance(0, vec![GovernanceAction::RevokePrincipal { id: CLIENTS[0] }]);
+    gateway.revocations.send_replace(vec![revocation]);
+    assert!(timeout(TIMEOUT, connection.0.reader.read_frame()).await.unwrap().is_err());
+    let mut connection = center.try_connect(CLIENTS[0], 1).await.expect("the handshake reports the revocation");
+    assert!(timeout(TIMEOUT, connection.0.reader.read_frame()).await.unwrap().is_err());
+    let mut connection = center.try_connect_service(CLIENTS[0], 1, Service::Receipts).await.unwrap();
+    let submission = center.sign_submission(LOG, CLIENTS[0], 0, 1, 0);
+    let mut answer = std::pin::pin!(connection.submit_signed(&submission));
+    let early_answer = timeout(std::time::Duration::from_millis(500), &mut answer).await;
+    assert!(early_answer.is_err(), "{early_answer:?} precedes the write");
+
+    disk.set_free_bytes(None);
+    answer.await.unwrap_err();
+    assert!(center.try_connect(CLIENTS[0], 1).await.is_none(), "validator 1 accepts the revoked key");
+    disk.schedule_power_loss(0);
+    let _power_loss = center.stop_thread(1);
+    (2..=7).for_each(|number| center.kill_process(number));
+    gateway.revocations.send_replace(Vec::new());
+    disk.cycle_power();
+    center.start_thread(1, &disk);
+    center.connect_client(CLIENTS[1], 1).await;
+    assert!(center.try_connect(CLIENTS[0], 1).await.is_none(), "validator 1 accepts the revoked key again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn send_pending_operation_of_dead_center_from_its_mirror() {
     let mut center = TestCenter::start_with_mirror_center().await;
     start_mirror(&mut center, |_| {});

@@ -25,18 +25,27 @@ async fn handle_request(method: Method, uri: Uri, headers: HeaderMap, body: Byte
         if !HAS_STALLED_UPLOAD.swap(true, Ordering::Relaxed) {
             return (StatusCode::BAD_REQUEST, "<Error><Code>RequestTimeout</Code></Error>").into_response();
         }
+        if violates_condition(&headers, objects.contains_key(&uri).then_some("\"1\"")) {
+            return StatusCode::PRECONDITION_FAILED.into_response();
+        }
         objects.insert(uri, body);
         return [("etag", "\"1\"")].into_response();
     }
     let Some(object) = objects.get(&uri) else { return StatusCode::NOT_FOUND.into_response() };
-    let Some(range) = headers.get("range") else { return object.clone().into_response() };
+    let Some(range) = headers.get("range") else { return ([("etag", "\"1\"")], object.clone()).into_response() };
     let (first, last) = range.to_str().unwrap().trim_start_matches("bytes=").split_once('-').unwrap();
     let content = object.slice(first.parse::<usize>().unwrap()..=last.parse().unwrap());
     (StatusCode::PARTIAL_CONTENT, [("content-range", format!("bytes {first}-{last}/{}", object.len()))], content)
         .into_response()
 }
 
-fn back_up_to_server(router: axum::Router) -> std::process::Output {
+/// `e_tag` is that of the stored object.
+fn violates_condition(headers: &HeaderMap, e_tag: Option<&str>) -> bool {
+    let has_other_e_tag = headers.get("if-match").is_some_and(|expected| expected.to_str().ok() != e_tag);
+    has_other_e_tag || (headers.contains_key("if-none-match") && e_tag.is_some())
+}
+
+fn back_up_to_server(router: axum::Router, options: &[&str]) -> std::process::Output {
     let data = ReleasedData::unpack_archive(1);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -44,20 +53,20 @@ fn back_up_to_server(router: axum::Router) -> std::process::Output {
     runtime.spawn(async { axum::serve(listener, router).await });
     let mut command =
         data.create_command("store backup --config cluster/validator-1002-1/node.toml --to s3://bucket/prefix");
-    command.envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")]);
+    command.args(options).envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")]);
     command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]).output().unwrap()
 }
 
 #[test]
 fn back_up_to_overloaded_bucket_with_object_lock() {
-    let output = back_up_to_server(axum::Router::new().fallback(handle_request));
+    let output = back_up_to_server(axum::Router::new().fallback(handle_request), &[]);
     assert!(output.status.success(), "{output:?}");
     assert!(OBJECTS.lock().unwrap().keys().any(|uri| uri.path().ends_with("records-00000000")));
 }
 
 #[test]
 fn name_permissions_after_refused_read() {
-    let output = back_up_to_server(axum::Router::new().fallback(async || StatusCode::FORBIDDEN));
+    let output = back_up_to_server(axum::Router::new().fallback(async || StatusCode::FORBIDDEN), &[]);
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("s3:ListBucket"),
         "{output:?}"
@@ -68,6 +77,7 @@ fn name_permissions_after_refused_read() {
 /// before it evaluates the condition. Unless `supports_conditions`, the server ignores every condition.
 fn back_up_with_conflict(
     supports_conditions: bool,
+    options: &[&str],
     replace_head: fn(Bytes) -> Bytes,
 ) -> (std::process::Output, Vec<Bytes>) {
     let state = std::sync::Arc::new(Mutex::new((HashMap::<Uri, Bytes>::new(), Vec::new())));
@@ -84,10 +94,7 @@ fn back_up_with_conflict(
             objects.insert(uri.clone(), replace_head(body.clone()));
         }
         let e_tag = objects.get(&uri).map(format_e_tag);
-        let has_other_e_tag =
-            headers.get("if-match").is_some_and(|expected| expected.to_str().ok() != e_tag.as_deref());
-        let has_conflict = has_other_e_tag || (headers.contains_key("if-none-match") && e_tag.is_some());
-        if supports_conditions && has_conflict {
+        if supports_conditions && violates_condition(&headers, e_tag.as_deref()) {
             return StatusCode::PRECONDITION_FAILED.into_response();
         }
         let replaced = objects.insert(uri.clone(), body.clone());
@@ -96,14 +103,14 @@ fn back_up_with_conflict(
         }
         [("etag", format_e_tag(&body))].into_response()
     };
-    let output = back_up_to_server(axum::Router::new().fallback(handle_request));
+    let output = back_up_to_server(axum::Router::new().fallback(handle_request), options);
     let replaced_heads = state.lock().unwrap().1.clone();
     (output, replaced_heads)
 }
 
 #[test]
 fn replace_no_head_that_another_backup_has_written_meanwhile() {
-    let (output, replaced_heads) = back_up_with_conflict(true, |_| "the head of another backup".into());
+    let (output, replaced_heads) = back_up_with_conflict(true, &[], |_| "the head of another backup".into());
     assert_eq!(replaced_heads, Vec::<Bytes>::new());
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("another process"),
@@ -113,14 +120,23 @@ fn replace_no_head_that_another_backup_has_written_meanwhile() {
 
 #[test]
 fn accept_a_failed_condition_after_the_own_write() {
-    let (output, _) = back_up_with_conflict(true, |head| head);
+    let (output, _) = back_up_with_conflict(true, &[], |head| head);
     assert!(output.status.success(), "{output:?}");
 }
 
 #[test]
-#[should_panic(expected = "the backup has replaced the head of another one")]
 fn replace_no_head_of_another_backup_on_a_server_without_conditional_writes() {
     const OTHER_HEAD: &str = "the head of another backup";
-    let (_, replaced_heads) = back_up_with_conflict(false, |_| OTHER_HEAD.into());
+    let (output, replaced_heads) = back_up_with_conflict(false, &[], |_| OTHER_HEAD.into());
     assert!(!replaced_heads.contains(&OTHER_HEAD.into()), "the backup has replaced the head of another one");
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--allow-unconditional-writes"),
+        "{output:?}"
+    );
+}
+
+#[test]
+fn back_up_to_a_server_without_conditional_writes_with_consent() {
+    let (output, _) = back_up_with_conflict(false, &["--allow-unconditional-writes"], |head| head);
+    assert!(output.status.success(), "{output:?}");
 }

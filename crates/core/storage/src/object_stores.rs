@@ -23,6 +23,8 @@ const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const STALLED_UPLOAD_CODE: &str = "<Code>RequestTimeout</Code>";
 /// The answer of a server without conditional writes.
 const UNSUPPORTED_CODE: &str = "<Code>NotImplemented</Code>";
+/// An object whose writes show whether a server enforces conditions.
+const PROBE_NAME: &str = "conditional-write-probe";
 
 /// How long requests to an S3 server are retried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub enum OpenError {
     MissingDirectory(String),
     #[error("cannot open the archive {location}: {reason}")]
     Unusable { location: String, reason: String },
+    #[error("the server of {0} does not enforce conditional writes")]
+    UnconditionalWrites(String),
 }
 
 /// Opens `location`: `s3://BUCKET/PREFIX`, configured by the `AWS_*` environment variables, or an existing directory.
@@ -64,11 +68,22 @@ pub fn open_with_retry_policy(location: &str, policy: RetryPolicy) -> Result<Arc
 /// Opens `location` with [`RetryPolicy::Extended`] for a writer that must not undo the writes of another such writer.
 ///
 /// A directory is created and locked. In a bucket, a write fails if another client has changed its object since the first read.
+/// A server that cannot ensure that is refused.
 pub fn open_exclusive_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let create_error = |reason| OpenError::Unusable { location: location.into(), reason };
     let lock = (!location.contains("://")).then(|| DirectoryLock::acquire(location.as_ref())).transpose();
-    let lock = lock.map_err(|error| OpenError::Unusable { location: location.into(), reason: error.to_string() })?;
+    let lock = lock.map_err(|error| create_error(error.to_string()))?;
     let exclusion = lock.map_or(Exclusion::ConditionalWrites(Mutex::default()), |_lock| Exclusion::Lock { _lock });
-    Ok(Arc::new(BlockingStore { exclusion, ..open_blocking_store(location, RetryPolicy::Extended)? }))
+    let store = BlockingStore { exclusion, ..open_blocking_store(location, RetryPolicy::Extended)? };
+    if let Some(bucket) = &store.bucket {
+        let probe =
+            Upload { store: bucket.clone(), path: PROBE_NAME.into(), payload: PROBE_NAME.into(), policy: store.policy };
+        let result = store.run_request(async move { probe.are_conditions_enforced().await });
+        if !result.map_err(|error| create_error(error.to_string()))? {
+            return Err(OpenError::UnconditionalWrites(location.into()));
+        }
+    }
+    Ok(Arc::new(store))
 }
 
 fn open_blocking_store(location: &str, policy: RetryPolicy) -> Result<BlockingStore, OpenError> {
@@ -249,13 +264,22 @@ impl Upload {
                 }
                 Err(Error::Generic { store: "S3", source: "another process is writing to this location".into() })
             }
-            Err(error)
-                if matches!(error, Error::NotImplemented { .. }) || error.to_string().contains(UNSUPPORTED_CODE) =>
-            {
-                self.put_object(PutMode::Overwrite).await
-            }
             result => result,
         }
+    }
+
+    /// Creates the object, and returns whether it has an ETag and a false condition of each kind prevents its write.
+    async fn are_conditions_enforced(&self) -> Result<bool, Error> {
+        self.put_object(PutMode::Overwrite).await?;
+        for condition in [PutMode::Create, create_condition(Some(format!("\"{:032}\"", 0)))] {
+            match self.put_object(condition).await {
+                Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {}
+                Ok(_) | Err(Error::NotImplemented { .. }) => return Ok(false),
+                Err(error) if error.to_string().contains(UNSUPPORTED_CODE) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.store.get(&self.path).await?.meta.e_tag.is_some())
     }
 }
 

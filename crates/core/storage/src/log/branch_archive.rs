@@ -1,6 +1,6 @@
 //! Copies losing branches to an archive, and back into a restored log.
 
-use super::{ArchiveProgress, EntryLog, LogReader, decode_records};
+use super::{ArchiveProgress, EntryLog, LogReader, decode_records, get_record_bytes};
 use crate::archive::{ArchiveTail, ArchivedBranch, LogArchive, PART_BYTES, discard_corrupt};
 use crate::{LogRecord, RecordError, StorageError};
 use orbital_protocol::{Checkpoint, Receipt};
@@ -73,6 +73,18 @@ impl LogArchive {
     /// Returns whether every record in `range` of the record stream passes its checksum.
     pub fn are_records_intact(&self, range: Range<u64>) -> Result<bool, StorageError> {
         Ok(self.visit_intact_records(range.clone(), |_| Ok(true))? == range.end)
+    }
+
+    /// Returns the offset in `range` at which the log first has `size` entries, unless a record before it is damaged.
+    pub fn find_intact_end(&self, range: Range<u64>, size: u64) -> Result<Option<u64>, StorageError> {
+        let mut end_offset = range.start;
+        let mut is_reached = false;
+        self.visit_intact_records(range, |records| {
+            end_offset += records.iter().filter(|record| record.first_index < size).map(get_record_bytes).sum::<u64>();
+            is_reached = records.iter().any(|record| record.get_indexes().end >= size);
+            Ok(!is_reached)
+        })?;
+        Ok(is_reached.then_some(end_offset))
     }
 
     /// Turns `tail`, whose records start at `start_offset`, into a losing branch, so that its bytes may be overwritten.
