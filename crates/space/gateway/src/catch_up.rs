@@ -1,14 +1,17 @@
 //! Decides when a gateway that has started has the cancellations that its disk may lack.
+//!
+//! Any center can log the cancellation of any command. A quorum of validators confirms those of the gateway's own center,
+//! and each other center's gateway confirms those of its center.
 
 use orbital_command::courier::StoreStatus;
 use orbital_protocol::{LogId, MissionTime, NodeId, Registry, ValidatorId};
 use std::collections::BTreeSet;
 
-/// The validators of other centers confirm nothing, and have this long to connect.
+/// The validators of another center have this long to connect, after the start and after their gateway's confirmation.
 const RECONNECTION_TIMEOUT_WALL_MS: f64 = 2000.0;
 /// A backlog counts as delivered once none of its cancellations has arrived for this long.
 const IDLE_TIMEOUT_WALL_MS: f64 = 1000.0;
-/// After this time the gateway delivers its commands, although its center may be down.
+/// After this time the gateway delivers its commands, although a center may be down.
 const CATCH_UP_TIMEOUT_WALL_MS: f64 = 30_000.0;
 
 pub struct CatchUp {
@@ -20,6 +23,7 @@ pub struct CatchUp {
     idle_deadline: Option<MissionTime>,
     catch_up_deadline: Option<MissionTime>,
     confirming_validators: BTreeSet<(LogId, ValidatorId)>,
+    confirming_gateways: BTreeSet<NodeId>,
 }
 
 impl CatchUp {
@@ -33,6 +37,7 @@ impl CatchUp {
             idle_deadline: deadline,
             catch_up_deadline: deadline,
             confirming_validators,
+            confirming_gateways: BTreeSet::new(),
         }
     }
 
@@ -41,6 +46,18 @@ impl CatchUp {
         if log.center == self.center && self.confirming_validators.insert((log, validator)) {
             self.extend_idle_deadline(now);
         }
+    }
+
+    /// Call it before each poll. The cancellations of a gateway follow its confirmation, so that lasts only as long as its session.
+    pub fn set_confirming_gateways(&mut self, now: MissionTime, gateways: BTreeSet<NodeId>) {
+        if self.catch_up_deadline.is_some() && !gateways.is_subset(&self.confirming_gateways) {
+            self.idle_deadline = Some(self.add_wall_ms(now, RECONNECTION_TIMEOUT_WALL_MS));
+        }
+        self.confirming_gateways = gateways;
+    }
+
+    pub fn is_awaiting_validators(&self, registry: &Registry) -> bool {
+        self.status != Some(StoreStatus::Current) && !self.has_quorum(registry)
     }
 
     /// Call it for each verified cancellation that the store has lacked.
@@ -54,7 +71,9 @@ impl CatchUp {
         self.idle_deadline = self.update_deadline(now, self.idle_deadline, RECONNECTION_TIMEOUT_WALL_MS);
         self.catch_up_deadline = self.update_deadline(now, self.catch_up_deadline, CATCH_UP_TIMEOUT_WALL_MS);
         let mut status = self.status.unwrap_or(StoreStatus::CatchingUp { start_time: now });
-        if status == StoreStatus::Current || (self.idle_deadline.is_none() && self.has_quorum(registry)) {
+        let awaits_other_center = self.catch_up_deadline.is_some() && self.has_unconfirmed_center(registry);
+        let is_complete = self.idle_deadline.is_none() && self.has_quorum(registry) && !awaits_other_center;
+        if status == StoreStatus::Current || is_complete {
             self.idle_deadline = None;
             self.catch_up_deadline = None;
             status = StoreStatus::Current;
@@ -88,6 +107,11 @@ impl CatchUp {
 
     fn add_wall_ms(&self, time: MissionTime, wall_ms: f64) -> MissionTime {
         time.add_ms((wall_ms * self.clock_speed) as u64)
+    }
+
+    fn has_unconfirmed_center(&self, registry: &Registry) -> bool {
+        let is_unconfirmed = |center| center != self.center && !self.confirming_gateways.contains(&center);
+        registry.parameters.has_wan && registry.list_active_centers().any(is_unconfirmed)
     }
 
     fn has_quorum(&self, registry: &Registry) -> bool {
@@ -129,6 +153,30 @@ mod tests {
     #[test]
     fn report_current_store_one_second_after_a_late_quorum() {
         assert_polls(0, 10_000, &[(10_999, CATCHING_UP, Some(11_000)), (11_000, StoreStatus::Current, None)]);
+    }
+
+    /// The own quorum confirms at the start, and the gateway of the other center during `confirmation_ms`.
+    fn measure_catch_up_ms(has_wan: bool, confirmation_ms: std::ops::Range<u64>) -> Option<u64> {
+        let mut spec = FleetSpec::new(4, 2);
+        spec.parameters.has_wan = has_wan;
+        let head = TestFleet::create_stand_in(&spec).genesis.create_snapshot();
+        let mut catch_up = CatchUp::new(TestFleet::LOG.center, 1.0);
+        for validator in (1..=5).map(ValidatorId) {
+            catch_up.record_confirmation(MissionTime::ZERO, TestFleet::LOG, validator);
+        }
+        (0..60_000).step_by(500).find(|time_ms| {
+            let gateways = BTreeSet::from_iter(confirmation_ms.contains(time_ms).then_some(NodeId(1002)));
+            catch_up.set_confirming_gateways(MissionTime(*time_ms), gateways);
+            catch_up.poll_status(MissionTime(*time_ms), &head.state.registry) == StoreStatus::Current
+        })
+    }
+
+    #[test]
+    fn wait_for_another_center_only_with_a_wan_and_until_the_timeout() {
+        assert_eq!(measure_catch_up_ms(true, 6000..60_000), Some(8000));
+        assert_eq!(measure_catch_up_ms(true, 6000..6500), Some(30_000));
+        assert_eq!(measure_catch_up_ms(true, 0..0), Some(30_000));
+        assert_eq!(measure_catch_up_ms(false, 0..0), Some(2000));
     }
 
     #[test]

@@ -6,10 +6,12 @@ use crate::pass_log::PassLog;
 use crate::validator_feed::ValidatorFeed;
 use crate::vote_status::{VoteMonitor, list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
 use crate::{GatewayEffects, GatewayMachine, WanMessage};
-use orbital_command::courier::{SessionKind, Source, UploadError};
+use orbital_command::courier::{CourierMessage, SessionKind, Source, UploadError};
 use orbital_protocol::gateway::GatewayStatus;
 use orbital_protocol::*;
-use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, UnreadableRecord, Write};
+use orbital_relay::{
+    NodeEvent, NodeSetup, PassMessage, Radio, RadioNode, RecordName, Records, Relay, UnreadableRecord, Write,
+};
 use orbital_root::Item;
 use orbital_sequencer::{Sequencer, SequencerConfig};
 use std::sync::Arc;
@@ -82,16 +84,44 @@ impl GatewayNode {
         if let Err(error) = courier.insert_bundle(now, Source::Validator(log, validator), bundle.clone()) {
             tracing::warn!(%log, %validator, %error, "did not store a command");
         }
-        let is_cancellation = bundle.get_command().is_ok_and(|signed| signed.order.compute_cancelled_id().is_some());
-        if is_cancellation && courier.get_revision() != previous_revision {
+        if is_cancellation(&bundle.leaf) && courier.get_revision() != previous_revision {
             self.catch_up.record_cancellation(now, bundle.leaf.time);
         }
+    }
+
+    fn handle_relay_message(&mut self, now: MissionTime, peer: NodeId, message: PassMessage) {
+        let leaves = match &message {
+            PassMessage::Courier(CourierMessage::Bundles { leaves, .. }) => leaves.as_slice(),
+            _ => &[],
+        };
+        let cancellations = leaves.iter().filter(|included| is_cancellation(&included.leaf));
+        let min_ledger_time = cancellations.map(|included| included.leaf.time).min();
+        let previous_revision = self.relay.get_courier().get_revision();
+        self.relay.handle_message(now, peer, message, true);
+        if let Some(logged_at) = min_ledger_time
+            && self.relay.get_courier().get_revision() != previous_revision
+        {
+            self.catch_up.record_cancellation(now, logged_at);
+        }
+    }
+
+    fn poll_catch_up(&mut self, now: MissionTime) {
+        self.catch_up.set_confirming_gateways(now, self.relay.get_courier().list_confirming_gateways());
+        let registry = &self.relay.get_root_state().registry;
+        let store_status = self.catch_up.poll_status(now, registry);
+        let is_awaiting_validators = self.catch_up.is_awaiting_validators(registry);
+        self.relay.get_courier_mut().set_store_status(store_status);
+        self.relay.get_courier_mut().set_awaiting_validators(is_awaiting_validators);
     }
 
     fn submit_item(&mut self, now: MissionTime, item: Item) {
         self.relay.get_replica_mut().submit_item(now, item);
         self.feed.schedule_scan(now);
     }
+}
+
+fn is_cancellation(leaf: &Leaf) -> bool {
+    matches!(&leaf.entry, Entry::Command(signed) if signed.order.compute_cancelled_id().is_some())
 }
 
 impl RadioNode for GatewayNode {
@@ -124,8 +154,7 @@ impl GatewayMachine for GatewayNode {
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects {
         self.relay.get_courier_mut().set_exhausted_shares(self.accounting.outbox.get_exhausted_shares());
         self.relay.process_input(now);
-        let store_status = self.catch_up.poll_status(now, &self.relay.get_root_state().registry);
-        self.relay.get_courier_mut().set_store_status(store_status);
+        self.poll_catch_up(now);
         let heard_satellites = self.relay.take_heard_satellites();
         self.pass_log.observe_passes(now, self.relay.get_plans().get_current_plan(), heard_satellites);
         self.vote_monitor.observe_votes(now, self.relay.get_replica());
@@ -165,7 +194,7 @@ impl GatewayMachine for GatewayNode {
 
     fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage) {
         match message {
-            WanMessage::Relay(message) => self.relay.handle_message(now, peer, message, true),
+            WanMessage::Relay(message) => self.handle_relay_message(now, peer, message),
             WanMessage::Sequencer(message) => self.sequencer.handle_message(peer, message),
             WanMessage::Delivery { center, delivery } => {
                 if matches!(delivery.event, DeliveryEvent::Uplinked { .. }) {

@@ -98,6 +98,7 @@ fn withhold_stored_command_although_loading_the_store_outlasts_the_wait() {
 fn release_no_overdue_burn_while_a_backlog_of_cancellations_arrives() {
     let (mut fleet, order) = start_with_overdue_burn(true);
     fleet.stopped_ledgers.clear();
+    fleet.start_node(CENTERS[1]);
     let mut orders = Vec::from_iter((0..40).map(|_| fleet.create_order(NodeId(1), BURN_APID)));
     orders.push(order.clone());
     let cancellations = orders.iter().map(|order| order.create_cancellation([0; 16]));
@@ -109,18 +110,62 @@ fn release_no_overdue_burn_while_a_backlog_of_cancellations_arrives() {
     assert_eq!(fleet.count_executions(order.compute_id()), 0);
 }
 
-/// See journal/bug-started-gateway-ignores-other-centers.md.
-#[test]
-#[should_panic(expected = "the cancelled burn has run")]
-fn release_no_overdue_burn_before_another_center_connects_within_the_timeout() {
-    let (mut fleet, order) = start_with_overdue_burn(false);
+fn log_cancellation_at_other_center(fleet: &mut VirtualFleet, order: &CommandOrder) -> CommandBundle {
     let signed = fleet.keys.sign_command(order.create_cancellation([0; 16]), &BOTH_OPERATORS[..1]);
-    let cancellation = fleet.ground.log_entry(fleet.now, CENTERS[1], Entry::Command(Box::new(signed)));
+    fleet.ground.log_entry(fleet.now, CENTERS[1], Entry::Command(Box::new(signed)))
+}
+
+/// The validators of the other center answer after 25 s. Its gateway starts then, unless `is_gateway_early`.
+fn assert_other_center_cancels_overdue_burn(is_gateway_early: bool) {
+    let (mut fleet, order) = start_with_overdue_burn(false);
+    let cancellation = log_cancellation_at_other_center(&mut fleet, &order);
     fleet.stopped_ledgers.retain(|center| *center != GATEWAY);
+    if is_gateway_early {
+        fleet.start_node(CENTERS[1]);
+    }
     fleet.run_for(25_000);
     fleet.stopped_ledgers.clear();
-    fleet.start_node(CENTERS[1]);
+    if !is_gateway_early {
+        fleet.start_node(CENTERS[1]);
+    }
     fleet.ground.release_bundle(cancellation);
     fleet.run_for(2 * HOUR_MS);
     assert_eq!(fleet.count_executions(order.compute_id()), 0, "the cancelled burn has run");
+}
+
+#[test]
+fn release_no_overdue_burn_before_another_center_connects_within_the_timeout() {
+    assert_other_center_cancels_overdue_burn(false);
+}
+
+#[test]
+fn release_no_overdue_burn_while_the_gateway_of_another_center_awaits_its_validators() {
+    assert_other_center_cancels_overdue_burn(true);
+}
+
+#[test]
+fn release_stored_overdue_burn_although_another_center_stays_down() {
+    let (mut fleet, order) = start_with_overdue_burn(false);
+    fleet.stopped_ledgers.retain(|center| *center != GATEWAY);
+    fleet.run_for(60_000);
+    assert_eq!(fleet.count_executions(order.compute_id()), 1);
+}
+
+#[test]
+fn release_overdue_burn_before_the_timeout_if_all_centers_start_together() {
+    let (mut fleet, order) = start_with_overdue_burn(false);
+    fleet.start_node(CENTERS[1]);
+    fleet.run_for(3000);
+    fleet.stopped_ledgers.clear();
+    fleet.run_for(12_000);
+    assert_eq!(fleet.count_executions(order.compute_id()), 1);
+}
+
+#[test]
+fn send_cancellation_while_waiting_for_another_center() {
+    let (mut fleet, order) = start_with_overdue_burn(false);
+    release_cancellation(&mut fleet, &order);
+    fleet.stopped_ledgers.retain(|center| *center != GATEWAY);
+    fleet.run_for(25_000);
+    assert!(fleet.ground.list_outcomes(TARGET, order.compute_id()).contains(&Cancelled));
 }

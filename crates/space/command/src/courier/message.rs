@@ -14,6 +14,9 @@ const MINUTE_MS: u64 = 60_000;
 pub struct Tag(pub u64);
 
 impl Tag {
+    /// In an inventory on the WAN: the sender may lack cancellations of its own center. Earlier releases ignore it.
+    pub(super) const AWAITING_VALIDATORS: Self = Self(u64::MAX);
+
     /// Covers the target, so that an outcome which another satellite signs for `command` cannot yield this tag.
     pub fn from_command(satellite: NodeId, command: CommandId) -> Self {
         Self::from_hash(hash_value("orbital/1/command-tag", &(satellite, command)))

@@ -164,6 +164,8 @@ pub struct Courier {
     lacks_cancellation: bool,
     has_unsaved_cancellation: bool,
     store_status: StoreStatus,
+    /// See [`Tag::AWAITING_VALIDATORS`].
+    is_awaiting_validators: bool,
     control_records: Vec<ControlRecord>,
     /// On a gateway: the held commands that it knows to have reached some satellite since its start.
     uplinked_commands: BTreeSet<CommandId>,
@@ -219,6 +221,7 @@ impl Courier {
             lacks_cancellation: false,
             has_unsaved_cancellation: false,
             store_status: StoreStatus::Current,
+            is_awaiting_validators: false,
             control_records: stored.control_records,
             uplinked_commands: BTreeSet::new(),
             stalls: Stalls::default(),

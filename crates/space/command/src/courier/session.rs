@@ -200,6 +200,26 @@ impl Courier {
         }
     }
 
+    /// Sets whether this gateway may lack cancellations of its own center, and announces each change on the WAN.
+    pub fn set_awaiting_validators(&mut self, is_awaiting: bool) {
+        if self.is_awaiting_validators != is_awaiting {
+            self.is_awaiting_validators = is_awaiting;
+            for session in self.sessions.values_mut() {
+                session.is_inventory_due |= session.kind == SessionKind::Wan;
+            }
+        }
+    }
+
+    /// Lists the connected gateways whose last inventories show that they have the cancellations of their own centers.
+    pub fn list_confirming_gateways(&self) -> BTreeSet<NodeId> {
+        let confirming = self.sessions.iter().filter(|(_, session)| {
+            session.kind == SessionKind::Wan
+                && session.peer_inventory_time.is_some()
+                && !session.inventory.contains(&Tag::AWAITING_VALIDATORS)
+        });
+        confirming.map(|(peer, _)| *peer).collect()
+    }
+
     /// Returns the next message for `peer`, if there is one that is at least as urgent as `urgency`.
     pub fn poll_message(&mut self, now: MissionTime, peer: NodeId, urgency: Urgency) -> Option<CourierMessage> {
         let mut session = self.sessions.remove(&peer)?;
@@ -348,8 +368,9 @@ impl Courier {
     }
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> CourierMessage {
-        let tags = self
-            .list_key_operation_tags()
+        let status_tag = (kind == SessionKind::Wan && self.is_awaiting_validators).then_some(Tag::AWAITING_VALIDATORS);
+        let tags = (status_tag.into_iter())
+            .chain(self.list_key_operation_tags())
             .chain(self.bundles.list_inventory_tags())
             .chain(self.list_report_tags(now, peer));
         CourierMessage::Inventory {
