@@ -8,8 +8,11 @@
 
 **Fix.** `decide_signature` follows the mark. A marked packet that is no longer routine fails.
 
-**Open.** An unmarked packet that was in flight at a restart is still signed if it has become routine. Earlier releases marked no order, so the first design, which signed no unmarked one, would have left their queued routine packets waiting for an approval. Marking it then would change its identifier, and it could run twice.
+**After a restart** the gate still signed an unmarked packet that had become routine, since earlier releases marked no order. If it became hazardous again, one approver could release it.
+The queue now records whether the gate has decided the mark, as version 3 of a command's record. Only an order of version 2 is signed without the mark; its release signed every packet.
 
-**Cost.** A packet that becomes routine during its submission waits for its owner's approval.
+**Rejected.** Signing no unmarked order leaves an earlier release's routine packet waiting for an approval. Marking it changes its identifier, so it could run twice. `issued_at` does not tell the releases apart.
 
-**Tests.** `keep_signature_consistent_with_routine_only_mark_after_class_change`; `sign_no_recovered_order_that_was_hazardous_at_first_submission` is expected to fail.
+**Cost.** A packet that becomes routine during its submission waits for its owner's approval. So does one that is in flight when `sign_hazardous_commands` is turned off.
+
+**Tests.** `keep_signature_consistent_with_routine_only_mark_after_class_change`, `sign_no_recovered_order_that_was_hazardous_at_first_submission`, `sign_recovered_order_of_earlier_release_only_if_it_is_routine`.

@@ -333,7 +333,8 @@ impl MissionGate {
             let is_routine = !order.needs_two_signers(&client.get_session().get_head().state.registry);
             order.set_routine_only(is_routine && !self.sign_hazardous_commands);
             let log = LogId { center: self.center, epoch: UNSUBMITTED_EPOCH };
-            self.queue.update_state(|update| update.push_command(QueuedCommand { order, source, log }));
+            let command = QueuedCommand { order, source, log, is_classified: true };
+            self.queue.update_state(|update| update.push_command(command));
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);
         input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, &self.stop, log_event).await;

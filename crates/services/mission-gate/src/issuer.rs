@@ -13,7 +13,7 @@ use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
 };
 use orbital_protocol::ledger::list_mirror_centers;
-use orbital_protocol::{CommandClass, CommandError, CommandOrder, Entry, Hash, NodeId};
+use orbital_protocol::{CommandClass, CommandError, Entry, Hash, NodeId};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -84,7 +84,7 @@ impl CommandIssuer<'_> {
             let was_logged = result.is_ok();
             return Ok((result, was_logged));
         }
-        Ok((self.submit_command(&mut route, number, command, may_be_submitted, pending_class).await?, false))
+        Ok((self.submit_command(&mut route, number, command, pending_class).await?, false))
     }
 
     /// Completes once the gate's key is revoked or replaced, which the route would treat as an outage without an end. A
@@ -132,8 +132,9 @@ impl CommandIssuer<'_> {
         order.incarnation = state.get_incarnation(order.satellite);
         order.extensions.dictionary = state.registry.extensions.find_dictionary_digest(&order.action);
         order.set_routine_only(!self.sign_hazardous_commands && self.is_routine(command, pending_class));
-        if order != command.order {
+        if order != command.order || !command.is_classified {
             command.order = order;
+            command.is_classified = true;
             self.queue.update_state(|update| update.set_command(number, command.clone()));
         }
     }
@@ -158,7 +159,6 @@ impl CommandIssuer<'_> {
         route: &mut SubmissionRoute,
         number: u64,
         mut command: QueuedCommand,
-        is_recovered: bool,
         pending_class: CommandClass,
     ) -> Result<IssueResult, OutboxError> {
         loop {
@@ -171,11 +171,10 @@ impl CommandIssuer<'_> {
             self.queue.wait_until_commands_durable().await?;
             let submitter = route.get_submitter();
             let is_routine = self.is_routine(&command, pending_class);
-            let is_signed =
-                match decide_signature(&command.order, is_routine, is_recovered, self.sign_hazardous_commands) {
-                    Ok(is_signed) => is_signed,
-                    Err(error) => return Ok(Err(format!("{error}; it may be in a log"))),
-                };
+            let is_signed = match decide_signature(&command, is_routine, self.sign_hazardous_commands) {
+                Ok(is_signed) => is_signed,
+                Err(error) => return Ok(Err(format!("{error}; it may be in a log"))),
+            };
             let submit_order = async {
                 match is_signed {
                     true => submitter.issue_command(command.order.clone()).await,
@@ -293,42 +292,70 @@ impl CommandIssuer<'_> {
 
 /// Returns whether the gate signs `order`. The sender of a packet may be an approver, so the gate's key must not count as one
 /// of two people. The routine-only mark decides, since it is part of the identifier and cannot follow a later `is_routine`.
-/// If `is_recovered`, the order may be of an earlier release, which marked none.
+/// An unclassified order is one that an earlier release may already have signed and submitted.
 fn decide_signature(
-    order: &CommandOrder,
+    command: &QueuedCommand,
     is_routine: bool,
-    is_recovered: bool,
     sign_hazardous_commands: bool,
 ) -> Result<bool, CommandError> {
-    match (order.is_routine_only(), is_routine) {
+    match (command.order.is_routine_only(), is_routine) {
         _ if sign_hazardous_commands => Ok(true),
         (true, true) => Ok(true),
         (true, false) => Err(CommandError::NoLongerRoutine),
-        (false, _) => Ok(is_routine && is_recovered),
+        (false, _) => Ok(is_routine && !command.is_classified),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use orbital_client::OutboxLimits;
     use orbital_fixtures::TestFleet;
-    use orbital_protocol::HOUSEKEEPING_APID;
+    use orbital_protocol::{HOUSEKEEPING_APID, LogId, codec};
+
+    fn create_command() -> QueuedCommand {
+        QueuedCommand {
+            order: TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0),
+            source: ([127, 0, 0, 1], 1).into(),
+            log: LogId { center: NodeId::FIRST_CENTER, epoch: 0 },
+            is_classified: true,
+        }
+    }
+
+    /// Returns the command of `write_queue` after two restarts, between which it is stored again.
+    fn recover_command(write_queue: impl FnOnce(&mut crate::queue::QueueUpdate<'_>)) -> QueuedCommand {
+        let directory = tempfile::tempdir().unwrap();
+        let open_queue = || Queue::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap();
+        open_queue().update_state(write_queue);
+        open_queue().update_state(|update| update.set_command(1, update.state.commands[&1].clone()));
+        open_queue().read_state(|state| state.commands[&1].clone())
+    }
 
     #[test]
     fn keep_signature_consistent_with_routine_only_mark_after_class_change() {
-        let mut order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0);
+        let mut command = create_command();
         let decisions = [false, true].map(|is_routine_only| {
-            order.set_routine_only(is_routine_only);
-            [false, true].map(|is_routine| decide_signature(&order, is_routine, false, false))
+            command.order.set_routine_only(is_routine_only);
+            [false, true].map(|is_routine| decide_signature(&command, is_routine, false))
         });
         assert_eq!(decisions, [[Ok(false), Ok(false)], [Err(CommandError::NoLongerRoutine), Ok(true)]]);
     }
 
-    /// See `journal/bug-gate-signature-contradicts-mark.md`.
     #[test]
-    #[should_panic(expected = "signed without the routine-only mark")]
     fn sign_no_recovered_order_that_was_hazardous_at_first_submission() {
-        let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0);
-        assert_eq!(decide_signature(&order, true, true, false), Ok(false), "signed without the routine-only mark");
+        let command = recover_command(|update| update.push_command(create_command()));
+        assert_eq!(decide_signature(&command, true, false), Ok(false), "signed without the routine-only mark");
+    }
+
+    #[test]
+    fn sign_recovered_order_of_earlier_release_only_if_it_is_routine() {
+        let QueuedCommand { order, source, log, .. } = create_command();
+        let record = codec::encode_versioned(2, &(&order, source, log));
+        let command = recover_command(|update| update.outbox.set_metadata(1, Some(record)));
+        assert_eq!(command.order, order);
+        assert_eq!(
+            [false, true].map(|is_routine| decide_signature(&command, is_routine, false)),
+            [Ok(false), Ok(true)]
+        );
     }
 }

@@ -15,6 +15,8 @@ use std::sync::Arc;
 use tokio::sync::watch;
 
 const FORMAT_VERSION: u8 = 2;
+/// That of a command with [`QueuedCommand::is_classified`]. The layout is that of `FORMAT_VERSION`.
+const CLASSIFIED_FORMAT_VERSION: u8 = 3;
 const MAX_COMMAND_COUNT: usize = 1024;
 const MAX_LOGGED_COMMAND_COUNT: usize = 16_384;
 /// The metadata keys between this one and `FIRST_LOGGED_KEY` are the numbers of queued commands.
@@ -31,9 +33,23 @@ pub(crate) struct QueuedCommand {
     pub source: SocketAddr,
     /// The only log to which it may have been submitted, unless its epoch has ended.
     pub log: LogId,
+    /// Whether the gate has decided the order's routine-only mark. Earlier releases marked no order, and signed all.
+    #[borsh(skip)]
+    pub is_classified: bool,
 }
 
 impl QueuedCommand {
+    fn encode_record(&self) -> Vec<u8> {
+        codec::encode_versioned(if self.is_classified { CLASSIFIED_FORMAT_VERSION } else { FORMAT_VERSION }, self)
+    }
+
+    fn decode_record(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
+        if bytes.first() == Some(&FORMAT_VERSION) {
+            return codec::decode_versioned(FORMAT_VERSION, bytes);
+        }
+        Ok(Self { is_classified: true, ..codec::decode_versioned(CLASSIFIED_FORMAT_VERSION, bytes)? })
+    }
+
     pub fn compute_packet_digest(&self) -> Hash {
         let CommandAction::Packet { bytes } = &self.order.action else { unreachable!("the gate queues only packets") };
         Hash::compute(bytes)
@@ -104,7 +120,7 @@ impl QueueUpdate<'_> {
     }
 
     pub fn set_command(&mut self, number: u64, command: QueuedCommand) {
-        self.outbox.set_metadata(number, Some(codec::encode_versioned(FORMAT_VERSION, &command)));
+        self.outbox.set_metadata(number, Some(command.encode_record()));
         self.state.commands.insert(number, command);
         self.state.command_change = None;
     }
@@ -165,7 +181,7 @@ impl Queue {
             } else if key >= FIRST_LOGGED_KEY {
                 state.logged_commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
             } else {
-                state.commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
+                state.commands.insert(key, QueuedCommand::decode_record(&bytes)?);
             }
         }
         Ok(Self { is_damaged: outbox.is_damaged(), outbox: Arc::new(outbox), state: watch::Sender::new(state) })
