@@ -2,9 +2,9 @@
 
 use super::segments::{self, Chunks, SegmentWriter};
 use super::state::{OutboxState, Record};
-use super::writers::{WAL_OPTIONS, run_log_writer, run_segment_writer};
+use super::writers::{WAL_OPTIONS, is_disk_full, run_log_writer, run_segment_writer};
 use super::{COMMIT_FORMAT_VERSION, Outbox, OutboxContents, OutboxError, OutboxLimits, SharedOutbox, Stage, version_1};
-use orbital_protocol::codec;
+use orbital_protocol::{Entry, codec};
 use orbital_storage::{Directory, DirectoryLock, StorageError, Wal, WalRecord};
 use parking_lot::{Condvar, Mutex};
 use std::io;
@@ -23,12 +23,14 @@ impl Outbox {
         let lock = DirectoryLock::acquire(path).map_err(convert_error)?;
         let directory = Directory::open(path).map_err(convert_error)?;
         let (wal, recovery) = Wal::open(&directory, WAL_OPTIONS).map_err(convert_error)?;
-        let state = recover_state(path, &recovery.records)?;
+        let (state, unflushed_entries) = recover_state(path, &recovery.records)?;
         let contents = OutboxContents {
             segments: segments::list_segments(path).map_err(|error| OutboxError::from_cause(path, error))?,
             durable_number: state.next_number,
-            flushed_number: state.next_number,
+            flushed_number: state.next_number - unflushed_entries.len() as u64,
             flush_target: state.next_number,
+            recent_bytes: unflushed_entries.iter().map(codec::get_encoded_size).sum(),
+            recent_entries: unflushed_entries.into(),
             state,
             ..OutboxContents::default()
         };
@@ -61,8 +63,9 @@ fn spawn_writer<E: ToString>(
     })
 }
 
-/// Replays the write-ahead log, and moves its entries to a segment.
-fn recover_state(path: &Path, commits: &[WalRecord]) -> Result<OutboxState, OutboxError> {
+/// Replays the write-ahead log, and moves its entries to a segment. On a full disk it returns them instead, and the log
+/// keeps them until the segment writer has succeeded.
+fn recover_state(path: &Path, commits: &[WalRecord]) -> Result<(OutboxState, Vec<Entry>), OutboxError> {
     let convert_error = |error: io::Error| OutboxError::from_cause(path, error);
     let segment_numbers = Vec::from_iter(segments::list_segments(path).map_err(convert_error)?.into_keys());
     // If every snapshot is lost, all entries of the segments are logged again.
@@ -87,22 +90,34 @@ fn recover_state(path: &Path, commits: &[WalRecord]) -> Result<OutboxState, Outb
             }
         }
     }
-    store_chunks(path, &segment_numbers, chunks).map_err(convert_error)?;
-    Ok(state)
+    let mut chunks = merge_chunks(chunks);
+    let Err(error) = store_chunks(path, &segment_numbers, &chunks) else { return Ok((state, Vec::new())) };
+    // Memory holds only consecutive entries up to `next_number`, and a damaged log can have a gap.
+    match chunks.pop_first() {
+        Some((number, entries)) if is_disk_full(&error) && number + entries.len() as u64 == state.next_number => {
+            Ok((state, entries))
+        }
+        _ => Err(convert_error(error)),
+    }
+}
+
+fn merge_chunks(mut chunks: Chunks) -> Chunks {
+    let mut merged_chunks = Chunks::new();
+    while let Some((number, mut entries)) = chunks.pop_first() {
+        while let Some(next_entries) = chunks.remove(&(number + entries.len() as u64)) {
+            entries.extend(next_entries);
+        }
+        merged_chunks.insert(number, entries);
+    }
+    merged_chunks
 }
 
 /// Replaces the segments that hold only entries of `chunks`, which the write-ahead log keeps until the next commit.
-fn store_chunks(path: &Path, segment_numbers: &[u64], mut chunks: Chunks) -> io::Result<()> {
+fn store_chunks(path: &Path, segment_numbers: &[u64], chunks: &Chunks) -> io::Result<()> {
     let Some(&first_number) = chunks.keys().next() else { return Ok(()) };
     for number in segment_numbers.iter().filter(|number| **number >= first_number) {
         segments::remove_segment(path, *number)?;
     }
     let mut writer = SegmentWriter::create_segment(path, first_number)?;
-    while let Some((number, mut entries)) = chunks.pop_first() {
-        while let Some(next_entries) = chunks.remove(&(number + entries.len() as u64)) {
-            entries.extend(next_entries);
-        }
-        writer.append_entries(number, &entries)?;
-    }
-    Ok(())
+    chunks.iter().try_for_each(|(number, entries)| writer.append_entries(*number, entries))
 }

@@ -71,8 +71,6 @@ pub(super) fn run_log_writer(shared: &SharedOutbox, mut wal: Wal) -> Result<(), 
 
 /// Moves entries to segments and removes segments, until the outbox is dropped.
 pub(super) fn run_segment_writer(shared: &SharedOutbox) -> io::Result<()> {
-    let is_disk_full =
-        |error: &io::Error| matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
     let mut writer = None;
     loop {
         retry_while_full(shared, is_disk_full, || {
@@ -87,6 +85,10 @@ pub(super) fn run_segment_writer(shared: &SharedOutbox) -> io::Result<()> {
             shared.flush_requested.wait_for(&mut contents, RETRY_DELAY);
         }
     }
+}
+
+pub(super) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn retry_while_full<E: Display>(
