@@ -32,10 +32,19 @@ Any other receipt is confirmed by its signature: a stream's first, one that over
 
 **Wrong guess.** Deriving later tags from the first sequence number is unnecessary, and validators of 59c83e23 would refuse a continuation with another identifier.
 
+**Third fix.** After a restart or a change of center, a durable submitter found the other process's leaves by its stored tag. Its identifiers now consist of the tag, a random 16-bit instance and a counter,
+and the outbox stores the first two. The recovery reads the logged submission, checks its signature against three validators and its own key, and compares the instance.
+
+- A stream that cannot be read within 5 s leaves the decision to the tag, as at validators of 59c83e23 or under a replaced key. Logging again instead would make a duplicate of nearly every such submission.
+- Tag and instance collide once in 2^40 races. The remaining 24 bits are a counter, since random ones would repeat an identifier and revive an abandoned continuation.
+- A changed tag was random and not stored, so a restart logged that submission twice. It is now derived from the stored values.
+- Not built: syncing each identifier adds a sync to each race. Signing every possible identifier again gives a duplicate whenever the search ends too early.
+
+It costs two round trips per submission that a recovery finds, at most eight, and a new kind of record in the outbox.
+
 **What remains,** each in one of 16.8 million races of equal entries:
 
-- A durable submitter restarts or changes its center before the result, and finds the other process's leaves by its stored tag. Comparing signatures needs the whole identifier, which each lost race draws anew. Storing it first would
-  add a sync to each race. Deriving it from the sequence number would let an abandoned continuation become valid again. Neither was built.
+- A durable submitter recovers while it cannot read the stream.
 - A faulty HTTP server confirms it. Python has no fix: both submissions give the same leaves and so the same proofs, and its only server knows both signatures. A wider tag would change every leaf, which satellites on 10e8ad4 decode.
 - A faulty validator confirms it, and the other process is of 59c83e23, which does not avoid the previous tag.
 
@@ -49,4 +58,4 @@ Against a center of 59c83e23, with development builds on a loaded machine, alter
 | Two dead | 106 | 108 |
 
 **Tests.** `crates/client/client/tests/client/stream_tags.rs`, `test_return_no_entry_of_other_process_whose_stream_tag_collides` and `test_start_no_stream_with_tag_of_previous_submission`.
-`log_equal_entry_after_restart_of_durable_submitter_whose_stream_tag_collides` is expected to fail.
+`reject_receipt_for_equal_entry_of_earlier_release_whose_stream_tag_collides` is expected to fail.

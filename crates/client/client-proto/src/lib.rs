@@ -67,6 +67,6 @@ pub use plan::LoggedPlanChanges;
 pub use proof::ProvenEntry;
 pub use read::VerifiedBatch;
 pub use session::{MissionTimeSource, Session, SessionOptions, SessionStatistics, Timeouts};
-pub use submit::{Acknowledgement, SubmissionLookup, SubmitLimits, Submitter};
+pub use submit::{Acknowledgement, StreamPrefix, SubmissionLookup, SubmitLimits, Submitter};
 pub use subscription::{CursorError, Subscription, SubscriptionCursor, UnreadableRange};
 pub use trust::SavedState;

@@ -90,7 +90,7 @@ async fn write_queue(path: &Path, old: QueueV1) -> anyhow::Result<()> {
     let queue = Queue::open_directory(path, OutboxLimits::UNLIMITED)?;
     let attempt = old.attempt.map(|(start, end_number)| {
         let entry_count = old.entries.range(..end_number).count();
-        Attempt { start, numbers: 0..entry_count as u64, stream_tag: 0 }
+        Attempt { start, numbers: 0..entry_count as u64, stream_tag: 0, stream_instance: None }
     });
     for entry in old.entries.into_values() {
         while let (Err(error), _) = queue.outbox.update_contents(|outbox| outbox.append_entry(entry.clone())) {

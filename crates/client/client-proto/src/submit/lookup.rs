@@ -24,6 +24,15 @@ impl Client {
         self.search_entries(submission, false).await
     }
 
+    /// Like [`Self::look_up_submission`], for a stream with any of `stream_tags`. An empty list matches every stream.
+    pub async fn look_up_tagged_submission(
+        &self,
+        submission: &Submission,
+        stream_tags: &[u32],
+    ) -> Result<SubmissionLookup, ClientError> {
+        self.search_tagged_entries(submission, stream_tags, false).await
+    }
+
     /// Runs `read`, which finds and then proves a recent entry of `log`. That entry vanishes if the root closes `log` in between.
     pub async fn read_open_log<T>(
         &self,
@@ -61,13 +70,23 @@ impl Client {
         submission: &Submission,
         is_closed_as_planned: bool,
     ) -> Result<SubmissionLookup, ClientError> {
+        let stream_tag = (submission.stream.id != 0).then(|| submission.stream.get_tag());
+        self.search_tagged_entries(submission, stream_tag.as_slice(), is_closed_as_planned).await
+    }
+
+    async fn search_tagged_entries(
+        &self,
+        submission: &Submission,
+        stream_tags: &[u32],
+        is_closed_as_planned: bool,
+    ) -> Result<SubmissionLookup, ClientError> {
         let Submission { log, client: principal, sequence, stream, ref entries } = *submission;
         let Some((start, first_leaf)) =
             self.search_submission(log, principal, Some(sequence), is_closed_as_planned).await?
         else {
             return Ok(SubmissionLookup::Absent);
         };
-        if stream.id != 0 && first_leaf.stream_tag != stream.get_tag() {
+        if !stream_tags.is_empty() && !stream_tags.contains(&first_leaf.stream_tag) {
             return Ok(SubmissionLookup::Taken);
         }
         let mut position = 0;

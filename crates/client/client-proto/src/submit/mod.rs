@@ -11,9 +11,11 @@ mod lookup;
 mod ownership;
 mod pipeline;
 mod relay;
+mod tagged_stream;
 
 pub(crate) use driver::Route;
 pub use lookup::SubmissionLookup;
+pub use tagged_stream::StreamPrefix;
 
 use crate::machine::wait_until;
 use crate::{Client, ClientError};
@@ -116,11 +118,11 @@ impl Client {
         self.start_submitter(SharedState::new(self.clone(), center, limits))
     }
 
-    /// Like [`Self::open_submitter`], with one tag for all streams. A caller that stores [`Submitter::get_stream_tag`] can
+    /// Like [`Self::open_submitter`], with one tag for all streams. A caller that stores [`Submitter::get_stream_prefix`] can
     /// tell their leaves from the equal ones of another process with the same key.
     pub fn open_tagged_submitter(&self, center: NodeId) -> Submitter {
         let shared = SharedState::new(self.clone(), center, SubmitLimits::default());
-        shared.pipeline.lock().stream_tag = Some(shared.draw_stream(0).get_tag());
+        shared.pipeline.lock().tagged_stream = Some(shared.draw_stream(0));
         self.start_submitter(shared)
     }
 
@@ -138,9 +140,9 @@ impl Submitter {
         self.shared.sign_submission(submission)
     }
 
-    /// Returns the nonzero tag of [`Client::open_tagged_submitter`]. It changes only if another process is seen to use it.
-    pub fn get_stream_tag(&self) -> Option<u32> {
-        self.shared.pipeline.lock().stream_tag
+    /// Returns the prefix of [`Client::open_tagged_submitter`]. Its nonzero tag changes only if another process is seen to use it.
+    pub fn get_stream_prefix(&self) -> Option<StreamPrefix> {
+        self.shared.pipeline.lock().tagged_stream.map(StreamPrefix::from_stream)
     }
 
     pub fn get_center(&self) -> NodeId {

@@ -5,6 +5,7 @@
 //! drawn the same tag. Its signature decides, which covers the whole identifier.
 
 use super::pipeline::Pipeline;
+use super::tagged_stream::{StreamPrefix, increment_counter};
 use super::{Acknowledgement, SharedState};
 use crate::ClientError;
 use orbital_protocol::{Entry, Leaf, LogId, Submission, SubmissionStream};
@@ -22,13 +23,15 @@ impl SharedState {
 
     /// Returns the identifier of a stream that starts after `previous_leaf`, the key's newest in `log`.
     pub(super) fn draw_stream_id(&self, pipeline: &mut Pipeline, log: LogId, previous_leaf: Option<Leaf>) -> u64 {
-        let stream = self.draw_stream(previous_leaf.as_ref().map_or(0, |leaf| leaf.stream_tag));
-        let Some(tag) = pipeline.stream_tag else { return stream.id };
+        let Some(mut stream) = pipeline.tagged_stream.map(increment_counter) else {
+            return self.draw_stream(previous_leaf.map_or(0, |leaf| leaf.stream_tag)).id;
+        };
+        let tag = stream.get_tag();
         if previous_leaf.is_some_and(|leaf| leaf.stream_tag == tag && !pipeline.may_have_logged(log, leaf.sequence)) {
-            pipeline.stream_tag = Some(stream.get_tag());
-            return stream.id;
+            stream = stream.replace_tag(StreamPrefix::from_stream(stream).derive_next_tag());
         }
-        stream.replace_tag(tag).id
+        pipeline.tagged_stream = Some(stream);
+        stream.id
     }
 
     /// Returns whether the leaves of `logged`, which equal those of `submission`, acknowledge it.

@@ -70,8 +70,8 @@ pub(super) struct Pipeline {
     byte_count: usize,
     /// Unknown at the start, and after anything that leaves the next sequence number in doubt.
     pub position: Option<Position>,
-    /// The tag of all of the submitter's streams. Without it, each stream has a random one.
-    pub stream_tag: Option<u32>,
+    /// The newest stream of a tagged submitter. Without it, each stream is random.
+    pub tagged_stream: Option<SubmissionStream>,
     /// The greatest log and sequence number of a signed submission that has ended, with a known result or without.
     last_ended: Option<(LogId, u64)>,
     transmission: Option<Transmission>,
@@ -90,7 +90,7 @@ impl Pipeline {
             signed,
             byte_count: 0,
             position: None,
-            stream_tag: None,
+            tagged_stream: None,
             last_ended: None,
             transmission: None,
             window: INITIAL_WINDOW,

@@ -9,11 +9,14 @@ use crate::{Acknowledgement, ClientError, SubmissionLookup};
 use orbital_protocol::{Entry, LogId, NodeId, Submission, SubmissionStream};
 use std::convert::Infallible;
 use std::ops::Range;
-use tokio::time::sleep;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
 
 /// The submissions of one round trip. They carry 20,000 digests/s to a center that is 1.6 s away, and a submitter never
 /// refuses so few as overload.
 const MAX_SUBMISSION_COUNT: usize = 8;
+/// How long a recovery waits for the stream of a logged submission, before its tag decides.
+const STREAM_PREFIX_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl SharedSubmitter {
     /// Logs `entry`, and then looks up the abandoned submissions of the route's center. None of them can be committed any
@@ -91,19 +94,22 @@ impl SharedSubmitter {
         entries: Vec<Entry>,
     ) -> Option<Option<Acknowledgement>> {
         let SequenceBound { log, sequence } = attempt.start;
-        let stream = SubmissionStream::default().replace_tag(attempt.stream_tag);
+        let stream = SubmissionStream::default();
+        let stream_tags = attempt.list_stream_tags();
         let mut submission = Submission { log, client: end.client, sequence, stream, entries };
         while (submission.log, submission.sequence) < (end.log, end.sequence) {
             let look_up_submission = || async {
-                match self.client.look_up_submission(&submission).await {
+                match self.client.look_up_tagged_submission(&submission, &stream_tags).await {
                     // An epoch that has ended may never answer again.
                     Err(_) if submission.log < end.log => Ok(SubmissionLookup::Absent),
                     result => result,
                 }
             };
             match route.run_with_failover(retry_operation(look_up_submission)).await? {
-                SubmissionLookup::Logged(acknowledgement) => return Some(Some(acknowledgement)),
-                SubmissionLookup::Taken => submission.sequence += 1,
+                SubmissionLookup::Logged(logged) if self.is_own_submission(attempt, &logged).await => {
+                    return Some(Some(logged));
+                }
+                SubmissionLookup::Logged(_) | SubmissionLookup::Taken => submission.sequence += 1,
                 SubmissionLookup::Absent => {
                     submission.log = LogId { epoch: submission.log.epoch + 1, ..log };
                     submission.sequence = 0;
@@ -111,6 +117,16 @@ impl SharedSubmitter {
             }
         }
         Some(None)
+    }
+
+    /// Returns whether `logged`, which has the entries and one of the tags of `attempt`, is of that attempt. If its stream
+    /// cannot be read, a collision of tags is far less likely than a duplicate would be.
+    async fn is_own_submission(&self, attempt: &Attempt, logged: &Acknowledgement) -> bool {
+        let Some(instance) = attempt.stream_instance else { return true };
+        match timeout(STREAM_PREFIX_TIMEOUT, self.client.fetch_stream_prefix(logged)).await {
+            Ok(Ok(prefix)) => prefix.instance == instance,
+            Ok(Err(_)) | Err(_) => logged.stream.get_tag() == attempt.stream_tag,
+        }
     }
 
     /// What arrives while submissions are in flight forms the next ones, so there is no batching timer.
@@ -138,8 +154,8 @@ impl SharedSubmitter {
             return Ok(());
         }
         numbers.end = numbers.start + submissions.iter().map(Vec::len).sum::<usize>() as u64;
-        let stream_tag = route.get_submitter().get_stream_tag().expect("a route's submitter is tagged");
-        let mut attempt = Attempt { start, numbers, stream_tag };
+        let prefix = route.get_submitter().get_stream_prefix().expect("a route's submitter is tagged");
+        let mut attempt = Attempt { start, numbers, stream_tag: prefix.tag, stream_instance: Some(prefix.instance) };
         let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(attempt.clone()));
         self.outbox.wait_until_durable(change).await?;
         let Some(_sequence_lock) = route.lock_sequence().await else { return Ok(()) };

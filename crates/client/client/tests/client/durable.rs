@@ -368,7 +368,12 @@ async fn log_submission_in_flight_once_after_restart_between_two_changes_of_cent
 async fn resume_untagged_attempt(fixture: &Fixture, tag: u8, failover_timeout: Duration) {
     Outbox::open_directory(fixture.directory.path(), OutboxLimits::UNLIMITED).unwrap().update_contents(|contents| {
         contents.append_entries(create_entries([tag])).unwrap();
-        contents.set_attempt(Attempt { start: SequenceBound { log: LOG, sequence: 0 }, numbers: 0..1, stream_tag: 0 });
+        contents.set_attempt(Attempt {
+            start: SequenceBound { log: LOG, sequence: 0 },
+            numbers: 0..1,
+            stream_tag: 0,
+            stream_instance: None,
+        });
     });
     limit_time(fixture.open_submitter(failover_timeout).get_outbox().wait_until_acknowledged()).await.unwrap();
 }

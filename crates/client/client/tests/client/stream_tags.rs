@@ -10,6 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
+/// Changes the instance in the identifier of a stream, and keeps its tag.
+const RIVAL_INSTANCE_MASK: u64 = 1 << 24;
+
 /// Makes the validators pass each submission to the result, instead of committing it.
 fn capture_submissions(fleet: &MockFleet) -> UnboundedReceiver<Submission> {
     let (sender, receiver) = unbounded_channel();
@@ -216,7 +219,7 @@ async fn collide_with_durable_submitter(fleet: &MockFleet, directory: &tempfile:
     let mut captured = capture_submissions(fleet);
     let submitter = open_durable_submitter(fleet, directory);
     submitter.store_entry(create_entries([0]).remove(0)).await.unwrap();
-    log_rival_submission(fleet, captured.recv().await.unwrap(), 1);
+    log_rival_submission(fleet, captured.recv().await.unwrap(), RIVAL_INSTANCE_MASK);
     submitter
 }
 
@@ -232,9 +235,7 @@ async fn change_tag_of_durable_submitter_after_another_process_has_used_it() {
     assert!(matches!(tags[..], [rival_tag, own_tag] if rival_tag != own_tag), "{tags:?}");
 }
 
-/// An outbox stores only the tag; see `journal/bug-stream-tag-collision.md`.
 #[tokio::test]
-#[should_panic(expected = "one entry was confirmed to both processes")]
 async fn log_equal_entry_after_restart_of_durable_submitter_whose_stream_tag_collides() {
     let fleet = MockFleet::start_fleet();
     let directory = tempfile::tempdir().unwrap();
@@ -242,4 +243,83 @@ async fn log_equal_entry_after_restart_of_durable_submitter_whose_stream_tag_col
     fleet.set_behavior(1..=7, refuse_first_sequence_as_taken());
     open_durable_submitter(&fleet, &directory).get_outbox().wait_until_acknowledged().await.unwrap();
     assert_eq!(list_digest_tags(&fleet).len(), 2, "one entry was confirmed to both processes");
+}
+
+/// Logs a submission of a durable submitter without its receipt, and restarts the submitter at validators with `behavior`.
+async fn count_digests_after_restart(behavior: Behavior) -> usize {
+    let fleet = MockFleet::start_fleet();
+    let directory = tempfile::tempdir().unwrap();
+    let mut captured = capture_submissions(&fleet);
+    let submitter = open_durable_submitter(&fleet, &directory);
+    submitter.store_entry(create_entries([0]).remove(0)).await.unwrap();
+    let submission = captured.recv().await.unwrap();
+    submitter.close_submitter().await;
+    log_rival_submission(&fleet, submission, 0);
+    fleet.set_behavior(1..=7, behavior);
+    open_durable_submitter(&fleet, &directory).get_outbox().wait_until_acknowledged().await.unwrap();
+    list_digest_tags(&fleet).len()
+}
+
+#[tokio::test]
+async fn log_no_second_copy_after_restart_if_validators_withhold_or_falsify_the_stream() {
+    let withhold_stream: Behavior = Arc::new(|message, answer_honestly| match message {
+        ClientMessage::Request { request: Request::ReadBranchSubmissions { .. }, .. } => Vec::new(),
+        _ => answer_honestly(),
+    });
+    let falsify_stream = change_results(|result| {
+        if let Ok(Response::BranchSubmissions(range)) = result {
+            range.submissions[0].1.submission.stream.id ^= RIVAL_INSTANCE_MASK;
+        }
+    });
+    for behavior in [change_results(|_| {}), withhold_stream, falsify_stream] {
+        assert_eq!(count_digests_after_restart(behavior).await, 1);
+    }
+}
+
+#[tokio::test]
+async fn log_no_second_copy_after_restart_that_follows_a_change_of_tag() {
+    let fleet = MockFleet::start_fleet();
+    let directory = tempfile::tempdir().unwrap();
+    let mut captured = capture_submissions(&fleet);
+    let submitter = open_durable_submitter(&fleet, &directory);
+    submitter.store_entry(create_entries([0]).remove(0)).await.unwrap();
+    log_rival_submission(
+        &fleet,
+        Submission { entries: create_entries([1]), ..captured.recv().await.unwrap() },
+        RIVAL_INSTANCE_MASK,
+    );
+    let (sender, mut repetitions) = unbounded_channel();
+    let capture_repetition: Behavior = Arc::new(move |message, answer_honestly| match message {
+        ClientMessage::Submit(signed) if signed.submission.sequence == 1 => {
+            let _test_has_ended = sender.send(signed.submission.clone());
+            Vec::new()
+        }
+        _ => refuse_first_sequence_as_taken()(message, answer_honestly),
+    });
+    fleet.set_behavior(1..=7, capture_repetition);
+    let repetition = repetitions.recv().await.unwrap();
+    submitter.close_submitter().await;
+    log_rival_submission(&fleet, repetition, 0);
+    fleet.set_behavior(1..=7, refuse_first_sequence_as_taken());
+    open_durable_submitter(&fleet, &directory).get_outbox().wait_until_acknowledged().await.unwrap();
+    assert_eq!(list_digest_tags(&fleet).len(), 2);
+}
+
+/// A process of 59c83e23 can start a stream with the previous submission's tag; see `journal/bug-stream-tag-collision.md`.
+#[tokio::test]
+#[should_panic(expected = "one entry was confirmed to both processes")]
+async fn reject_receipt_for_equal_entry_of_earlier_release_whose_stream_tag_collides() {
+    let fleet = MockFleet::start_fleet();
+    let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
+    submitter.submit_entries(create_entries([0])).await.unwrap();
+    let mut captured = capture_submissions(&fleet);
+    let receipt = submitter.submit_entries(create_entries([1]));
+    let mut submission = captured.recv().await.unwrap();
+    while submission.sequence != 1 {
+        submission = captured.recv().await.unwrap();
+    }
+    log_rival_submission(&fleet, submission, RIVAL_INSTANCE_MASK);
+    fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
+    receipt.await.unwrap();
+    assert_eq!(fleet.list_entries(LOG).len(), 3, "one entry was confirmed to both processes");
 }

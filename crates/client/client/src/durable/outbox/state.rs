@@ -3,6 +3,7 @@
 //! Every record sets a part of the state to a value. Replaying a commit twice, or any suffix of the write-ahead log that
 //! holds a snapshot, therefore gives the same state.
 
+use crate::StreamPrefix;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{Checkpoint, Entry, Leaf, LogId, MissionTime};
 use rangemap::RangeMap;
@@ -23,6 +24,19 @@ pub struct Attempt {
     pub numbers: Range<u64>,
     /// The tag in the leaves of these submissions. 0 if a release that stored no tag has sent them: any stream then matches.
     pub stream_tag: u32,
+    /// [`StreamPrefix::instance`] of these submissions. Without it, `stream_tag` alone decides.
+    pub stream_instance: Option<u16>,
+}
+
+impl Attempt {
+    /// Lists the tags that these submissions can have, or none if any is possible.
+    pub(crate) fn list_stream_tags(&self) -> Vec<u32> {
+        match (self.stream_tag, self.stream_instance) {
+            (0, _) => Vec::new(),
+            (tag, None) => vec![tag],
+            (tag, Some(instance)) => vec![tag, StreamPrefix { tag, instance }.derive_next_tag()],
+        }
+    }
 }
 
 /// Locates entries with consecutive numbers: the certified `tree` holds them all, in order, from `first_index` on.
@@ -69,7 +83,8 @@ pub(super) enum Record {
         numbers: Range<u64>,
         stage: Option<Stage>,
     },
-    Attempts(Vec<Attempt>),
+    /// Attempts without `stream_instance`. It is no longer written.
+    TagOnlyAttempts(Vec<(SequenceBound, Range<u64>, u32)>),
     Metadata {
         key: u64,
         value: Option<Vec<u8>>,
@@ -78,6 +93,7 @@ pub(super) enum Record {
     Snapshot {
         next_number: u64,
     },
+    Attempts(Vec<Attempt>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -100,6 +116,11 @@ impl OutboxState {
             }
             Record::Stage { numbers, stage: Some(stage) } => self.stages.insert(numbers.clone(), *stage),
             Record::Stage { numbers, stage: None } => self.stages.remove(numbers.clone()),
+            Record::TagOnlyAttempts(attempts) => {
+                let create_attempt =
+                    |(start, numbers, stream_tag)| Attempt { start, numbers, stream_tag, stream_instance: None };
+                self.attempts = attempts.iter().cloned().map(create_attempt).collect();
+            }
             Record::Attempts(attempts) => self.attempts.clone_from(attempts),
             Record::Metadata { key, value: Some(value) } => drop(self.metadata.insert(*key, value.clone())),
             Record::Metadata { key, value: None } => drop(self.metadata.remove(key)),

@@ -197,7 +197,7 @@ async fn open_outbox_of_format_version_1_whole() {
     let expected = OutboxState {
         next_number: 7,
         stages: [(1..3, RECEIPT), (3..7, Stage::Pending)].into_iter().collect(),
-        attempts: vec![Attempt { start, numbers: 3..5, stream_tag: 0 }],
+        attempts: vec![Attempt { start, numbers: 3..5, stream_tag: 0, stream_instance: None }],
         metadata: BTreeMap::from([(7, vec![8])]),
     };
     // The second time, the write-ahead log has commits of both versions.
@@ -207,4 +207,13 @@ async fn open_outbox_of_format_version_1_whole() {
         assert_eq!(list_missing(&outbox, 1..7).await, [0; 0]);
         outbox.wait_until_durable(outbox.update_contents(|_| {}).1).await.unwrap();
     }
+}
+
+#[test]
+fn read_attempt_record_without_stream_instance() {
+    let start = SequenceBound { log: LogId { center: NodeId(1001), epoch: 0 }, sequence: 1 };
+    let bytes = codec::encode(&(2_u8, 1_u32, start, 3_u64, 5_u64, 7_u32));
+    let mut state = OutboxState::default();
+    state.apply_record(&codec::decode(&bytes).unwrap());
+    assert_eq!(state.attempts, [Attempt { start, numbers: 3..5, stream_tag: 7, stream_instance: None }]);
 }

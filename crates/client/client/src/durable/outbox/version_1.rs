@@ -28,9 +28,12 @@ fn convert_record(record: RecordV1) -> Record {
     match record {
         RecordV1::Entries { first_number, entries } => Record::Entries { first_number, entries },
         RecordV1::Stage { numbers, stage } => Record::Stage { numbers, stage: stage.map(convert_stage) },
-        RecordV1::Attempt(attempt) => {
-            Record::Attempts(Vec::from_iter(attempt.map(|(start, numbers)| Attempt { start, numbers, stream_tag: 0 })))
-        }
+        RecordV1::Attempt(attempt) => Record::Attempts(Vec::from_iter(attempt.map(|(start, numbers)| Attempt {
+            start,
+            numbers,
+            stream_tag: 0,
+            stream_instance: None,
+        }))),
         RecordV1::Metadata { key, value } => Record::Metadata { key, value },
         RecordV1::Snapshot { next_number } => Record::Snapshot { next_number },
     }
