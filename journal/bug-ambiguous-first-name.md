@@ -4,11 +4,11 @@
 
 **Cause.** The parser guessed that every other line above the first name was a header, although without `--names` the number of each satellite depends on that guess.
 
-**Fix.** Without `--names`, a line is refused if it has the format of a name and is as near to the first element set as the sets are to each other. The error names both readings. Any other
-header is skipped with a note, since a title and a blank line cannot be told from a name and blank elements.
+**Fix.** Without `--names`, a header line that has the format of a name is refused. The error names both readings. AMSAT's bulletins end their header with such a line, whose text
+is therefore known to the parser. Any other header is skipped with a note.
 
-**Rejected.** Refusing every short header line: AMSAT's bulletins end their header with one.
+**Failed attempt.** The first fix refused only a line as near to the first element set as the sets are to each other. A name and a blank line still renumbered the fleet.
 
-**Cost.** A short title directly above the first name needs a `#`, a blank line or `--names`.
+**Cost.** A title cannot be told from such a name, so a short one needs a `#`, a colon or `--names`.
 
 **Tests.** `refuse_line_that_is_either_a_header_or_a_name_without_elements`, `describe_header_that_precedes_satellites_in_file_order`.

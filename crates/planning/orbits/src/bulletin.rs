@@ -11,6 +11,8 @@ const MIN_ELEMENT_DIGIT_COUNT: usize = 30;
 const FRACTION_DIGIT_COUNT: usize = 8;
 /// What a catalog returns instead of an element set.
 const MISSING_ELEMENTS_TEXT: &str = "No GP data found";
+/// The last line of the header of AMSAT's bulletins.
+const HEADER_END_TEXT: &str = "TO ALL RADIO AMATEURS BT";
 const END_MARKERS: [&str; 2] = ["NNNN", "END"];
 
 /// Describes the lines that were skipped as a header, if the numbers of the satellites depend on that decision.
@@ -92,17 +94,12 @@ fn has_first_name(lines: &[Line<'_>], first_index: usize) -> bool {
     if has_unnamed_sets { is_only_line && has_name_format } else { is_only_line || has_name_format }
 }
 
-/// Returns a line of `header` that has the format of a name, and no wider gap to `body` than its element sets have
-/// between them.
+/// Returns the last line of `header` that has the format of the names in `body`, unless a known end of a header follows it.
 pub(crate) fn find_ambiguous_name<'a>(header: &[Line<'a>], body: &[Line<'_>]) -> Option<Line<'a>> {
     let names = body.iter().filter(|(text, _)| !has_element_data(text) && !text.starts_with("0 "));
     let max_length = names.map(|(text, _)| text.chars().count()).max()?.max(MAX_NAME_LENGTH);
-    let boundaries = body.windows(2).filter(|pair| !has_element_data(pair[1].0));
-    let max_gap = boundaries.map(|pair| pair[1].1 - pair[0].1).max().unwrap_or(1);
-    let mut next_number = body[0].1;
-    let is_adjacent = |(_, number): &Line<'_>| std::mem::replace(&mut next_number, *number) - number <= max_gap;
     let has_name_format = |(text, _): &Line<'_>| {
         text.chars().count() <= max_length && text.contains(char::is_alphabetic) && !text.contains(':')
     };
-    header.iter().rev().copied().take_while(is_adjacent).filter(has_name_format).last()
+    header.iter().rev().copied().take_while(|(text, _)| *text != HEADER_END_TEXT).find(has_name_format)
 }

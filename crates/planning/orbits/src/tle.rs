@@ -46,7 +46,7 @@ pub(crate) fn parse_lines(text: &str, has_selection: bool) -> Result<Vec<ParsedE
     if !has_selection && let Some((name, number)) = find_ambiguous_name(header, body) {
         return Err(format!(
             "line {number}: `{}` is either a header or the name of a satellite without elements, and the numbers of the \
-             satellites depend on which; add its elements, start the line with `#`, or number the satellites with --names",
+             satellites depend on which; add its elements, start each header line with `#`, or number the satellites with --names",
             name.escape_debug()
         ));
     }

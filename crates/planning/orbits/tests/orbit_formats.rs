@@ -279,7 +279,8 @@ fn read_elements_between_header_and_trailer_of_bulletin() {
     let bulletin = format!(
         "Weekly elements, issue 12\nFrom flight dynamics\n\n{elements}The next issue follows on Friday.\n/EX\n"
     );
-    assert_eq!(parse_elements(&bulletin).unwrap(), parse_elements(&elements).unwrap());
+    let names = NodeNames::parse_table("node,name\n1,SAT\n").unwrap();
+    assert_eq!(parse_selected_elements(&bulletin, &names).unwrap(), parse_elements(&elements).unwrap());
     let error = parse_elements(&format!("{elements}NEXT-SAT\n")).unwrap_err();
     assert!(error.contains("the file ends before line 1"), "{error}");
 }
@@ -355,7 +356,11 @@ fn refuse_line_that_is_either_a_header_or_a_name_without_elements() {
     let names = NodeNames::parse_table("node,name\n2,KESTREL\n").unwrap();
     for text in [
         format!("OSPREY\n{elements}"),
-        format!("Weekly elements\n\nOSPREY\n{elements}"),
+        format!("Weekly elements:\n\nOSPREY\n{elements}"),
+        format!("OSPREY\n\n{elements}"),
+        format!("OSPREY\r\n\r\n\r\n{elements}{elements}"),
+        format!("OSPREY\n\nThe catalog has no object with that number\n\n{elements}"),
+        format!("TO ALL RADIO AMATEURS BT\n\nOSPREY\n\n{elements}"),
         format!("OSPREY\nThe catalog has no object with that number\n{elements}"),
         format!("OSPREY\n\n{elements}\n{elements}"),
     ] {
@@ -370,7 +375,7 @@ fn refuse_line_that_is_either_a_header_or_a_name_without_elements() {
 fn describe_header_that_precedes_satellites_in_file_order() {
     let elements = format!("AO-07\n{}\n{}\n", append_checksum(LINES[0]), append_checksum(LINES[1]));
     let describe_header = |text: &str| orbital_orbits::describe_skipped_header(text, &NodeNames::default());
-    for header in ["SB KEPS @ AMSAT\nTO ALL RADIO AMATEURS BT\n\n", "Fleet\r\n\r\n", "Fleet:\n", "2030-01-01\n"] {
+    for header in ["SB KEPS @ AMSAT\nTO ALL RADIO AMATEURS BT\n\n", "Fleet:\r\n\r\n", "Fleet:\n", "2030-01-01\n"] {
         let text = format!("{header}{elements}");
         assert_eq!(parse_elements(&text), parse_elements(&elements));
         assert!(describe_header(&text).unwrap().contains("is read as a header"));
