@@ -149,8 +149,12 @@ class Client:
         return self._reader.search_entries(self._convert_period(parameters))
 
     def find_packet(self, packet: bytes) -> list[VerifiedEntry]:
-        """Return every entry that records this telemetry or command packet."""
-        return list(self.search_entries(packet_digest=hashlib.sha256(packet).hexdigest()))
+        """Return every entry that records this telemetry or command packet.
+
+        If there is none, and the center may have lost acknowledged entries, raise `ApiError` with code `unavailable`.
+        """
+        parameters = {"packet_digest": hashlib.sha256(packet).hexdigest()}
+        return list(self._reader.search_entries(parameters, checks_absence=True))
 
     def subscribe_entries(
         self, cursor: Position | str | None = None, **filters: str | int | datetime

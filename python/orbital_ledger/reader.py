@@ -59,12 +59,14 @@ class LogReader:
             require(next_position in ((epoch, index), (epoch + 1, 0)), "next_position skips entries")
             (epoch, index), limit = next_position, min(limit * PAGE_GROWTH_FACTOR, MAX_PAGE_SIZE)
 
-    def search_entries(self, parameters: Json) -> Iterator[VerifiedEntry]:
+    def search_entries(self, parameters: Json, *, checks_absence: bool = False) -> Iterator[VerifiedEntry]:
+        """With `checks_absence`, a search without a match fails unless it is complete."""
         is_descending = parameters.get("order") != "ascending"
         limit, previous = FIRST_PAGE_SIZE, None
         # Of the entries at `previous`. A forked position has one per branch.
         leaf_hashes: set[str] = set()
         incomplete_from = None
+        is_complete = True
         while True:
             page = self._transport.send_request("GET", f"{self.path}/batches", {"limit": limit} | parameters)
             for entry in self._verify_batches(page["items"], parameters, self._progress, is_descending):
@@ -76,6 +78,7 @@ class LogReader:
                 leaf_hashes.add(entry.leaf_hash)
                 previous = entry.position
                 yield entry
+            is_complete &= page.get("is_complete", True)
             if not page["is_current"]:
                 incomplete_from = page["indexed_until"]
             if page["next_cursor"] is None:
@@ -84,6 +87,9 @@ class LogReader:
             limit = min(limit * PAGE_GROWTH_FACTOR, MAX_PAGE_SIZE)
         if incomplete_from is not None:
             message = f"the server cannot search the log of center {self.center} from position {incomplete_from}"
+            raise ApiError("unavailable", message)
+        if checks_absence and previous is None and not is_complete:
+            message = f"no entry matches, but center {self.center} may have lost one in a fork or an unclosed epoch"
             raise ApiError("unavailable", message)
 
     def subscribe_entries(self, start: Position | str | None, filters: Json) -> Iterator[VerifiedEntry]:

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from conftest import CENTER, wait_until
 
-from orbital_ledger import ApiError, create_operator_action
+from orbital_ledger import ApiError, create_operator_action, create_telemetry
 
 
 def close_first_epoch(deployment):
@@ -66,3 +66,39 @@ def test_resume_subscription_after_lost_epoch(private_deployment):
     result = deployment.run_orbital("log", "--follow", "--json", "--count", 1, "--cursor", error.next_cursor)
     line = json.loads(result.stdout)
     assert (line["log"]["epoch"], line["index"]) == (1, 0)
+
+
+def test_report_no_packet_as_absent_that_a_lost_epoch_may_have_acknowledged(two_center_deployment):
+    deployment = two_center_deployment
+    other_center = CENTER + 1
+    client = deployment.create_client("operator-1", center=other_center)
+    kept = client.wait_until_ruled(client.submit_entries([create_telemetry(1, b"kept")]))
+    assert client.find_packet(b"lost") == []
+    deployment.run_orbital("cluster", "down")
+    data_directories = list(deployment.directory.glob(f"cluster/validator-{other_center}-*/data"))
+    for path in data_directories:
+        shutil.copytree(path, path.with_name("old-data"))
+    deployment.run_orbital("cluster", "up", "--only", f"validator-{other_center}")
+    client.submit_entries([create_telemetry(1, b"lost")])
+    deployment.stop_main_server()
+    deployment.run_orbital("cluster", "down")
+    shutil.rmtree(deployment.directory / "cluster/clients/relay/data")
+    for path in data_directories:
+        shutil.rmtree(path)
+        path.with_name("old-data").rename(path)
+    deployment.run_orbital("cluster", "up", "--only", f"emulator,satellite,gateway-{CENTER},validator-{CENTER}")
+    deployment.apply_operation("close-epoch", other_center, 0)
+    deployment.run_orbital("cluster", "down")
+    deployment.run_orbital("cluster", "up")
+    deployment.start_main_server()
+    http = deployment.open_http("auditor")
+
+    def is_current_and_incomplete():
+        page = http.get(f"/v1/centers/{other_center}/entries?kind=telemetry").json()
+        return page.get("is_current") and not page["is_complete"]
+
+    wait_until(is_current_and_incomplete)
+    client = deployment.create_client("operator-1", center=other_center)
+    assert [entry.position for entry in client.find_packet(b"kept")] == [kept.position]
+    with pytest.raises(ApiError, match="unavailable.*may have lost"):
+        client.find_packet(b"lost")
