@@ -100,6 +100,7 @@ pub struct Finality {
     operation_indexes: governance::OperationIndexes,
     /// The changes in this log that are in force.
     plan_changes: PlanChangeSet,
+    deferred_plan_changes: plan_changes::DeferredPlanChanges,
     plan_authority: plan_changes::AuthoritySequences,
     effects: Effects,
 }
@@ -120,6 +121,7 @@ impl Finality {
         let key_history = PrincipalKeyHistory::from_registries(registries);
         Ok(Self {
             log,
+            deferred_plan_changes: Default::default(),
             plan_authority: Default::default(),
             operation_indexes: Default::default(),
             plan_changes: PlanChangeSet::new(&prover.knowledge.snapshot.state.registry),
@@ -253,7 +255,7 @@ impl Finality {
                     self.remove_voided_plan_changes(&governance.operation);
                     self.add_governance(*index, governance);
                 }
-                Entry::PlanChange(signed) => self.add_plan_change(now, signed),
+                Entry::PlanChange(signed) => self.add_plan_change(now, *index, signed),
                 _ => {
                     let registry = &prover.knowledge.snapshot.state.registry;
                     // An anchored entry comes from a replay or a catch-up, and other validators have proven it.
@@ -355,8 +357,8 @@ impl Finality {
             self.update_key_history(&registry);
         }
         self.governance.set_head(Arc::clone(self.get_snapshot()));
+        self.update_plan_changes(now, has_new_registry);
         if has_new_registry {
-            self.plan_changes.set_registry(&registry);
             let pending = self.governance.list_operations().cloned().map(ToGateway::Governance);
             self.effects.gateway_messages.extend(pending);
             self.commands.reauthorize_commands(view, self.verifier.get_context(), &registry)?;

@@ -15,16 +15,41 @@ pub(super) enum PlanAuthority {
 /// For each authority that has had the head's value, the `governance_sequence` up to which the log has shown its history.
 pub(super) type AuthoritySequences = BTreeMap<PlanAuthority, u64>;
 
+/// By log index, the changes whose planner or base plan a newer head may name.
+pub(super) type DeferredPlanChanges = BTreeMap<u64, Arc<SignedPlanChange>>;
+
 impl Finality {
     /// Any operator can log a change, so an invalid one is no error of the log.
-    pub(super) fn add_plan_change(&mut self, now: MissionTime, signed: &SignedPlanChange) {
+    pub(super) fn add_plan_change(&mut self, now: MissionTime, index: u64, signed: &SignedPlanChange) {
         let signed = Arc::new(signed.clone());
         self.plan_changes.remove_expired_changes(now);
         match self.plan_changes.insert_change(self.verifier.get_context(), now, Arc::clone(&signed)) {
             Ok(true) => self.effects.gateway_messages.push(ToGateway::PlanChange(signed)),
             Ok(false) => {}
+            Err(
+                PlanChangeError::NotPlanner(_)
+                | PlanChangeError::WrongBasePlan(_)
+                | PlanChangeError::InvalidSignature(_),
+            ) if index >= self.prover.log_state.get_size() => {
+                self.deferred_plan_changes.insert(index, signed);
+                if self.deferred_plan_changes.len() > MAX_PLAN_CHANGE_COUNT {
+                    self.deferred_plan_changes.pop_first();
+                }
+            }
             Err(error) => tracing::debug!(%error, "ignored a logged plan change"),
         }
+    }
+
+    /// Must be called for each new head. A planner can have a newer head than this validator, but not than one that anchors
+    /// the planner's change.
+    pub(super) fn update_plan_changes(&mut self, now: MissionTime, has_new_registry: bool) {
+        if has_new_registry {
+            self.plan_changes.set_registry(&self.prover.knowledge.snapshot.state.registry);
+            for (index, signed) in std::mem::take(&mut self.deferred_plan_changes) {
+                self.add_plan_change(now, index, &signed);
+            }
+        }
+        self.deferred_plan_changes = self.deferred_plan_changes.split_off(&self.prover.log_state.get_size());
     }
 
     /// Earlier releases let governance restore a planner's key or a base plan, so the head alone can accept a change that
