@@ -25,5 +25,7 @@ the unsigned copy. `void_unsigned_packet_with_its_owner` and `name_revoked_owner
 
 **The flight software's port** has no fix in this project. A datagram goes from its sender through the kernel to another program, and no code of Orbital sees it. Only that program or its host can refuse
 it, by binding to the loopback address. Flight software that implements `FlightSoftware` needs no port.
+A Unix socket or an authenticated datagram would need another handler than `ci_lab`, and refusing a remote `forwarding.address` would not change where the handler listens.
+`deliver_no_datagram_of_another_sender_to_the_command_handler` is expected to fail.
 
 **Tests.** `refuse_approval_by_sender_of_telecommand`, `release_burn_after_one_approval_if_gate_signs_hazardous_commands`, and over HTTP `test_release_packet_of_mission_gate_after_owner_and_approver`.

@@ -2,14 +2,13 @@
 
 use super::{ALL_NODES, TestCluster, get_error, get_stdout};
 use orbital_cluster::{Cluster, ProcessId};
-use orbital_protocol::{Hash, NodeId};
+use orbital_protocol::{BURN_APID, Hash, NodeId, create_telecommand_packet};
 use std::io::ErrorKind;
 use std::net::UdpSocket;
+use std::path::PathBuf;
 
-#[test]
-fn forward_each_released_packet_once_and_report_no_execution() {
-    let handler = UdpSocket::bind("127.0.0.1:0").unwrap();
-    handler.set_nonblocking(true).unwrap();
+/// Starts a cluster whose satellite 3 forwards to `handler`. Also returns the path of its configuration.
+fn start_forwarding_cluster(handler: &UdpSocket) -> (TestCluster, PathBuf) {
     let cluster = TestCluster::create_cluster();
     let path = Cluster::open_directory(&cluster.directory.path().join("cluster"))
         .unwrap()
@@ -18,6 +17,29 @@ fn forward_each_released_packet_once_and_report_no_execution() {
         format!("\n[forwarding]\naddress = \"{}\"\nimage_directory = \"images\"\n", handler.local_addr().unwrap());
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + &table).unwrap();
     get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    (cluster, path)
+}
+
+/// No code of this project sees the datagram; see `journal/bug-command-port-has-no-sender.md`.
+#[test]
+#[should_panic(expected = "the handler has received a burn that bypassed the gate")]
+fn deliver_no_datagram_of_another_sender_to_the_command_handler() {
+    let handler = UdpSocket::bind("127.0.0.1:0").unwrap();
+    handler.set_nonblocking(true).unwrap();
+    let (cluster, _) = start_forwarding_cluster(&handler);
+    let burn = create_telecommand_packet(BURN_APID, &[1]).unwrap();
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&burn, handler.local_addr().unwrap()).unwrap();
+    get_stdout(cluster.run_client("command issue --satellite 3 --apid 16 --data 0102 --wait"));
+    let mut buffer = [0; 768];
+    let size = handler.recv(&mut buffer).unwrap();
+    assert_ne!(buffer[..size], burn, "the handler has received a burn that bypassed the gate");
+}
+
+#[test]
+fn forward_each_released_packet_once_and_report_no_execution() {
+    let handler = UdpSocket::bind("127.0.0.1:0").unwrap();
+    handler.set_nonblocking(true).unwrap();
+    let (cluster, path) = start_forwarding_cluster(&handler);
     let issue_command = |options: &str| {
         cluster.run_json(&format!("command issue --satellite 3 {options}"))["id"].as_str().unwrap().to_owned()
     };
