@@ -48,7 +48,7 @@ impl CheckpointLock {
         }
     }
 
-    fn has_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+    pub(crate) fn has_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
         self.get_certificate().is_some_and(|certificate| certificate.statement.checkpoint == *checkpoint)
     }
 

@@ -85,15 +85,8 @@ impl VoteState {
         LockCheck { tree, view, certified }
     }
 
-    /// Returns the lowest block of the tip's chain for which a checkpoint lock forbids a prepare vote.
-    pub fn find_refused_block(&self, check: LockCheck<'_>, overriding_base: Option<Parent<'_>>) -> Option<BlockId> {
-        let locks = self.witness.locks.values().map(|lock| (lock, check.apply_override(lock, overriding_base)));
-        let binding_locks = locks.filter(|(lock, check)| check.is_binding(lock));
-        binding_locks.filter_map(|(lock, check)| check.find_refused_block(lock)).min()
-    }
-
-    /// Returns whether the rules allow `vote` in `view`. A prepare vote is for a block of the tip's chain below
-    /// [`Self::find_refused_block`], and a commit vote for `certified`, the highest block with a certificate.
+    /// Returns whether the rules allow `vote` in `view`. A prepare vote is for a block of the tip's chain that no
+    /// checkpoint lock refuses, and a commit vote for `certified`, the highest block with a certificate.
     pub fn allows_vote(
         &self,
         VoteStatement { phase, block }: VoteStatement,

@@ -112,6 +112,9 @@ pub struct Replica {
     vote_state: VoteState,
     /// The locks that governance has assigned. They apply while the satellite is readmitted.
     adopted_locks: Vec<crate::CheckpointLock>,
+    /// For each log that was disputed when a readmitted satellite rejoined: the locks that it had until then. They replace
+    /// the stored unknown lock in prepare votes and reports, until a restart.
+    substitute_locks: BTreeMap<LogId, Vec<crate::CheckpointLock>>,
 
     /// By [`Phase`].
     votes: [VoteTable; PHASE_COUNT],
@@ -196,6 +199,7 @@ impl Replica {
             view_certificate: None,
             vote_state: VoteState::default(),
             adopted_locks: Vec::new(),
+            substitute_locks: BTreeMap::new(),
             votes: Default::default(),
             vote_count: 0,
             complaints: BTreeMap::new(),

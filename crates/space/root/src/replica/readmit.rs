@@ -74,6 +74,26 @@ impl Replica {
         self.adopted_locks.extend(locks);
     }
 
+    /// Precedes the end of the rejoin. The adopted locks may be the cause of a dispute at the final head, which no quorum
+    /// could resolve if each readmitted satellite had only an unknown lock.
+    pub(super) fn set_substitute_locks(&mut self) {
+        let head = self.tree.get_root();
+        for (log, _) in head.state.list_active_disputes() {
+            let locks = self.adopted_locks.iter().chain(self.vote_state.witness.locks.values());
+            let locks = Vec::from_iter(locks.filter(|lock| lock.get_log() == log && !lock.is_obsolete(head)).cloned());
+            // A lock of the current view would not bind.
+            if locks.iter().all(|lock| lock.get_certificate().is_some() && lock.get_block().view < self.view) {
+                self.substitute_locks.insert(log, locks);
+            }
+        }
+    }
+
+    /// Returns the locks that replace the `stored` one, if that is unknown.
+    pub(super) fn find_substitute_locks(&self, stored: &CheckpointLock) -> Option<&[CheckpointLock]> {
+        let CheckpointLock::Unknown { log, .. } = stored else { return None };
+        self.substitute_locks.get(log).map(Vec::as_slice)
+    }
+
     /// Lists the locks that pending readmissions assign, as if witness votes at the end of their views had set them.
     pub(super) fn list_readmitted_locks(&self) -> Vec<CheckpointLock> {
         let mut locks = Vec::new();

@@ -74,6 +74,7 @@ impl Replica {
         self.draw_rejoin_nonce();
         self.vote_state.is_rejoining = true;
         self.vote_state.is_readmitted = false;
+        self.substitute_locks.clear();
         self.needs_sync = true;
     }
 
@@ -122,6 +123,9 @@ impl Replica {
         let state = self.get_final_state();
         if self.has_own_nonce(state) {
             tracing::info!(node = %satellite, incarnation = state.get_incarnation(satellite), "rejoined the root committee");
+            if self.vote_state.is_readmitted {
+                self.set_substitute_locks();
+            }
             self.vote_state.resume_at(self.tree.get_root());
             self.needs_sync = true;
             self.revision += 1;

@@ -15,18 +15,23 @@ impl Replica {
         let is_active = |lock: &&CheckpointLock| self.get_final_state().get_active_validators(lock.get_log()).is_some();
         let mut locks = self.vote_state.witness.locks.clone();
         if self.vote_state.is_readmitted {
-            // The readmission itself names the other adopted locks. The rejoin adds one for each dispute that it votes for.
+            // The readmission itself names the other adopted locks.
             let unknown_locks = self.adopted_locks.iter().filter(|lock| lock.get_certificate().is_none());
-            let prepared = self
-                .find_refused_block()
-                .and_then(|block| self.tree.get_parent(&self.tree.get_parent_id(&block)?.hash));
-            let later_locks = prepared.into_iter().flat_map(CheckpointLock::list_unknown);
-            locks.extend(unknown_locks.cloned().chain(later_locks).map(|lock| (lock.get_log(), lock)));
+            locks.extend(unknown_locks.map(|lock| (lock.get_log(), lock.clone())));
         }
-        let locks = locks.values().filter(is_active).cloned().collect();
+        let locks = locks.values().filter(is_active).filter_map(|lock| self.select_reported_lock(lock)).collect();
         let report = LockReport { committee_epoch: self.get_epoch(), version, locks };
         let signature = self.context.sign_ed25519(&*signer, &report);
         self.insert_lock_report(Arc::new(SignedLockReport { report, signer: self.config.node, signature }));
+    }
+
+    /// A report has one lock per log, so of the substitutes for `stored` it names one that the tip's claims omit.
+    fn select_reported_lock(&self, stored: &CheckpointLock) -> Option<CheckpointLock> {
+        let Some(substitutes) = self.find_substitute_locks(stored) else { return Some(stored.clone()) };
+        let claims = self.tree.get_tip().state.chain.logs[&stored.get_log()].dispute.get_claims();
+        let is_claimed =
+            |lock: &CheckpointLock| claims.iter().any(|claim| lock.has_checkpoint(&claim.statement.checkpoint));
+        substitutes.iter().find(|lock| !is_claimed(lock)).cloned()
     }
 
     pub(super) fn receive_lock_report(&mut self, signed: &Arc<SignedLockReport>) -> Outcome {

@@ -62,7 +62,8 @@ impl Replica {
                 let prepared = self.vote_state.last_prepare.iter().flat_map(|last| self.tree.list_ancestry(&last.hash));
                 let is_unsigned =
                     |block: &BlockId| block.view == self.view && Some(*block) > self.vote_state.witness.last_vote;
-                prepared.map(|node| node.id).take_while(is_unsigned).find_map(check_vote)
+                let unsigned = prepared.map(|node| node.id).take_while(is_unsigned);
+                unsigned.filter(|block| !self.needs_substitute_locks(block)).find_map(check_vote)
             }
             Phase::Witness | Phase::Fast => None,
         };
@@ -75,8 +76,25 @@ impl Replica {
 
     /// Returns the lowest block of the tip's chain for which a checkpoint lock of this satellite forbids a prepare vote.
     pub(super) fn find_refused_block(&self) -> Option<BlockId> {
-        let refused = self.vote_state.find_refused_block(self.create_tip_check(), self.find_overriding_base_of_tip());
-        refused.into_iter().chain(self.find_block_refused_by_adopted_lock()).min()
+        let check = self.create_tip_check();
+        let overriding_base = self.find_overriding_base_of_tip();
+        let locks = (self.vote_state.witness.locks.values())
+            .flat_map(|stored| self.find_substitute_locks(stored).unwrap_or(std::slice::from_ref(stored)));
+        let locks = locks.map(|lock| (lock, check.apply_override(lock, overriding_base)));
+        let binding_locks = locks.filter(|(lock, check)| check.is_binding(lock));
+        let refused = binding_locks.filter_map(|(lock, check)| check.find_refused_block(lock));
+        refused.chain(self.find_block_refused_by_adopted_lock()).min()
+    }
+
+    /// Returns whether only substitute locks allow a prepare vote for `block`. A witness vote would replace the stored
+    /// unknown lock, which must prevent a denial if the root abandons `block`.
+    fn needs_substitute_locks(&self, block: &BlockId) -> bool {
+        let Some(node) = self.tree.get_node(&block.hash) else { return false };
+        self.vote_state.witness.locks.iter().any(|(log, stored)| {
+            self.find_substitute_locks(stored).is_some()
+                && !node.state.chain.logs[log].is_disputed()
+                && self.create_tip_check().is_binding(stored)
+        })
     }
 
     /// A satellite that complains takes no new checkpoint lock, which the next proposer might not learn of in time.

@@ -8,6 +8,7 @@ mod closing;
 mod new_view;
 mod prepare_vote;
 mod readmission;
+mod readmitted_rejoin;
 mod rejoin_and_committee;
 mod resolution;
 mod witness_vote;

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Returns a wiped satellite that governance has readmitted from `reports`, and that has their blocks.
-fn start_readmitted(reports: &[RecoveryReport]) -> (Replica, ReadmissionPlan) {
+pub(super) fn start_readmitted(reports: &[RecoveryReport]) -> (Replica, ReadmissionPlan) {
     let mut replica = FORGE.start_voter(StoredState::Lost);
     let reports = [&[replica.create_recovery_report()], reports].concat();
     let plan = plan_readmission(&FORGE.fleet.create_verifier(), replica.get_snapshot(), &reports).unwrap();
@@ -19,7 +19,7 @@ fn start_readmitted(reports: &[RecoveryReport]) -> (Replica, ReadmissionPlan) {
 }
 
 /// Returns the report of a gateway that has `blocks`, and a certificate of `phase` for the first.
-fn report_blocks(phase: Phase, blocks: &[&TestBlock]) -> RecoveryReport {
+pub(super) fn report_blocks(phase: Phase, blocks: &[&TestBlock]) -> RecoveryReport {
     let mut gateway = FORGE.start_node(get_log(1).center, StoredState::Lost);
     deliver_blocks(&mut gateway, blocks);
     deliver_certificate(&mut gateway, phase, blocks[0]);
