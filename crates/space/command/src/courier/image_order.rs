@@ -4,6 +4,7 @@ use super::blobs::ImageClaim;
 use super::bundles::HeldBundle;
 use super::due_times::compute_untimed_deadline;
 use super::{Courier, interleave_shares, is_overdue};
+use crate::blob::CHUNK_BYTES;
 use crate::gate::get_command;
 use crate::{Blob, HOUR_MS};
 use orbital_protocol::*;
@@ -34,9 +35,13 @@ struct RankedLoad<'a> {
     deadline: MissionTime,
 }
 
+/// For each held load, the images that have preceded it within its margin, with the most bytes of each that this node has held.
+pub type MarginUsage = BTreeMap<CommandId, BTreeMap<BlobId, u32>>;
+
 impl Courier {
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
         let node = self.config.node;
+        let mut margin_usage = self.take_margin_usage();
         let mut load_signers = std::mem::take(&mut self.load_signers);
         load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         let (own, mut carried): (Vec<_>, Vec<_>) =
@@ -51,9 +56,10 @@ impl Courier {
         }
         let claims = [&own, &carried].map(|loads| self.list_image_claims(now, loads, &load_signers));
         let carried_images = claims[1].iter().map(|claim| claim.image);
-        let own_images = self.order_transfers(now, &own).into_iter().map(|load| load.image);
+        let own_images = self.order_transfers(now, &own, &mut margin_usage).into_iter().map(|load| load.image);
         let transfer_order = Vec::from_iter(own_images.chain(carried_images));
         self.load_signers = load_signers;
+        self.margin_usage = margin_usage;
         let plan = Some(self.root.registry.contact_plan);
         let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
         let dictionaries = self.root.registry.extensions.dictionaries.iter().copied();
@@ -61,16 +67,38 @@ impl Courier {
         self.blobs.set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), &claims.concat(), transfer_order);
     }
 
-    /// Lists the held loads of `target` in the order of their images' transfer.
-    pub(super) fn list_loads(&self, now: MissionTime, target: NodeId) -> impl Iterator<Item = &HeldBundle> {
+    /// Lists the images of `target` in the order of their transfer, each with the arrival time of its load.
+    pub(super) fn order_images(&mut self, now: MissionTime, target: NodeId) -> Vec<(BlobId, MissionTime)> {
+        let mut margin_usage = self.take_margin_usage();
         let mut loads = self.rank_loads(now, target);
         loads.retain(|load| load.held.get_order().satellite == target);
-        self.order_transfers(now, &loads).into_iter().map(|load| load.held)
+        let transfers = self.order_transfers(now, &loads, &mut margin_usage);
+        let images = transfers.into_iter().map(|load| (load.image, load.held.received_at)).collect();
+        self.margin_usage = margin_usage;
+        images
+    }
+
+    /// Returns the usage of the held loads' margins, with the chunks that have arrived since the last call.
+    fn take_margin_usage(&mut self) -> MarginUsage {
+        let mut margin_usage = std::mem::take(&mut self.margin_usage);
+        margin_usage.retain(|command, _| self.bundles.find_bundle(*command).is_some());
+        for (&image, used_bytes) in margin_usage.values_mut().flatten() {
+            let Some(blob) = self.blobs.get_blob(image) else { continue };
+            let chunk_count = Blob::count_chunks(image) - blob.get_missing_count();
+            *used_bytes = image.size.min(chunk_count * CHUNK_BYTES as u32).max(*used_bytes);
+        }
+        margin_usage
     }
 
     /// Orders the ranked `loads` of one target for transfer. The rank of a timed load has a margin of its image's size.
-    /// Untimed loads whose windows end before it is due use that margin, and precede it.
-    fn order_transfers<'a>(&'a self, now: MissionTime, loads: &[RankedLoad<'a>]) -> Vec<RankedLoad<'a>> {
+    /// Untimed loads whose windows end before it is due use that margin, and precede it. `margin_usage` keeps their
+    /// transferred bytes charged after they have ended.
+    fn order_transfers<'a>(
+        &'a self,
+        now: MissionTime,
+        loads: &[RankedLoad<'a>],
+        margin_usage: &mut MarginUsage,
+    ) -> Vec<RankedLoad<'a>> {
         let mut expiring = self.list_loads_by_window_end(now, loads).into_iter().peekable();
         let mut transfers = Vec::new();
         let mut listed = BTreeSet::new();
@@ -78,14 +106,20 @@ impl Courier {
             if listed.contains(&load.command) {
                 continue;
             }
-            let mut margin_bytes = load.image.size;
-            while let Some(earlier) = expiring.next_if(|next| {
-                listed.contains(&next.command) || (next.deadline < load.deadline && next.image.size <= margin_bytes)
-            }) {
-                if listed.insert(earlier.command) {
-                    margin_bytes -= earlier.image.size;
+            let used_bytes = margin_usage.entry(load.command).or_default();
+            let mut margin_bytes = used_bytes.values().copied().fold(load.image.size, u32::saturating_sub);
+            while let Some(&earlier) = expiring.peek() {
+                if !listed.contains(&earlier.command) {
+                    let remaining_bytes = earlier.image.size - used_bytes.get(&earlier.image).unwrap_or(&0);
+                    if earlier.deadline >= load.deadline || remaining_bytes > margin_bytes {
+                        break;
+                    }
+                    margin_bytes -= remaining_bytes;
+                    used_bytes.entry(earlier.image).or_default();
+                    listed.insert(earlier.command);
                     transfers.push(earlier);
                 }
+                expiring.next();
             }
             if listed.insert(load.command) {
                 transfers.push(*load);

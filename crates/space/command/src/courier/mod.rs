@@ -55,6 +55,7 @@ use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES};
 use cancellations::UnstoredCancellations;
 use chain::OutcomeChain;
 use control_records::ControlRecord;
+use image_order::MarginUsage;
 use intake::FailureKind;
 use key_operations::DeferredOperations;
 use orbital_contact_plan::ContactPlan;
@@ -180,6 +181,7 @@ pub struct Courier {
     blobs: BlobStore,
     /// Caches the valid signers of held software loads.
     load_signers: BTreeMap<CommandId, BTreeSet<PrincipalId>>,
+    margin_usage: MarginUsage,
     router: Router,
     sessions: BTreeMap<NodeId, CourierSession>,
     pass_histories: BTreeMap<NodeId, PassHistory>,
@@ -232,6 +234,7 @@ impl Courier {
             commands_at_overflow: None,
             blobs: BlobStore::new(&limits, blobs, stored.uploads),
             load_signers: BTreeMap::new(),
+            margin_usage: MarginUsage::new(),
             router: Router::new(config.plan.clone()),
             sessions: BTreeMap::new(),
             pass_histories: BTreeMap::new(),

@@ -380,10 +380,9 @@ impl Courier {
     }
 
     /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.
-    pub(super) fn infer_blob_requests(&self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
-        let loads = self.list_loads(now, peer);
+    pub(super) fn infer_blob_requests(&mut self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
         let plan = Some(self.root.registry.contact_plan).filter(|plan| *plan != self.config.plan_id);
-        let images = loads.filter_map(|held| Some((held.get_image()?, held.received_at)));
+        let images = self.order_images(now, peer).into_iter();
         for (id, received_at) in images.chain(plan.map(|plan| (plan, MissionTime::ZERO))) {
             if session.blob_requests.iter().all(|request| request.0 != id) {
                 let cursor = self.blind_cursors.get(&(peer, id)).copied();

@@ -55,6 +55,12 @@ impl Fixture {
         }
     }
 
+    fn find_first_image_of_one_way_pass(&mut self) -> Option<BlobId> {
+        self.gateway.open_session(START, TARGET, SessionKind::OneWayPass);
+        std::iter::from_fn(|| self.gateway.poll_message(START, TARGET, Urgency::Normal))
+            .find_map(|message| if let CourierMessage::Chunk { blob, .. } = message { Some(blob) } else { None })
+    }
+
     /// Fills the target's store with two complete images of `OWNER`, and returns the second load.
     fn fill_store(&mut self, hours: [u64; 2]) -> (CommandId, BlobId) {
         let loads = [0, 1].map(|index| self.add_load(index as u8, MAX_BLOB_BYTES, Some(hours[index]), OWNER));
@@ -140,6 +146,35 @@ fn collect_timed_image_before_untimed_ones_that_expire_earlier_and_exceed_its_si
 }
 
 #[test]
+fn charge_untimed_load_that_has_ended_to_the_margin_of_a_timed_image_if_it_was_transferred() {
+    for is_transferred in [true, false] {
+        let mut fixture = Fixture::new();
+        let (_, timed) = fixture.add_load(0, 40_000, Some(3), OWNER);
+        fixture.not_after = from_hours(2);
+        let [(first_load, first), (_, second)] = [1, 2].map(|number| fixture.add_load(number, 30_000, None, OWNER));
+        if is_transferred {
+            fixture.transfer_image(first);
+        }
+        fixture.target.insert_report(START, sign_outcome(&fixture.ledger, TARGET, TARGET, first_load)).unwrap();
+        fixture.not_after = from_hours(1);
+        let (_, small) = fixture.add_load(3, 10_000, None, OWNER);
+        let expected = if is_transferred { [small, timed, second] } else { [small, second, timed] };
+        assert_eq!(fixture.target.list_missing_blobs(), expected, "is_transferred {is_transferred}");
+    }
+}
+
+#[test]
+fn send_timed_image_in_a_one_way_pass_after_an_untimed_load_has_used_its_margin() {
+    let mut fixture = Fixture::new();
+    let (_, timed) = fixture.add_load(0, 40_000, Some(3), OWNER);
+    fixture.not_after = from_hours(2);
+    let [(first_load, first), _] = [1, 2].map(|number| fixture.add_load(number, 30_000, None, OWNER));
+    assert_eq!(fixture.find_first_image_of_one_way_pass(), Some(first));
+    fixture.gateway.insert_report(START, sign_outcome(&fixture.ledger, TARGET, TARGET, first_load)).unwrap();
+    assert_eq!(fixture.find_first_image_of_one_way_pass(), Some(timed));
+}
+
+#[test]
 fn keep_complete_timed_image_against_an_untimed_load_that_expires_earlier() {
     let mut fixture = Fixture::new();
     let (_, image) = fixture.fill_store([3, 8]);
@@ -153,10 +188,7 @@ fn send_image_of_timed_load_first_in_a_one_way_pass() {
     let mut fixture = Fixture::new();
     (0..8).for_each(|number| _ = fixture.add_load(number, 1000, None, OWNER));
     let (_, timed) = fixture.add_load(8, 1000, Some(3), OWNER);
-    fixture.gateway.open_session(START, TARGET, SessionKind::OneWayPass);
-    let first_image = std::iter::from_fn(|| fixture.gateway.poll_message(START, TARGET, Urgency::Normal))
-        .find_map(|message| if let CourierMessage::Chunk { blob, .. } = message { Some(blob) } else { None });
-    assert_eq!(first_image, Some(timed));
+    assert_eq!(fixture.find_first_image_of_one_way_pass(), Some(timed));
 }
 
 /// Returns whether an image outlasts a load and a full store, if it is uploaded for a second load at `upload_hour`.
