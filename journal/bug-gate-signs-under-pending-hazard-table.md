@@ -26,3 +26,5 @@
 
 **Cost.** One request to each gateway for the packets that are queued together, and 2 s for them if a gateway is silent. While the table is pending, such packets wait for the gate's operator.
 A marked packet that becomes hazardous must be sent again. Its nonce has 80 random bits.
+
+**Open.** An independent tester (a model) showed that the gate signs such a packet while no gateway answers, although its own log has the table. The packet can then run as routine under the final table. It has no test.
