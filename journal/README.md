@@ -188,6 +188,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
 - [A validator that fetched a log larger than its disk archived nothing](bug-fetch-exceeds-disk.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)
+- [`find_packet` reported an acknowledged packet as absent](bug-find-packet-reports-lost-packet-as-absent.md)
 - [The first `get` of a removed center failed](bug-first-read-of-removed-center.md)
 - [What the bug fixes cost](bug-fix-costs.md)
 - [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
@@ -222,6 +223,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A second stop during the replay lost entries and stopped the center](bug-interrupted-replay.md)
 - [An honest validator continued its log with the other branch's blocks](bug-jump-to-other-branch.md)
 - [New governance keys dropped a pending revocation](bug-key-replacement-drops-revocation.md)
+- [A center with an old head dropped a plan change](bug-lagging-center-drops-plan-change.md)
 - [A late approval reopened a terminal `window-ended`](bug-late-approval-reopens-stage.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
 - [The planner flew one pass above its limit](bug-late-cancellation-exceeds-budget.md)
@@ -263,6 +265,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Another operator's commands moved a backlog ahead of a timed command](bug-other-operator-promotes-backlog.md)
 - [Another center's outage cleared the alert of a burn](bug-outage-clears-alert-of-unlikely-burn.md)
 - [A new base plan voided a declared outage without a message](bug-outage-voided-silently.md)
+- [A mission gate did not restart on a full disk](bug-outbox-fails-to-open-on-full-disk.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
@@ -287,6 +290,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [During a fork, a range read ended at the anchor](bug-range-ends-at-contested-entries.md)
 - [One unreadable outcome hid the others of a request](bug-read-error-drops-requested-outcomes.md)
 - [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
+- [A readmission left an honest log disputed for good](bug-readmission-leaves-log-disputed.md)
 - [A rebuilt center denied entries that its mirror held](bug-rebuilt-center-denies-tail.md)
 - [A rebuilt center hid its commands while it fetched their epoch](bug-rebuilt-center-hides-commands.md)
 - [A page of control entries had gaps while a mirror was rebuilt](bug-rebuilt-mirror-omits-control-entries.md)
@@ -313,11 +317,12 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A replay revived plan changes of a key that an earlier release had restored](bug-replay-revives-plan-change-of-earlier-release.md)
 - [Requests of `plan update` were refused or silently omitted](bug-requests-exhaust-notices.md)
 - [Requeued digests follow later ones](bug-requeued-digests-out-of-order.md)
+- [A restart between an old disk and the detection of its lost vote voided a confirmed burn](bug-restart-before-lost-vote-voids-burn.md)
 - [A restarted server dropped a proven culprit](bug-restart-drops-culprit.md)
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart made a center accept a revoked key again](bug-restart-forgets-relayed-revocation.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
-- [A restart during a rejoin makes a current disk count as old (open)](bug-restart-in-rejoin-makes-disk-old.md)
+- [A restart during a rejoin made a current disk count as old](bug-restart-in-rejoin-makes-disk-old.md)
 - [A validator's restart revived a voided plan change](bug-restart-revives-voided-plan-change.md)
 - [A restart left a cancellation without its result](bug-restart-stalls-cancellation.md)
 - [A restarted gateway hid a pending operation from a retirement](bug-restarted-gateway-hides-operation.md)
@@ -364,7 +369,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Reads and checkpoints took a log's size from validators that were behind](bug-stale-log-size.md)
 - [The planner service sent a stale plan to the stations](bug-stale-plan-reaches-stations.md)
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
-- [A gateway that starts before its WAN releases a cancelled burn](bug-started-gateway-ignores-other-centers.md)
+- [A gateway that started before its WAN released a cancelled burn](bug-started-gateway-ignores-other-centers.md)
 - [A gateway that had just started released a cancelled burn](bug-started-gateway-releases-cancelled-burn.md)
 - [The plan and the stations disagreed](bug-station-answers.md)
 - [A command's status missed a pending operation that voids it](bug-status-misses-pending-operations.md)
@@ -397,6 +402,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [An outbox kept its entries under an invented anchor](bug-unprovable-anchor-keeps-outbox.md)
 - [A losing branch counted as copied while its holders were unreachable](bug-unreachable-branch-reads-as-copied.md)
 - [The image of an old untimed load starved a timed load](bug-untimed-image-starves-timed-load.md)
+- [Untimed loads reused the margin of a timed image](bug-untimed-loads-reuse-margin.md)
 - [A successor read as on time although its gate could not adopt its predecessor's outcome](bug-unverifiable-predecessor-reads-on-time.md)
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [An upgraded mission gate logged digests twice](bug-upgrade-repeats-submission.md)
