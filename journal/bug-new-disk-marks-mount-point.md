@@ -7,9 +7,9 @@ After the mount, the real archive lacks what was released meanwhile, until the a
 
 **Cause.** The only record that the location has been used was on the lost disk.
 
-**Fix.** The root head is a record that outlives the disk. A new disk stores its origin once: from its first head after genesis, or when a quorum confirms genesis.
+**Fix.** The root head is a record that outlives the disk. A new disk stores its origin once: from its first head after genesis, or when a gateway or a quorum confirms genesis.
 If an epoch that lists its key has an anchor by then, an earlier disk may have archived. The validator then follows the rule for restored disks, and marks only a directory that has its objects or a marker.
-The archiver waits for that decision.
+The archiver waits for that decision. At first only a quorum counted, so a lone mirror archived nothing before the first block, as `archive_governance_operations_of_the_mirrored_center` showed.
 
 **Wrong guess.** This option was first rejected because a validator that starts late with a new archive has the same inputs. It does, but it loses nothing: it releases no segment, and its log names the file to create.
 

@@ -217,6 +217,30 @@ async fn report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_
     moved.stop_thread();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_new_validator_as_incomplete_until_validators_of_a_forked_epoch_have_answered() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    let next_log = LogId { epoch: 1, ..LOG };
+    let mut validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    validators.members[5..].clone_from_slice(&center.fleet.fleet.create_validator_set(LOG, 7).members[5..]);
+    center.head = center.fleet.finalize_block(&center.head, |state| {
+        let culprits = (1..=5).map(ValidatorId).collect();
+        state.chain.logs.get_mut(&LOG).unwrap().status = EpochStatus::Forked { culprits };
+    });
+    NUMBERS.for_each(|number| center.kill_process(number));
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
+    // A silent peer would keep the status incomplete by itself.
+    let moved = moved.restart_thread(|config| config.validators.clear());
+    check_status_stays_incomplete(&moved, next_log).await;
+
+    (6..=7).for_each(|number| center.start_process(number));
+    let moved = moved.restart_thread(|config| config.validators = center.read_config(1).validators.split_off(4));
+    wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
+    moved.stop_thread();
+}
+
 async fn check_status_stays_incomplete(moved: &MovedValidator, log: LogId) {
     assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the first status for {log} is complete");
     tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;

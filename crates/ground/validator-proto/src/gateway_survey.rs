@@ -19,7 +19,7 @@ pub(crate) enum SurveyPhase {
 #[derive(Default)]
 pub(crate) struct GatewaySurvey {
     pub phase: SurveyPhase,
-    answered_gateways: BTreeSet<NodeId>,
+    pub answered_gateways: BTreeSet<NodeId>,
     quiet_at: Option<Duration>,
     timeout_at: Duration,
 }

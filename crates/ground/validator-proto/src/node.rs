@@ -38,6 +38,8 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     /// The own gateway has asked for a repetition since the last [`ToGateway::CancellationsRepeated`].
     is_repetition_unconfirmed: bool,
     gateway_survey: GatewaySurvey,
+    /// See [`NodeView::has_head_of_gateway`].
+    has_head_of_gateway: bool,
     succession: Succession,
     epochs: BTreeMap<LogId, Epoch<Log, ReplyAddress>>,
     control_copies: BTreeMap<LogId, ControlCopy>,
@@ -63,6 +65,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             lagging_gateways: BTreeMap::new(),
             is_repetition_unconfirmed: false,
             gateway_survey: GatewaySurvey::default(),
+            has_head_of_gateway: false,
             succession: Succession::new(clocks.monotonic_time),
             epochs: BTreeMap::new(),
             control_copies: BTreeMap::new(),
@@ -475,6 +478,12 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             }
             SurveyPhase::NotStarted | SurveyPhase::Finished => {}
         }
+        if !self.has_head_of_gateway && self.gateway_survey.phase == SurveyPhase::Finished {
+            let gateways = &self.gateway_survey.answered_gateways;
+            self.has_head_of_gateway =
+                !gateways.is_empty() && !gateways.iter().any(|gateway| self.has_gateway_backlog(*gateway));
+            self.has_root_changed |= self.has_head_of_gateway;
+        }
     }
 
     /// An outcome goes to the newest epoch of its command's center, or to other centers if that one has no open epoch.
@@ -533,6 +542,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             self.view = Some(Arc::new(NodeView {
                 config: self.config.clone(),
                 snapshot: self.root.snapshot.clone(),
+                has_head_of_gateway: self.has_head_of_gateway,
                 witnessed_anchors: self.root.witnessed_anchors.clone(),
                 client_registry: self.root.client_registry.clone(),
                 revocations: self.root.revocations.clone(),

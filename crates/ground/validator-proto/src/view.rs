@@ -168,6 +168,8 @@ pub struct NodeView<Reader> {
     pub config: Arc<NodeConfig>,
     /// The newest verified root head.
     pub snapshot: Arc<RootSnapshot>,
+    /// Whether the survey of the gateways has ended, one has answered, and `snapshot` covers their first heads.
+    pub(crate) has_head_of_gateway: bool,
     pub witnessed_anchors: Arc<WitnessedAnchors>,
     /// The registry that authorizes clients: that of the head, without the principals whose revocation is pending.
     pub client_registry: Hashed<Registry>,
@@ -224,10 +226,10 @@ impl<Reader> NodeView<Reader> {
 
 impl<Reader: BranchReader> NodeView<Reader> {
     /// Returns whether the root has anchored an epoch that lists this validator's key. `None` while the head is genesis,
-    /// unless a quorum has confirmed that it knows no newer one.
+    /// unless a gateway or a quorum has confirmed that it knows no newer one.
     pub fn has_anchor_of_own_key(&self) -> Option<bool> {
         let is_confirmed = self.get_own_epoch().consensus.is_some_and(|status| status.confirmed_at.is_some());
-        if self.snapshot.head.header.height == 0 && !is_confirmed {
+        if self.snapshot.head.header.height == 0 && !is_confirmed && !self.has_head_of_gateway {
             return None;
         }
         let mut logs = self.snapshot.state.chain.logs.iter();

@@ -30,6 +30,7 @@ const NEW_DISK_PATH: &[u8] = b"new-disk";
 pub(crate) struct Archive {
     reads: Arc<BoundedStore>,
     uploads: Arc<BoundedStore>,
+    directory: Option<Arc<MarkedDirectory>>,
 }
 
 /// The two handles on the objects of one log.
@@ -54,17 +55,26 @@ impl Archive {
         }
         let Some(config) = config else { return Ok(None) };
         let location = &config.location.to_string_lossy();
+        let mut directory = None;
         let (reads, uploads) = if location.contains("://") {
             (open_with_retry_policy(location, RetryPolicy::Interactive)?, open_object_store(location)?)
         } else {
-            let objects: Arc<dyn ObjectStore> =
-                Arc::new(MarkedDirectory::open(&config.location, data_directory, disk_origin)?);
+            let marked = Arc::new(MarkedDirectory::open(&config.location, data_directory, disk_origin)?);
+            directory = Some(marked.clone());
+            let objects: Arc<dyn ObjectStore> = marked;
             (objects.clone(), objects)
         };
         Ok(Some(Self {
             reads: Arc::new(BoundedStore::new(reads, Some(READ_TIMEOUT))),
             uploads: Arc::new(BoundedStore::new(uploads, None)),
+            directory,
         }))
+    }
+
+    /// Returns whether it is not known yet if an empty directory is a new archive.
+    pub fn awaits_disk_origin(&self) -> bool {
+        let store = self.directory.as_ref().and_then(|directory| directory.disk_origin.as_ref());
+        store.is_some_and(|store| store.get_origin() == DiskOrigin::Unknown)
     }
 
     pub fn get_log_archives(&self, log: LogId, is_mirror: bool) -> LogArchives {

@@ -2,6 +2,7 @@
 
 use super::{Replicator, sources::Source};
 use crate::SourceId;
+use orbital_protocol::EpochStatus;
 use std::{collections::BTreeSet, time::Duration};
 
 /// What the sources have stated since the log's status last changed.
@@ -41,10 +42,11 @@ impl Replicator {
     }
 
     /// Returns whether a log of the own center is active, or a quorum of its validators, which can hold a receipt that no
-    /// other source has, has yet to answer since it was closed without a closing entry.
+    /// other source has, has yet to answer since it was closed without a closing entry. After a fork, no more answers
+    /// are needed than there are validators besides the culprits, whose hosts are rebuilt.
     pub fn lacks_answers_of_writers(&self) -> bool {
         let log = self.config.log;
-        if log.center != self.config.own_center || !self.may_have_tail() {
+        if log.center != self.config.own_center || !(self.may_have_tail() || self.has_forked()) {
             return false;
         }
         if self.get_log_state().status.is_active() {
@@ -59,7 +61,12 @@ impl Replicator {
             source.center == SourceId::PREDECESSOR_CENTER || (source.center == log.center && has_kept_key)
         };
         let answer_count = self.tail_survey.answered_sources.iter().filter(is_writer).count();
-        answer_count + writers.get_quorum_size() <= writers.members.len()
+        let silent_count = writers.members.len().saturating_sub(answer_count);
+        let culprit_count = match &self.get_log_state().status {
+            EpochStatus::Forked { culprits } => culprits.len(),
+            _ => 0,
+        };
+        silent_count >= writers.get_quorum_size() && silent_count > culprit_count
     }
 
     /// Follows the reply to a request for a summary that was sent at `sent_at`.

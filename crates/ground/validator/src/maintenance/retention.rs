@@ -1,7 +1,7 @@
 //! Runs the archiver, if the configuration names an archive. Its thread holds no lock while it waits for the archive.
 
 use super::final_prefix::PrefixProver;
-use crate::{disk_origin::DiskOrigin, epoch::Epoch, node::Node};
+use crate::{archive::Archive, epoch::Epoch, node::Node};
 use orbital_protocol::{Checkpoint, LogView, Receipt};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
@@ -88,8 +88,7 @@ struct RetentionTask {
 impl RetentionTask {
     /// Returns the delay until the next call. Neither job waits for the other's retry: an upload may need a repair.
     fn run_due_steps(&mut self, epoch: &EpochView<LogReader>) -> Duration {
-        // The origin decides whether an empty directory is a new archive.
-        if self.node.disk_origin.get_origin() == DiskOrigin::Unknown {
+        if self.node.archive.as_ref().is_some_and(Archive::awaits_disk_origin) {
             return super::MIN_SLEEP;
         }
         let stop_signal = self.node.stop_signal.clone();
