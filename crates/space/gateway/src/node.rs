@@ -182,6 +182,12 @@ impl GatewayMachine for GatewayNode {
         GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events }
     }
 
+    fn handle_pause(&mut self) {
+        self.catch_up = CatchUp::new(self.get_center(), self.relay.get_setup().clock_speed);
+        // The link would retransmit the commands and briefings that it has buffered.
+        self.relay.get_radio_mut().restart_sessions();
+    }
+
     fn open_wan_session(&mut self, now: MissionTime, peer: NodeId) {
         self.relay.open_session(now, peer, SessionKind::Wan);
         self.sequencer.set_peer_connected(peer, true);

@@ -169,3 +169,25 @@ fn send_cancellation_while_waiting_for_another_center() {
     fleet.run_for(25_000);
     assert!(fleet.ground.list_outcomes(TARGET, order.compute_id()).contains(&Cancelled));
 }
+
+#[test]
+fn send_and_release_no_command_after_a_pause_before_the_unread_cancellations() {
+    for (is_pause_reported, expected_count) in [(true, 0), (false, 1)] {
+        let (mut fleet, burn) = start_with_overdue_burn(false);
+        fleet.stop_node(TARGET);
+        fleet.stopped_ledgers.clear();
+        let routine = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+        fleet.submit_order(&routine);
+        fleet.run_for(40_000);
+        if is_pause_reported {
+            fleet.get_gateway(GATEWAY).handle_pause();
+        }
+        fleet.start_node(TARGET);
+        fleet.run_for(29_000);
+        let orders = [burn, routine];
+        orders.iter().for_each(|order| release_cancellation(&mut fleet, order));
+        fleet.run_for(2 * HOUR_MS);
+        let counts = orders.map(|order| fleet.count_executions(order.compute_id()));
+        assert_eq!(counts, [expected_count; 2], "is_pause_reported {is_pause_reported}");
+    }
+}

@@ -99,14 +99,9 @@ impl<Input: From<FromModem> + Send + 'static> Host<Input> {
         first_input.into_iter().chain(self.inputs.try_iter().take(INPUT_QUEUE_LENGTH)).collect()
     }
 
-    /// Makes `writes` durable, then sends `transmits` and logs `events`. While the disk is full the node waits here
+    /// Makes the critical `writes` durable, and queues the others. While the disk is full the node waits here
     /// and signs nothing. Any other failure is returned, and the process must end.
-    pub fn commit_effects(
-        &mut self,
-        writes: Vec<Write>,
-        transmits: Vec<Transmit>,
-        events: &[NodeEvent],
-    ) -> anyhow::Result<()> {
+    pub fn commit_writes(&mut self, writes: Vec<Write>) -> anyhow::Result<()> {
         self.records.queue_writes(writes);
         let mut has_warned = false;
         while let Err(error) = self.records.flush_critical_records() {
@@ -116,6 +111,17 @@ impl<Input: From<FromModem> + Send + 'static> Host<Input> {
             }
             std::thread::sleep(FULL_DISK_RETRY_DELAY);
         }
+        Ok(())
+    }
+
+    /// Calls [`Self::commit_writes`], then sends `transmits`, logs `events` and flushes the other records.
+    pub fn commit_effects(
+        &mut self,
+        writes: Vec<Write>,
+        transmits: Vec<Transmit>,
+        events: &[NodeEvent],
+    ) -> anyhow::Result<()> {
+        self.commit_writes(writes)?;
         transmits.into_iter().for_each(|transmit| self.modem.send_datagram(transmit));
         for event in events {
             if let Err(error) = self.event_log.append_line(event) {
