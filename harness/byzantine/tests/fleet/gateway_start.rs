@@ -191,3 +191,22 @@ fn send_and_release_no_command_after_a_pause_before_the_unread_cancellations() {
         assert_eq!(counts, [expected_count; 2], "is_pause_reported {is_pause_reported}");
     }
 }
+
+/// See journal/bug-paused-gateway-sends-cancelled-burn.md.
+#[test]
+#[should_panic(expected = "the cancelled command has run")]
+fn send_no_command_of_a_backlog_before_its_cancellation_when_the_wan_returns() {
+    let (mut fleet, _) = start_with_overdue_burn(false);
+    fleet.stopped_ledgers.clear();
+    fleet.run_for(40_000);
+    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    let command = fleet.log_order(&order, &BOTH_OPERATORS[..1]);
+    let cancellation = log_cancellation_at_other_center(&mut fleet, &order);
+    fleet.run_for(40_000);
+    fleet.start_node(CENTERS[1]);
+    fleet.ground.release_bundle(command);
+    fleet.run_for(900);
+    fleet.ground.release_bundle(cancellation);
+    fleet.run_for(2 * HOUR_MS);
+    assert_eq!(fleet.count_executions(order.compute_id()), 0, "the cancelled command has run");
+}
