@@ -6,6 +6,7 @@
 
 **Cause.** A carrier sends every listed cancellation of an operator before its commands, even later ones. Without an inventory, an order that lacks `issued_at` always counts as earlier.
 
-**Open.** No fix was tried.
+**Open.** No fix was built. Two were rejected by reading, since each can start a cancelled step. Exempting a command that is logged after the cancellations: a predecessor can be
+approved after its successor is cancelled. Exempting one with a later `issued_at`: that trusts the signer's clock, and a later confirmation or image is a trigger too.
 
 **Test.** The expected failure `send_burn_before_the_last_of_many_earlier_cancellations_of_its_operator` in `orbital-command`.
