@@ -13,7 +13,7 @@ conditions. Unless both fail, it copies nothing. `--allow-unconditional-writes` 
 
 **Rejected.** A lock object without a lease: each killed backup would block all later ones. Reading an object again before its write: a process can stall between the two. A lease object: a stalled holder outlives any lease.
 
-**Cost.** One of two overlapping backups fails. The S3 library does not repeat a conditional write after a timeout. Four more requests per backup. Backups to a server without conditional writes need the option. SeaweedFS 4.18 passes the probe; no other real server was tried.
+**Cost.** One of two overlapping backups fails. Four more requests per backup. Backups to a server without conditional writes need the option. SeaweedFS 4.18 passes the probe; no other real server was tried.
 
 **Tests.** `refuse_a_backup_to_a_directory_that_another_backup_has_locked`, `replace_no_head_that_another_backup_has_written_meanwhile`, `accept_a_failed_condition_after_the_own_write`.
 `replace_no_head_of_another_backup_on_a_server_without_conditional_writes` and `back_up_to_a_server_without_conditional_writes_with_consent` cover the second form.

@@ -50,6 +50,8 @@ fn back_up_to_server(router: axum::Router, options: &[&str]) -> std::process::Ou
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    // A connection that the server drops is reset.
+    let listener = axum::serve::ListenerExt::tap_io(listener, |stream| stream.set_zero_linger().unwrap());
     runtime.spawn(async { axum::serve(listener, router).await });
     let mut command =
         data.create_command("store backup --config cluster/validator-1002-1/node.toml --to s3://bucket/prefix");
@@ -62,6 +64,34 @@ fn back_up_to_overloaded_bucket_with_object_lock() {
     let output = back_up_to_server(axum::Router::new().fallback(handle_request), &[]);
     assert!(output.status.success(), "{output:?}");
     assert!(OBJECTS.lock().unwrap().keys().any(|uri| uri.path().ends_with("records-00000000")));
+}
+
+#[test]
+fn repeat_a_conditional_write_after_a_connection_reset() {
+    let state = std::sync::Arc::new(Mutex::new((HashMap::<Uri, Bytes>::new(), 0)));
+    let handle_request = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let mut guard = state.lock().unwrap();
+        let (objects, conditional_write_count) = &mut *guard;
+        if method != Method::PUT {
+            let Some(object) = objects.get(&uri) else { return StatusCode::NOT_FOUND.into_response() };
+            return ([("etag", "\"1\"")], object.clone()).into_response();
+        }
+        if headers.contains_key("if-match") || headers.contains_key("if-none-match") {
+            *conditional_write_count += 1;
+            // The probe's first write, and one of the backup itself.
+            if [1, 5].contains(conditional_write_count) {
+                drop(guard);
+                std::panic::resume_unwind(Box::new("drops the connection"));
+            }
+        }
+        if violates_condition(&headers, objects.contains_key(&uri).then_some("\"1\"")) {
+            return StatusCode::PRECONDITION_FAILED.into_response();
+        }
+        objects.insert(uri, body);
+        [("etag", "\"1\"")].into_response()
+    };
+    let output = back_up_to_server(axum::Router::new().fallback(handle_request), &[]);
+    assert!(output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("repairing"), "{output:?}");
 }
 
 #[test]

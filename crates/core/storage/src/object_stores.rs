@@ -2,6 +2,7 @@
 
 use crate::{DirectoryLock, archive::ObjectStore};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -241,15 +242,20 @@ struct Upload {
 impl Upload {
     /// Returns the object's new ETag.
     async fn put_object(&self, condition: PutMode) -> Result<Option<String>, Error> {
-        let RetryConfig { mut max_retries, retry_timeout, .. } = create_retry_config(self.policy);
+        let RetryConfig { mut max_retries, retry_timeout, backoff } = create_retry_config(self.policy);
         let started_at = Instant::now();
         loop {
             let result = self.store.put_opts(&self.path, self.payload.clone(), condition.clone().into()).await;
             let is_stalled = result.as_ref().is_err_and(|error| error.to_string().contains(STALLED_UPLOAD_CODE));
-            if !is_stalled || max_retries == 0 || started_at.elapsed() >= retry_timeout {
+            // The library repeats only unconditional writes after a reset or a timeout.
+            let is_interrupted = condition != PutMode::Overwrite && result.as_ref().is_err_and(is_interrupted_request);
+            if !(is_stalled || is_interrupted) || max_retries == 0 || started_at.elapsed() >= retry_timeout {
                 return Ok(result?.e_tag);
             }
             max_retries -= 1;
+            if is_interrupted {
+                tokio::time::sleep(backoff.init_backoff).await;
+            }
         }
     }
 
@@ -281,6 +287,12 @@ impl Upload {
         }
         Ok(self.store.get(&self.path).await?.meta.e_tag.is_some())
     }
+}
+
+fn is_interrupted_request(error: &Error) -> bool {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
+    let mut kinds = causes.filter_map(|cause| cause.downcast_ref().map(HttpError::kind));
+    kinds.any(|kind| matches!(kind, HttpErrorKind::Interrupted | HttpErrorKind::Timeout))
 }
 
 fn create_condition(e_tag: Option<String>) -> PutMode {
