@@ -21,7 +21,7 @@ connections, so a poll can fail while it runs. The answer that successors give t
 **Second form.** To a new validator, an old one that has never connected looks like a destroyed one, and the gauge assumed the latter. Now it assumes the former: if the predecessors' epoch has
 no closing entry, three of its seven validators must answer, which includes a signer of every receipt. Only the operator can know that they are destroyed, and says so in `destroyed_epochs`.
 The wait applies to [the first disk of a key](bug-new-disk-marks-mount-point.md), which a quorum of each new set has, and its end is stored. So a restart, a later disk and an upgrade raise no alert.
-After a fork, the culprits need not answer. Mirrored logs have no wait of their own: after an orderly close, their gauge counts the other mirrors and the replaced validators that have connected.
+After a fork, the culprits need not answer. Mirrored logs have no wait of their own: after an orderly close, their gauge counts the other mirrors and the replaced validators that have connected. Nor do epochs before the newest replaced one, as an independent tester (a model) noted. So the procedure still waits for `the successors hold every log`.
 
 **Cost.** The gauge is 1 at new validators while the old epoch is `closing`, which can raise the warning during a slow move. After a start it is 1 until each source has been polled, up to 10 s for a silent one.
 If an offered tail is destroyed before it is copied, the gauge stays 1 until a restart. The rebuild of a destroyed center needs one more line in each `node.toml`.
