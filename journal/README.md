@@ -120,6 +120,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A backup overwrote the only copy of acknowledged entries](bug-archive-overwrites-certified-tail.md)
 - [A backlog that was due within 12 hours preceded an urgent command](bug-backlog-precedes-urgent-command.md)
 - [A backup lost the proof of entries that witness votes had made root-final](bug-backup-drops-witnessed-anchor.md)
+- [One connection reset failed a backup to S3](bug-backup-fails-on-connection-reset.md)
 - [A backup hid what its location had lost](bug-backup-hides-losses.md)
 - [Three faults of backup and restore with ordinary locations](bug-backup-locations.md)
 - [A backup to a location with the other tail of a fork lost entries](bug-backup-skips-other-tail.md)
@@ -271,8 +272,10 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
 - [The alert of an untimed burn ended minutes after its window](bug-overdue-alert-ends-early.md)
 - [A stalled backup rolled back a later one](bug-overlapping-backups.md)
+- [The outage of a burn's own center clears its alerts](bug-own-center-outage-clears-alerts.md)
 - [A cancelled burn ran after a pause that began in the flight software](bug-pause-in-flight-software.md)
 - [A cancelled burn ran after a pause or a full disk](bug-pause-runs-cancelled-burn.md)
+- [A gateway that resumed after a full disk sent a cancelled burn](bug-paused-gateway-sends-cancelled-burn.md)
 - [A command read as on time although a pending rejoin voided it](bug-pending-rejoin-reads-on-time.md)
 - [The planner left whole days without passes](bug-plan-gaps-not-renewed.md)
 - [Plan changes restated passes that nobody had edited](bug-plan-restatement.md)
