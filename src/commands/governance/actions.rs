@@ -89,6 +89,10 @@ pub enum ActionArguments {
     ///
     /// Every satellite must have reported a version that supports it.
     EnableWitnessVotes,
+    /// Switch an upgraded fleet to the newest format, for good.
+    ///
+    /// Every node on the ground must run this release, and every satellite must have reported its version.
+    EnableFormat,
 }
 
 impl ActionArguments {
@@ -161,6 +165,7 @@ impl ActionArguments {
                 );
                 GovernanceAction::EnableWitnessVotes {}
             }
+            Self::EnableFormat => GovernanceAction::EnableFormat { format: FleetFormat::NEWEST },
         }])
     }
 }

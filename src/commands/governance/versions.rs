@@ -4,7 +4,7 @@ use crate::commands::client_session::ClientSession;
 use anyhow::ensure;
 use orbital_client::UnreadLog;
 use orbital_history::SatelliteVersion;
-use orbital_protocol::{NodeId, RootState, WITNESS_SOFTWARE_VERSION};
+use orbital_protocol::{NodeId, RootState};
 use serde_json::json;
 
 /// A satellite counts as stopped if its newest statement is this much older than the fleet's median.
@@ -57,18 +57,20 @@ pub async fn print_versions(session: &ClientSession) -> anyhow::Result<()> {
     session.print_result(&rows, lines.join("\n"))
 }
 
-/// Fails if the change from `before` to `after` enables witness votes, and a satellite has not shown that it knows them.
+/// Fails if the change from `before` to `after` raises the format, and a satellite has not shown that it knows the new one.
 pub async fn check_versions(session: &ClientSession, before: &RootState, after: &RootState) -> anyhow::Result<()> {
-    if before.registry.committee.has_witness_votes() || !after.registry.committee.has_witness_votes() {
+    let format = after.registry.get_format();
+    if before.registry.get_format() == format {
         return Ok(());
     }
+    let min_version = format.get_min_software_version();
     let mut versions = read_versions(session, after).await;
-    versions.retain(|(_, version)| version.is_none_or(|known| known.version < WITNESS_SOFTWARE_VERSION));
+    versions.retain(|(_, version)| version.is_none_or(|known| known.version < min_version));
     let names =
         versions.iter().map(|(satellite, version)| format!("satellite {satellite}: {}", format_version(*version)));
     ensure!(
         versions.is_empty(),
-        "witness votes need software version {WITNESS_SOFTWARE_VERSION} on every satellite ({}); upgrade or retire each, and wait for its next ground pass",
+        "format {format} needs software version {min_version} on every satellite ({}); upgrade or retire each, and wait for its next ground pass",
         Vec::from_iter(names).join(", ")
     );
     Ok(())

@@ -61,6 +61,7 @@ define_extensions! {
     1 => governance: GovernanceHistory,
     /// The current XTCE dictionary, then former ones. Only gateways store them, and no rule depends on their content.
     2 => dictionaries: Vec<BlobId>,
+    3 => format: FleetFormat,
 }
 
 pub const MAX_DICTIONARY_COUNT: usize = 16;

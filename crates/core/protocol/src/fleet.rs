@@ -34,6 +34,7 @@ pub struct FleetSpec {
     pub proposers: Vec<NodeId>,
     pub parameters: Parameters,
     pub finality: FinalityMode,
+    pub format: FleetFormat,
     pub mission_start_unix_ms: u64,
 }
 
@@ -66,6 +67,7 @@ impl FleetSpec {
             proposers: (1..=satellite_count).map(NodeId).collect(),
             parameters: Parameters::default(),
             finality: FinalityMode::default(),
+            format: FleetFormat::NEWEST,
             mission_start_unix_ms: 0,
         }
     }
@@ -96,7 +98,11 @@ impl FleetSpec {
         let governance_keys =
             (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
         let registry = Registry {
-            extensions: RegistryExtensions { dictionaries: Vec::from_iter(self.dictionary), ..Default::default() },
+            extensions: RegistryExtensions {
+                dictionaries: Vec::from_iter(self.dictionary),
+                format: self.format,
+                ..Default::default()
+            },
             committee: Hashed::new(Committee { epoch: 0, finality: self.finality, members }),
             centers,
             principals,

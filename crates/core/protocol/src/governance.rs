@@ -87,6 +87,10 @@ pub enum GovernanceAction {
     AdoptLocks {
         anchors: Vec<AnchorCertificate>,
     },
+    /// Raises the fleet's format, for good. A node whose software lacks that format cannot follow the root afterwards.
+    EnableFormat {
+        format: FleetFormat,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -136,6 +140,8 @@ pub enum GovernanceError {
     FastPathUnsupported,
     #[error("a fleet with fast quorum `{0}` has no emergency release")]
     EmergencyReleaseUnsupported(FastQuorum),
+    #[error(transparent)]
+    Format(#[from] FormatError),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
@@ -295,6 +301,7 @@ impl Draft {
                 ));
             }
             GovernanceAction::EnableWitnessVotes {} => self.set_finality(FinalityMode::Witness)?,
+            GovernanceAction::EnableFormat { format } => self.registry.raise_format(format)?,
             GovernanceAction::Queue { .. }
             | GovernanceAction::AdoptLocks { .. }
             | GovernanceAction::ReleaseFastLock { .. }

@@ -223,6 +223,7 @@ impl GovernanceAction {
             | Self::EnableFastPath { .. }
             | Self::ReleaseFastLock { .. }
             | Self::EnableWitnessVotes {}
+            | Self::EnableFormat { .. }
             | Self::AdoptLocks { .. }
             | Self::RequireSigners { .. } => None,
         }

@@ -18,8 +18,6 @@ const ROUTINE_ONLY_MARKER: [u8; 6] = *b"no-haz";
 /// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
 pub type CommandId = Hash;
 
-/// The version of this satellite software.
-pub const SOFTWARE_VERSION: u8 = 4;
 /// The first [`SOFTWARE_VERSION`] that applies the cancellation of a waiting command whatever its epoch and the quotas, and
 /// judges it against every copy of the command.
 pub const LASTING_CANCELLATION_SOFTWARE_VERSION: u8 = 4;
