@@ -264,7 +264,6 @@ fn refuse_new_governance_keys_that_would_void_a_pending_operation() {
 }
 
 #[test]
-#[should_panic(expected = "the new keys are logged without the revocation")]
 fn refuse_new_governance_keys_that_would_void_a_revocation_in_an_unread_log() {
     let cluster = start_with_drafted_retirement();
     get_stdout(cluster.run_orbital("key generate new.key"));
@@ -272,8 +271,9 @@ fn refuse_new_governance_keys_that_would_void_a_revocation_in_an_unread_log() {
     get_stdout(cluster.run_client("governance submit rotate.json --center 1002"));
     get_stdout(cluster.run_orbital("cluster down"));
     get_stdout(cluster.run_orbital(&format!("cluster up --only {}", format_validator_selectors(1001))));
-    let output = cluster.run_client("governance submit keys.json");
-    assert!(!output.status.success(), "the new keys are logged without the revocation: {output:?}");
+    let error = get_error(cluster.run_client("governance submit keys.json"));
+    assert!(error.contains("could void an operation in center 1002 epoch 0"), "{error}");
+    get_stdout(cluster.run_client("governance submit keys.json --skip-center 1002 --skip-center 1003"));
 }
 
 /// Leaves 16 operations pending, and a signed one in `116.json`.

@@ -198,6 +198,46 @@ fn keep_an_open_epoch_and_a_principal_under_overlapping_drafts() {
 }
 
 #[test]
+fn see_later_draft_beside_pending_governance_keys() {
+    let cluster = TestCluster::start_with_passes(2, "validator,gateway");
+    get_stdout(cluster.run_orbital("key generate governor.key"));
+    cluster.draft_and_sign("keys.json", &["set-governance-keys --threshold 1 governor.key.pub"]);
+    cluster.draft_and_sign("first.json", &["close-epoch 1002 0"]);
+    cluster.submit_pending_operation("first.json");
+    get_stdout(cluster.run_client("governance submit keys.json"));
+    let get_state = || cluster.run_operator(async |client| client.get_pending_state(None).await);
+    let has_new_keys = || get_state().registry.governance_keys.threshold == 1;
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(60), has_new_keys));
+
+    cluster.draft_and_sign("second.json", &["close-epoch 1001 0"]);
+    get_stdout(cluster.run_orbital("governance sign second.json --key governor.key --genesis cluster/genesis.json"));
+    assert_refusal(cluster.run_client("governance submit second.json"), "no center would have an open epoch");
+}
+
+#[test]
+fn name_the_principal_that_an_operation_replaces() {
+    let cluster = TestCluster::start_with_passes(1, "validator,gateway");
+    let create_registration = |id: u32, name: &str| {
+        get_stdout(cluster.run_orbital(&format!("key generate {name}.key")));
+        format!("set-principal {id} {name}.key.pub --name {name} --roles auditor")
+    };
+    let draft = cluster.run_client(&format!("governance draft alice.json {}", create_registration(2, "alice")));
+    let signing = cluster.run_orbital(
+        "governance sign alice.json --key cluster/governance/governor-1.key --genesis cluster/genesis.json",
+    );
+    for output in [draft, signing] {
+        let text = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && text.contains("replaces principal 2, \"operator-2\""), "{text}");
+    }
+
+    // Both drafts find the number free.
+    cluster.draft_and_sign("bob.json", &[&create_registration(20, "bob")]);
+    cluster.draft_and_sign("carol.json", &[&create_registration(20, "carol")]);
+    cluster.submit_pending_operation("bob.json");
+    assert_refusal(cluster.run_client("governance submit carol.json"), "replaces principal 20, \"bob\"");
+}
+
+#[test]
 fn repeat_pending_revocation_of_principal_that_has_a_new_key() {
     let cluster = TestCluster::start_with_passes(1, "validator,gateway");
     let revoked_key = cluster.run_json("governance registry")["principals"]["2"]["key"].take();

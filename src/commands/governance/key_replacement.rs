@@ -1,8 +1,23 @@
 //! Keeps new governance keys from voiding the operations that were logged since their draft.
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// Checks that no log that stays active in `after` can hide an operation, except at the `skipped_centers`.
+pub fn check_unread_logs(unread_logs: &[LogId], skipped_centers: &[NodeId], after: &RootState) -> anyhow::Result<()> {
+    let may_hide_operation =
+        |log: &&LogId| after.get_active_validators(**log).is_some() && !skipped_centers.contains(&log.center);
+    if let Some(log) = unread_logs.iter().find(may_hide_operation) {
+        bail!(
+            "the new governance keys could void an operation in {log}, even a revocation, and its validators do not answer; \
+             retry once they do. If the keys have leaked, pass --skip-center {}, and compare with `orbital governance \
+             registry` once that center is back",
+            log.center
+        );
+    }
+    Ok(())
+}
 
 /// Checks a `replacement` that is submitted through `center`, and that alone leads from the registry `head` to `after`.
 /// `operations` are what each center holds, and lead to `pending`.

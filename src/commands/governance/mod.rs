@@ -6,6 +6,7 @@ mod key_replacement;
 mod open_commands;
 mod preconditions;
 mod readmission;
+mod replacements;
 mod submit;
 mod versions;
 
@@ -13,6 +14,7 @@ use super::client_session::{ClientArguments, ClientSession};
 use anyhow::{Context, ensure};
 use open_commands::{CommandScanner, ConsentArguments, OpenCommands};
 use orbital_protocol::{codec::Statement, *};
+use replacements::ReplacedPrincipal;
 use serde::{Deserialize, Serialize};
 use std::{
     path::{Path, PathBuf},
@@ -70,6 +72,10 @@ enum Step {
         /// Wait until it has taken effect, which takes hours of mission time.
         #[arg(long)]
         wait: bool,
+        /// Replace the governance keys although this center's log cannot be read. An operation that only it holds is then
+        /// void, even a revocation. May be repeated.
+        #[arg(long = "skip-center", value_name = "CENTER")]
+        skipped_centers: Vec<NodeId>,
         #[command(flatten)]
         consent: ConsentArguments,
         #[command(flatten)]
@@ -86,6 +92,8 @@ struct OperationFile {
     governance_keys: GovernanceKeys,
     #[serde(default, skip_serializing_if = "OpenCommands::is_default")]
     open_commands: OpenCommands,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced_principals: Vec<ReplacedPrincipal>,
     governance: SignedGovernance,
 }
 
@@ -100,9 +108,9 @@ pub fn run_command(Arguments { step }: Arguments) -> anyhow::Result<()> {
             client.run_session(async |session| draft_action(session, &file, &action, consent).await)
         }
         Step::Sign { file, key, genesis, void_commands } => sign_operation(&file, &key, &genesis, void_commands),
-        Step::Submit { file, wait, consent, client } => {
-            client.run_session(async |session| submit::submit_operation(session, &file, wait, consent).await)
-        }
+        Step::Submit { file, wait, skipped_centers, consent, client } => client.run_session(async |session| {
+            submit::submit_operation(session, &file, wait, &skipped_centers, consent).await
+        }),
     }
 }
 
@@ -171,15 +179,20 @@ async fn draft_action(
     // A further action of the same file can still open an epoch or set a plan.
     let share_result = preconditions::check_planner_shares(session, &before.registry, &after.registry).await;
     let revival_result = preconditions::check_voided_changes(session, &before.registry, &after.registry).await;
-    if let Err(error) = preconditions::check_open_epochs(before, &after).and(share_result).and(revival_result) {
+    if let Err(error) =
+        after.check_open_epoch_remains(before).map_err(anyhow::Error::from).and(share_result).and(revival_result)
+    {
         eprintln!("warning: `submit` will refuse this file as it is: {error:#}");
     }
     versions::check_versions(session, before, &after).await?;
     let open_commands =
         CommandScanner::new(session, &operation, before, &after).list_open_commands(keeps_commands).await?;
     open_commands.require_consent(consent.void_commands)?;
+    let replaced_principals = replacements::list_replaced_principals(&operation, &before.registry);
+    replacements::print_replacements(&replaced_principals);
     let file = OperationFile {
         open_commands,
+        replaced_principals,
         format_version: FILE_FORMAT_VERSION,
         genesis_hash: context.genesis_hash,
         governance_keys: head.state.registry.governance_keys.clone(),
@@ -271,6 +284,7 @@ fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_co
         signer_keys.len(),
         path.display()
     );
+    replacements::print_replacements(&file.replaced_principals);
     file.open_commands.require_consent(may_void_commands)?;
     file.governance.add_signature(&context, &keys);
     write_operation(path, &file)?;

@@ -1,6 +1,4 @@
 //! The conditions under which an operation may be drafted and logged, beyond those that the root checks.
-//!
-//! Satellites of every release must compute the same registry, so the root's rules cannot become stricter.
 
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, bail, ensure};
@@ -40,7 +38,7 @@ pub fn check_unread_logs(
 ) -> anyhow::Result<()> {
     if (!operation.is_queued() || changes_retirable_center(before, after))
         && !after.registry.parameters.has_wan
-        && let Some(log) = unread_logs.iter().find(|log| has_open_epoch(after, log.center))
+        && let Some(log) = unread_logs.iter().find(|log| after.has_open_epoch(log.center))
     {
         bail!(
             "{log} may hold a pending operation, and its validators do not answer; retry once they do, or \
@@ -79,14 +77,14 @@ pub fn check_transition(operation: &GovernanceOperation, before: &RootState, aft
                 "center {id} is retired, or its retirement is pending; draft the operation again, without that center"
             );
         }
-        let opens_closed_epoch = center.epochs.len() > previous.epochs.len() && !has_open_epoch(after, id);
+        let opens_closed_epoch = center.epochs.len() > previous.epochs.len() && !after.has_open_epoch(id);
         let ends_center = opens_closed_epoch || center.is_retired() != previous.is_retired();
         ensure!(
             !operation.is_queued() || !ends_center,
             "the operation ends center {id} whatever the registry is by then; draft `retire-center {id}` into a new file"
         );
         ensure!(
-            !ends_center || count_open_centers(after) >= MIN_ACTIVE_CENTER_COUNT,
+            !ends_center || after.count_open_centers() >= MIN_ACTIVE_CENTER_COUNT,
             "{MIN_ACTIVE_CENTER_COUNT} centers with an open epoch must remain, since each outcome is logged at that many; \
              first add a center, or replace the validators of one whose log is closed"
         );
@@ -125,16 +123,6 @@ pub fn check_satellite_numbers(
     Ok(())
 }
 
-/// Checks that a log remains to take the next operation.
-pub fn check_open_epochs(before: &RootState, after: &RootState) -> anyhow::Result<()> {
-    ensure!(
-        count_open_centers(after) > 0 || count_open_centers(before) == 0,
-        "no center would have an open epoch, so no further operation could be logged; the operation also \
-         needs `replace-validators` for one center"
-    );
-    Ok(())
-}
-
 /// Checks that a principal remains who can log the next operation, even if the root takes only the revocations of
 /// `operation` and refuses every pending registration.
 pub fn check_remaining_principals(
@@ -146,7 +134,7 @@ pub fn check_remaining_principals(
     remaining.principals.retain(|id, _| pending.principals.contains_key(id));
     remaining.remove_revoked_principals(operation);
     ensure!(
-        !operation.has_revocation() || !remaining.principals.is_empty(),
+        !operation.has_revocation() || remaining.principals.values().any(|principal| !principal.roles.is_empty()),
         "no principal would remain to log a further operation; keep one of any role until a new one is in effect"
     );
     Ok(())
@@ -267,15 +255,6 @@ pub async fn check_voided_changes(session: &ClientSession, before: &Registry, af
         }
     }
     Ok(())
-}
-
-fn count_open_centers(state: &RootState) -> usize {
-    state.registry.list_active_centers().filter(|id| has_open_epoch(state, *id)).count()
-}
-
-fn has_open_epoch(state: &RootState, center: NodeId) -> bool {
-    let log = state.registry.get_current_log(center);
-    log.and_then(|log| state.chain.logs.get(&log)).is_some_and(|log| log.status == EpochStatus::Open)
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! `orbital governance submit`.
 
 use super::open_commands::{CommandScanner, ConsentArguments};
-use super::{OperationFile, key_replacement, preconditions, predict_state, read_operation};
+use super::{OperationFile, key_replacement, preconditions, predict_state, read_operation, replacements};
 use crate::commands::plan::voided_notices::describe_voided_notices;
 use crate::commands::relog::{get_relog_directory, relog_orphaned_entries};
 use crate::commands::{client_session::ClientSession, progress::start_spinner};
@@ -27,11 +27,13 @@ pub async fn submit_operation(
     session: &ClientSession,
     path: &Path,
     should_wait: bool,
+    skipped_centers: &[NodeId],
     consent: ConsentArguments,
 ) -> anyhow::Result<()> {
     let client = &session.client;
     let context = client.get_session().get_context();
-    let OperationFile { governance, open_commands: drafted_commands, .. } = read_operation(path, context)?;
+    let file = read_operation(path, context)?;
+    let OperationFile { governance, open_commands: drafted_commands, .. } = &file;
     let operation = &governance.operation;
     if let Some(result) = find_operation_result(session, operation).await? {
         check_operation_result(result)?;
@@ -41,15 +43,15 @@ pub async fn submit_operation(
         });
         return session.print_result(&result, "It is already in effect, so nothing was logged.");
     }
-    let mut prediction = check_operation(session, &governance, should_wait).await?;
+    let mut prediction = check_operation(session, &file, should_wait, skipped_centers).await?;
     let scanner = CommandScanner::new(session, operation, &prediction.before, &prediction.after);
-    let open_commands = scanner.list_open_commands(consent.keeps_commands(&drafted_commands)).await?;
+    let open_commands = scanner.list_open_commands(consent.keeps_commands(drafted_commands)).await?;
     open_commands.require_consent(consent.void_commands)?;
     if open_commands.are_kept {
         scanner.wait_for_commands().await?;
         // The wait can last for days, in which others draft and submit too.
         client.refresh_head(session.center).await?;
-        prediction = check_operation(session, &governance, should_wait).await?;
+        prediction = check_operation(session, &file, should_wait, skipped_centers).await?;
     }
     if should_wait {
         for log in list_closed_logs(operation) {
@@ -73,7 +75,7 @@ pub async fn submit_operation(
     );
     if should_wait {
         let _spinner = start_spinner("waiting for the root to finalize the operation".into());
-        wait_for_effect(session, &governance, &expected_state.registry).await?;
+        wait_for_effect(session, governance, &expected_state.registry).await?;
     }
     relog_closed_epochs(session, operation, should_wait).await;
     let result = serde_json::json!({
@@ -139,11 +141,12 @@ fn check_operation_result(result: OperationResult) -> anyhow::Result<()> {
     }
 }
 
-/// Checks `governance` against the session's head and the pending operations.
+/// Checks the operation against the session's head and the pending operations.
 async fn check_operation(
     session: &ClientSession,
-    governance: &SignedGovernance,
+    OperationFile { governance, replaced_principals, .. }: &OperationFile,
     should_wait: bool,
+    skipped_centers: &[NodeId],
 ) -> anyhow::Result<Prediction> {
     let client = &session.client;
     let context = client.get_session().get_context();
@@ -165,6 +168,7 @@ async fn check_operation(
         eprintln!("warning: only a part of this operation will take effect: {error:#}");
     }
     if operation.replaces_governance_keys() {
+        key_replacement::check_unread_logs(&unread_logs, skipped_centers, &expected_state)?;
         key_replacement::check_pending_operations(
             context,
             operation,
@@ -194,7 +198,11 @@ async fn check_operation(
     preconditions::check_transition(operation, &before, &after)?;
     preconditions::check_unread_logs(operation, &unread_logs, &before, &after)?;
     preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
-    preconditions::check_open_epochs(&before, &after)?;
+    // `after` lacks the actions that the root would refuse.
+    if let Ok(unchecked_state) = operation.compute_next_state(&*context.scheme, &before) {
+        unchecked_state.check_open_epoch_remains(&before)?;
+    }
+    replacements::check_replacements(operation, &before.registry, replaced_principals)?;
     preconditions::check_planner_shares(session, &before.registry, &after.registry).await?;
     preconditions::check_remaining_plan(session, operation, &before.registry, &after.registry).await?;
     preconditions::check_voided_changes(session, &before.registry, &after.registry).await?;

@@ -40,14 +40,15 @@ impl Client {
 
     /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer.
     ///
-    /// Without a WAN, it reads every active log if `excluded` is not queued. Such an operation requires that no other is
-    /// pending, and a gateway that has lost its validators answers without their operations. It also reads them all if a
-    /// gateway is full.
+    /// It reads every active log if `excluded` replaces the governance keys, or without a WAN if it is not queued. Such an
+    /// operation conflicts with any other, and a gateway that has lost its validators answers without their operations. It
+    /// also reads them all if a gateway is full.
     pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> PendingGovernance {
         let mut operations = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
         let has_wan = self.get_session().get_head().state.registry.parameters.has_wan;
-        let needs_all_logs =
-            has_full_gateway(&operations) || (!has_wan && excluded.is_some_and(|operation| !operation.is_queued()));
+        let needs_all_logs = has_full_gateway(&operations)
+            || excluded
+                .is_some_and(|operation| operation.replaces_governance_keys() || !(has_wan || operation.is_queued()));
         let mut logs = self.list_active_logs();
         logs.retain(|log| needs_all_logs || !operations.contains_key(&log.center));
         let mut unread_logs = Vec::new();
@@ -106,10 +107,17 @@ impl Client {
     ) -> RootState {
         operations.sort_by_cached_key(|signed| signed.operation.compute_id());
         operations.dedup();
+        operations.retain(|signed| Some(&signed.operation) != excluded);
+        let (mut replacements, mut others): (Vec<_>, Vec<_>) =
+            operations.into_iter().partition(|signed| signed.operation.is_taken_last());
         let mut state = self.get_session().get_head().state.clone();
-        for signed in operations.iter().filter(|signed| Some(&signed.operation) != excluded) {
-            // A gateway may be behind or faulty, and a failure leaves the state unchanged.
-            let _obsolete_or_invalid = state.apply_governance(self.get_session().get_context(), signed);
+        // A gateway may be behind or faulty, and a failure leaves the state unchanged.
+        let mut try_operation = |signed: &_| state.apply_governance(self.get_session().get_context(), signed).is_ok();
+        // New governance keys invalidate some operations and validate others, so each is tried under every key set.
+        loop {
+            others.retain(|signed| !try_operation(signed));
+            let Some(index) = replacements.iter().position(&mut try_operation) else { break };
+            replacements.remove(index);
         }
         state
     }

@@ -134,6 +134,11 @@ pub enum GovernanceError {
     RepeatedEpochChange(NodeId),
     #[error("the fast quorum is already `{0}`, and can only change once, from `off`")]
     FastQuorumFixed(FastQuorum),
+    #[error(
+        "no center would have an open epoch, so no further operation could be logged; the operation also needs \
+         `replace-validators` for one center"
+    )]
+    NoOpenEpoch,
     #[error("witness votes are already enabled")]
     WitnessVotesEnabled,
     #[error("the fast path needs the parameters has_wan, has_sequencer and lock_rule `unlock`")]
@@ -212,6 +217,25 @@ impl GovernanceOperation {
     }
 }
 
+impl RootState {
+    pub fn has_open_epoch(&self, center: NodeId) -> bool {
+        let log = self.registry.get_current_log(center);
+        log.and_then(|log| self.chain.logs.get(&log)).is_some_and(|log| log.status == EpochStatus::Open)
+    }
+
+    pub fn count_open_centers(&self) -> usize {
+        self.registry.list_active_centers().filter(|center| self.has_open_epoch(*center)).count()
+    }
+
+    /// Checks that the operation that leads from `previous` to this state leaves a log to take the next one.
+    pub fn check_open_epoch_remains(&self, previous: &Self) -> Result<(), GovernanceError> {
+        if self.count_open_centers() == 0 && previous.count_open_centers() > 0 {
+            return Err(GovernanceError::NoOpenEpoch);
+        }
+        Ok(())
+    }
+}
+
 /// A state in the middle of an operation.
 pub(crate) struct Draft {
     pub registry: Registry,
@@ -241,6 +265,9 @@ impl Draft {
         }
         if members != registry.committee.members || finality != registry.committee.finality {
             registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, finality, members });
+        }
+        if state.registry.get_format() >= FleetFormat::V4 {
+            registry.keep_last_principals(&state.registry.principals);
         }
         registry.governance_sequence += 1;
         registry.validate(scheme, Some(&state.registry))?;

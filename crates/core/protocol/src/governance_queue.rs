@@ -182,13 +182,25 @@ impl Registry {
         self.extensions.governance.operations.iter().rfind(|record| record.hash == hash)
     }
 
-    /// Removes the principals that the pending `operation` revokes, and changes nothing else.
+    /// Removes the principals that the pending `operation` revokes, and changes nothing else. The last ones lose only their roles.
     pub fn remove_revoked_principals(&mut self, operation: &GovernanceOperation) {
         let order = operation.get_order();
+        let mut revoked = BTreeMap::new();
         for action in &operation.actions {
             if !self.extensions.governance.is_overridden(action, order) {
-                self.principals.retain(|id, principal| !action.revokes_principal(*id, principal));
+                revoked
+                    .extend(self.principals.extract_if(.., |id, principal| action.revokes_principal(*id, principal)));
             }
+        }
+        self.keep_last_principals(&revoked);
+    }
+
+    /// If no principal remains, restores the `revoked` ones without their roles. Their keys then authorize nothing, and can
+    /// still log the operation that registers new ones.
+    pub(crate) fn keep_last_principals(&mut self, revoked: &BTreeMap<PrincipalId, Principal>) {
+        if self.principals.is_empty() {
+            self.principals = revoked.clone();
+            self.principals.values_mut().for_each(|principal| principal.roles.clear());
         }
     }
 }
@@ -262,6 +274,11 @@ impl GovernanceOperation {
         self.actions.iter().any(|action| matches!(action, GovernanceAction::SetGovernanceKeys { .. }))
     }
 
+    /// Returns whether a proposer takes the operation after the others that it holds, whose signatures it invalidates.
+    pub fn is_taken_last(&self) -> bool {
+        self.is_queued() && self.replaces_governance_keys()
+    }
+
     /// Returns whether nodes act on the operation before it is root-final.
     pub fn is_urgent(&self) -> bool {
         self.has_revocation() || self.list_readmissions().next().is_some()
@@ -287,7 +304,13 @@ impl GovernanceOperation {
         state: &RootState,
         height: u64,
     ) -> Result<RootState, GovernanceError> {
-        match self.apply_actions(scheme, state, ActionFilter::All, height) {
+        let check_open_epochs = |next: RootState| {
+            if state.registry.get_format() >= FleetFormat::V4 {
+                next.check_open_epoch_remains(state)?;
+            }
+            Ok(next)
+        };
+        match self.apply_actions(scheme, state, ActionFilter::All, height).and_then(check_open_epochs) {
             Err(_) if self.is_queued() => self.apply_actions(scheme, state, ActionFilter::RevocationsOnly, height),
             result => result,
         }

@@ -261,3 +261,50 @@ fn keep_one_byte_per_old_operation_and_still_refuse_and_replay_it() {
     assert_eq!(history.list_client_keys(OPERATOR, MissionTime::ZERO).len(), 51);
     assert!(!reconstruct_history(&operations[1..]).is_complete());
 }
+
+#[test]
+fn keep_an_open_epoch_after_concurrent_closings() {
+    let fleet = create_fleet();
+    let drafts = [1001, 1002].map(|number| vec![CloseEpoch { log: LogId { center: NodeId(number), epoch: 0 } }]);
+    for operations in list_permutations(&sign_drafts(&fleet, drafts.into())) {
+        let state = apply_operations(&fleet, &operations);
+        let results = state.registry.extensions.governance.operations.iter().map(|record| record.result);
+        assert_eq!(Vec::from_iter(results), [OperationResult::Applied, OperationResult::Refused]);
+        assert_eq!(state.count_open_centers(), 1);
+    }
+}
+
+#[test]
+fn keep_a_submitter_of_operations_after_concurrent_revocations() {
+    let fleet = create_fleet();
+    let drafts = [[1, 3], [2, 4]].map(|ids| Vec::from(ids.map(|id| RevokePrincipal { id: PrincipalId(id) })));
+    let registration = fleet.sign_queued_governance(2, 9, vec![set_principal(PrincipalId(9), create_key(9))]);
+    for operations in list_permutations(&sign_drafts(&fleet, drafts.into())) {
+        let mut pending_registry = Registry::clone(&fleet.genesis.registry);
+        operations.iter().for_each(|signed| pending_registry.remove_revoked_principals(&signed.operation));
+        for registry in [&*apply_operations(&fleet, &operations).registry, &pending_registry] {
+            assert!(registry.principals.values().all(|principal| principal.roles.is_empty()));
+            let client = *registry.principals.keys().next().expect("a principal remains");
+            let check_entry = |entry| {
+                let log = LogId { center: NodeId::FIRST_CENTER, epoch: 0 };
+                let submission =
+                    Submission { log, client, sequence: 0, stream: Default::default(), entries: vec![entry] };
+                SignedSubmission { submission, signature: Ed25519Signature([0; 64]) }
+                    .check_permissions(registry)
+                    .is_ok()
+            };
+            assert!(check_entry(Entry::Governance(Box::new(registration.clone()))));
+            assert!(!check_entry(Entry::OperatorAction { bytes: Vec::new() }));
+        }
+    }
+}
+
+/// Satellites of software version 4 must compute the same registry.
+#[test]
+fn apply_concurrent_lockout_in_format_3() {
+    let fleet = TestFleet::create_stand_in(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(5, 1) });
+    let revocations = Vec::from_iter((1..=4).map(|id| RevokePrincipal { id: PrincipalId(id) }));
+    let closing = vec![CloseEpoch { log: LogId { center: NodeId::FIRST_CENTER, epoch: 0 } }];
+    let state = apply_operations(&fleet, &sign_drafts(&fleet, vec![revocations, closing]));
+    assert_eq!((state.registry.principals.len(), state.count_open_centers()), (0, 0));
+}

@@ -110,9 +110,7 @@ impl Pool {
         // invalidate the signatures of the other operations.
         items.sort_by_key(|(_, (item, _))| match item {
             Item::Resolution(_) | Item::Ruling(_) => 0,
-            Item::Governance(signed) if signed.operation.is_queued() && signed.operation.replaces_governance_keys() => {
-                2
-            }
+            Item::Governance(signed) if signed.operation.is_taken_last() => 2,
             _ => 1,
         });
         for (key, (item, _)) in items {
