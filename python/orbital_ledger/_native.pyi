@@ -48,7 +48,13 @@ class SigningKey:
     def sign_command(self, genesis: Genesis, principal: int, command_json: str) -> str: ...
     def sign_notice(self, genesis: Genesis, principal: int, base_plan: bytes, now_ms: int, notice_json: str) -> str: ...
     def sign_submission(
-        self, genesis: Genesis, center: int, epoch: int, principal: int, sequence: int, entries_json: str
+        self,
+        genesis: Genesis,
+        reported_format: int,
+        log: tuple[int, int],
+        principal: int,
+        sequence: int,
+        entries_json: str,
     ) -> tuple[bytes, int]: ...
 
 @final

@@ -493,7 +493,9 @@ class Client:
         return results
 
     def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> tuple[bytes, int]:
-        return self._key.sign_submission(self._genesis, self.center, epoch, self.principal, sequence, entries_json)
+        return self._key.sign_submission(
+            self._genesis, self._submitter.fleet_format, (self.center, epoch), self.principal, sequence, entries_json
+        )
 
 
 def _require_permission(action: Json) -> Json:

@@ -48,6 +48,8 @@ class VerifiedEntry:
     # Whether `head` is a witnessed header, not a final head. The status is final, but the block may be abandoned.
     is_witnessed: bool = False
     _cursor_suffix: str = field(default="", repr=False, compare=False)
+    # In format 4: the identifier whose upper 24 bits are `stream_tag`.
+    stream_id: int | None = None
 
     @property
     def cursor(self) -> str:

@@ -44,6 +44,7 @@ class Verifier:
             head=(head["committee_epoch"], head["height"]),
             proof=proof,
             stream_tag=leaf.get("stream_tag", 0),
+            stream_id=int(leaf["stream_id"], 16) if "stream_id" in leaf else None,
             is_witnessed=entry["is_witnessed"],
         )
 
@@ -70,7 +71,7 @@ def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[Verifie
     head, step = (committee_epoch, height), -1 if is_descending else 1
     for offset in range(0, len(batch), DECODED_ROW_COUNT)[::step]:
         rows = json.loads(batch.format_rows(offset, offset + DECODED_ROW_COUNT))
-        for index, time_ms, client, sequence, stream_tag, content, leaf_hash in rows[::step]:
+        for index, time_ms, client, sequence, stream_tag, stream_id, content, leaf_hash in rows[::step]:
             # The constructor would need the proof, which costs far more than all other fields.
             entry = object.__new__(VerifiedEntry)
             vars(entry).update(
@@ -81,6 +82,7 @@ def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[Verifie
                 client=client,
                 sequence=sequence,
                 stream_tag=stream_tag,
+                stream_id=stream_id,
                 entry=content,
                 leaf_hash=leaf_hash,
                 head=head,

@@ -25,8 +25,10 @@ MAX_CONFLICT_DELAY_S = 0.02
 # log must be read from that receipt on.
 MAX_PREDICTION_AGE_S = 2.0
 SIGNATURE_BYTES = 64
+# That of a server that names none.
+FIRST_FORMAT = 3
 
-# Takes the epoch, the sequence number and the entries as JSON text. Returns the submission and its stream tag.
+# Takes the epoch, the sequence number and the entries as JSON text. Returns the submission and its `_get_stream_key`.
 SignSubmission = Callable[[int, int, str], tuple[bytes, int]]
 
 
@@ -43,7 +45,7 @@ class Submission:
     # The entries below it were certified before the signature existed, so the submission is not among them.
     min_position: Position
     signed_bytes: bytes
-    stream_tag: int
+    stream_key: int
 
 
 class Submitter:
@@ -54,6 +56,8 @@ class Submitter:
         self._reader = reader
         self._principal = principal
         self._sign_submission = sign_submission
+        # As the server has last reported it.
+        self.fleet_format = FIRST_FORMAT
         # The result of the last call, and until when it predicts the next sequence number.
         self._last_result: tuple[VerifiedEntry, float] | None = None
 
@@ -94,11 +98,11 @@ class Submitter:
     def _create_submission(self, entries_json: str) -> Submission:
         epoch, sequence, tree_size, previous_stream_tag = self._take_next_sequence()
         while True:
-            signed_bytes, stream_tag = self._sign_submission(epoch, sequence, entries_json)
+            signed_bytes, stream_key = self._sign_submission(epoch, sequence, entries_json)
             # The process that has logged the previous submission takes a following leaf with that tag for its own.
-            if stream_tag != previous_stream_tag:
+            if stream_key != previous_stream_tag:
                 break
-        return Submission(sequence, json.loads(entries_json), Position(epoch, tree_size), signed_bytes, stream_tag)
+        return Submission(sequence, json.loads(entries_json), Position(epoch, tree_size), signed_bytes, stream_key)
 
     def _take_next_sequence(self) -> tuple[int, int, int, int]:
         """Return the epoch, the sequence number, an index below which the log lacks it, and the previous stream tag."""
@@ -107,6 +111,7 @@ class Submitter:
             last = last_result[0]
             return last.position.epoch, last.sequence + 1, last.position.entry_index + 1, last.stream_tag
         start = self._transport.send_request("GET", f"{self._reader.path}/sequence")
+        self.fleet_format = max(self.fleet_format, start.get("format", FIRST_FORMAT))
         previous_stream_tag = start.get("previous_stream_tag", 0)
         if (proof := start["proof"]) is None:
             return start["epoch"], start["sequence"], 0, previous_stream_tag
@@ -118,7 +123,7 @@ class Submitter:
         answer = self._transport.send_request_once("POST", f"{self._reader.path}/{path}", json=body)
         last = self._reader.verify_proof(answer["proof"])
         is_expected = self._has_sequence(last, submission) and last.entry == submission.entries[-1]
-        require(last.stream_tag == submission.stream_tag, "proof is for another submission")
+        require(_get_stream_key(last) == submission.stream_key, "proof is for another submission")
         require(is_expected and last.position >= submission.min_position, "proof is for another submission")
         self._last_result = (last, time.monotonic() + MAX_PREDICTION_AGE_S)
         return last
@@ -131,7 +136,7 @@ class Submitter:
         """Look the submission up. A refusal of that read says nothing about the submission."""
         try:
             result = self._look_up_submission(submission)
-            if isinstance(result, VerifiedEntry):
+            if isinstance(result, VerifiedEntry) and result.stream_id is None:
                 self._check_logged_signature(submission, result.position)
         except ApiError as error:
             if error.code == "forked":
@@ -162,7 +167,12 @@ class Submitter:
             if not found or found[-1].proof["tree_size"] != found[-1].position.entry_index + 1:
                 return Absence.UNDECIDED
         is_equal = [entry.entry for entry in found] == submission.entries
-        return found[-1] if is_equal and found[0].stream_tag == submission.stream_tag else Absence.PERMANENT
+        return found[-1] if is_equal and _get_stream_key(found[0]) == submission.stream_key else Absence.PERMANENT
+
+
+def _get_stream_key(entry: VerifiedEntry) -> int:
+    """Return what the leaf holds of its stream's identifier: all of it, or in format 3 the tag."""
+    return entry.stream_tag if entry.stream_id is None else entry.stream_id
 
 
 def _create_unknown_result_error(submission: Submission, cause: ApiError) -> ApiError:

@@ -114,11 +114,12 @@ def format_plan():
     )
 
 
-def run_deployment(directory, center_count=1, speed=600, has_planner=False, plan=None, has_wan=True):
+def run_deployment(directory, center_count=1, speed=600, has_planner=False, plan=None, has_wan=True, fleet_format=4):
     deployment = Deployment(directory)
     (deployment.directory / "plan.ionrc").write_text(plan or format_plan())
     fleet = ("--satellite-count", len(SATELLITES), "--center-count", center_count, "--finality", "witness")
     fleet += () if has_wan else ("--no-wan",)
+    fleet += ("--format", fleet_format)
     dictionary = ("--dictionary", REPOSITORY / "docs/example-dictionary.xml")
     planner = ("--opportunities", "plan.ionrc") if has_planner else ()
     deployment.run_orbital("cluster", "init", *fleet, *dictionary, *planner, "--plan", "plan.ionrc", "--speed", speed)

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
-from conftest import wait_until
+from conftest import run_deployment, wait_until
 
 from orbital_ledger import ApiError, Position, create_operator_action
 
@@ -180,8 +180,31 @@ def test_count_logged_commands_of_campaign_whose_later_submission_is_refused(pri
         operator.issue_campaign(path)
 
 
-def test_return_no_entry_of_other_process_whose_stream_tag_collides(deployment):
+@pytest.fixture(scope="module")
+def format_3_deployment(tmp_path_factory):
+    yield from run_deployment(tmp_path_factory.mktemp("deployment"), fleet_format=3)
+
+
+def test_log_equal_entry_of_process_whose_stream_differs_only_below_the_tag(deployment):
     rival, client = (deployment.create_client("operator-1") for _ in range(2))
+    action = create_operator_action(secrets.token_hex())
+    rival_entries = []
+
+    def sign_first_with_colliding_tag(*arguments):
+        signed_bytes, stream_id = client._sign_submission(*arguments)
+        if rival_entries:
+            return signed_bytes, stream_id
+        rival_entries.append(rival.submit_entries([action]))
+        return signed_bytes, rival_entries[0].stream_id ^ 1
+
+    client._submitter._sign_submission = sign_first_with_colliding_tag
+    entry = client.submit_entries([action])
+    assert entry.position > rival_entries[0].position
+    assert entry.stream_id >> 40 == entry.stream_tag
+
+
+def test_return_no_entry_of_other_process_whose_stream_tag_collides(format_3_deployment):
+    rival, client = (format_3_deployment.create_client("operator-1") for _ in range(2))
     action = create_operator_action(secrets.token_hex())
 
     def sign_with_colliding_tag(*arguments):
@@ -193,8 +216,8 @@ def test_return_no_entry_of_other_process_whose_stream_tag_collides(deployment):
         client.submit_entries([action])
 
 
-def test_start_no_stream_with_tag_of_previous_submission(deployment):
-    rival, client = (deployment.create_client("operator-1") for _ in range(2))
+def test_start_no_stream_with_tag_of_previous_submission(format_3_deployment):
+    rival, client = (format_3_deployment.create_client("operator-1") for _ in range(2))
     action = create_operator_action(secrets.token_hex())
     colliding_tags = [rival.submit_entries([action]).stream_tag]
 

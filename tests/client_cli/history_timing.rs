@@ -35,8 +35,13 @@ async fn log_commands(cluster: &TestCluster, command_count: u64) -> CommandId {
         let mut command = SignedCommand::create_unsigned(order);
         command.add_signature(context, client, &operator_keys);
         let log = LogId { center, epoch: 0 };
-        let copy =
-            CommandCopy { log, index, time, client, tagged_sequence: 0, position: 0, command, ground_proof: None };
+        let copy = CommandCopy {
+            log,
+            index,
+            header: LeafHeader::new(time, client, 0, Default::default(), 0),
+            command,
+            ground_proof: None,
+        };
         let outcome = Outcome { command: id, center, satellite: SATELLITE, kind: OutcomeKind::Executed, time };
         events.push(ChainEvent::Outcome { outcome, copy: Some(Box::new(copy.clone())) });
         copies.push(copy);

@@ -58,20 +58,25 @@ fn has_released_fields(actual: &Value, released: &Value) -> bool {
 
 #[test]
 fn continue_cluster_of_version_1_without_loss_or_repeat() {
-    continue_cluster(1);
+    continue_cluster("1");
 }
 
 #[test]
 fn continue_cluster_of_version_2_without_loss_or_repeat() {
-    continue_cluster(2);
+    continue_cluster("2");
 }
 
 #[test]
 fn continue_cluster_of_version_3_without_loss_or_repeat() {
-    continue_cluster(3);
+    continue_cluster("3");
 }
 
-fn continue_cluster(version: u8) {
+#[test]
+fn continue_cluster_of_a96668e5_without_loss_or_repeat() {
+    continue_cluster("3-a96668e5");
+}
+
+fn continue_cluster(version: &str) {
     let data = ReleasedData::unpack_archive(version);
     assign_free_ports(&data);
     ClockConfig::update_file(&data.get_path("cluster/clock.toml"), |clock| {
@@ -113,8 +118,8 @@ fn continue_cluster(version: u8) {
     // Only version 3 has counters that prove its disks current.
     // An order of version 1 has no time of issue, and counts from its approval.
     let held_names: &[&str] = match version {
-        1 => &["timed-load"],
-        2 => &["timed-load", "unapproved"],
+        "1" => &["timed-load"],
+        "2" => &["timed-load", "unapproved"],
         _ => &[],
     };
     for name in held_names {
@@ -123,7 +128,7 @@ fn continue_cluster(version: u8) {
             run_client(&format!("command confirm {} --as {operator}", get_id(name)));
         }
     }
-    if version == 2 {
+    if version == "2" {
         std::fs::write(data.get_path("commands/queued"), QUEUED_COMMAND_ID).unwrap();
         wait_for_stage("queued", "held");
         run_client(&format!("command confirm {QUEUED_COMMAND_ID} --as operator-2"));
@@ -138,6 +143,11 @@ fn continue_cluster(version: u8) {
     };
     assert_eq!(executed.map(|name| count_executions(&get_id(name))), [1; 7]);
     assert_eq!(count_executions(&get_id("cancelled")), 0);
+    // This burn was on board and due with `timed-load`, and its cancellation still on the ground.
+    if version == "3-a96668e5" {
+        wait_for_stage("late-cancelled", "cancelled");
+        assert_eq!(count_executions(&get_id("late-cancelled")), 0);
+    }
     let [telecommand, telemetry] = [QUEUED_TELECOMMAND, QUEUED_TELEMETRY].map(|bytes| Hash::compute(bytes).to_string());
     assert!(wait_until(TIMEOUT, || count_executions(&telecommand) == 1));
     assert!(wait_until(TIMEOUT, || read_log(1001, 1).matches(&telemetry).count() == 1));

@@ -6,22 +6,17 @@ use std::process::Command;
 use tempfile::TempDir;
 
 pub const CURRENT_BINARY: &str = env!("CARGO_BIN_EXE_orbital");
-pub const FORMAT_VERSIONS: [u8; 3] = [1, 2, 3];
+pub const FORMAT_VERSIONS: [&str; 4] = ["1", "2", "3", "3-a96668e5"];
 
 pub fn get_released_binary() -> String {
-    let path = std::env::var("ORBITAL_RELEASED_BINARY").expect("ORBITAL_RELEASED_BINARY names the binary of 10e8ad4");
-    std::path::absolute(path).unwrap().to_str().unwrap().to_owned()
-}
-
-pub fn get_previous_binary() -> String {
-    let path = std::env::var("ORBITAL_PREVIOUS_BINARY").expect("ORBITAL_PREVIOUS_BINARY names the binary of 59c83e23");
+    let path = std::env::var("ORBITAL_RELEASED_BINARY").expect("ORBITAL_RELEASED_BINARY names the binary of a96668e5");
     std::path::absolute(path).unwrap().to_str().unwrap().to_owned()
 }
 
 pub struct ReleasedData(TempDir);
 
 impl ReleasedData {
-    pub fn unpack_archive(version: u8) -> Self {
+    pub fn unpack_archive(version: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let archive = &format!("{}/tests/released/version-{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status().unwrap().success());

@@ -9,7 +9,7 @@ fn verify_released_proof_files() {
     FORMAT_VERSIONS.into_iter().for_each(verify_proof_files);
 }
 
-fn verify_proof_files(version: u8) {
+fn verify_proof_files(version: &str) {
     let data = ReleasedData::unpack_archive(version);
     for (name, status) in
         [("ground-final", "ground-final"), ("root-final", "root-final"), ("root-final-after-handover", "root-final")]
@@ -24,7 +24,7 @@ fn audit_restore_and_extend_released_backup() {
     FORMAT_VERSIONS.into_iter().for_each(audit_restore_and_extend_backup);
 }
 
-fn audit_restore_and_extend_backup(version: u8) {
+fn audit_restore_and_extend_backup(version: &str) {
     let data = ReleasedData::unpack_archive(version);
     let audit_source = |source: &str| data.run_json(&format!("audit {source} {GENESIS}"))["logs"].clone();
     let store = audit_source("cluster/validator-1001-1/data");

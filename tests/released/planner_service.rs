@@ -1,4 +1,4 @@
-//! The planner service logs its notices and bookings while a center, the satellites and a client run release 10e8ad4.
+//! The planner service logs its notices and bookings while a center, the satellites and a client run release a96668e5.
 
 use super::data::{CURRENT_BINARY, ReleasedData, get_released_binary};
 use super::upgrade::{Fleet, TIMEOUT};
@@ -45,7 +45,7 @@ fn apply_outage_beside_released_center_and_satellites() {
     write_passes(data, "plan.ionrc", planned_slots.clone());
     write_passes(data, "offered.ionrc", planned_slots.chain(added_slots));
     fleet.run_client("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 240");
-    // The released client cannot read the state file of a current one.
+    // The two releases do not share a profile's state file.
     let mut copy = Command::new("cp");
     copy.current_dir(data.get_path("cluster/clients")).args(["-a", "planner", "released-planner"]);
     assert!(copy.status().unwrap().success());
@@ -72,6 +72,4 @@ fn apply_outage_beside_released_center_and_satellites() {
     assert!(wait_until(TIMEOUT, || count_passes(&fleet, 1002) == 0));
     let status = data.run_json("plan status --timeout 120s");
     assert_eq!(status["outages"].as_array().unwrap().len(), 2);
-    // The released gateway reports no passes, which must not make its station count as down.
-    assert_eq!(status["health"]["stations"]["1002"]["state"], "unknown", "{status:#}");
 }

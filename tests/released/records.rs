@@ -29,8 +29,15 @@ fn create_fleet() -> TestFleet {
 }
 
 fn assert_leaf(name: &str, entry: Entry) {
-    let leaf =
-        Leaf { time: MissionTime(11), client: PrincipalId(12), sequence: 13, stream_tag: 0, position: 14, entry };
+    let leaf = Leaf {
+        time: MissionTime(11),
+        client: PrincipalId(12),
+        sequence: 13,
+        stream_tag: 0,
+        stream_id: None,
+        position: 14,
+        entry,
+    };
     assert_known_answer(&format!("leaf/{name}"), &(leaf.compute_hash(), leaf));
 }
 

@@ -1,6 +1,7 @@
-//! One satellite alternates between the image of an earlier release and the current one. All other nodes are current.
+//! One satellite alternates between the image of release a96668e5 and the current one, in a fleet with format 3. All other
+//! nodes are current.
 
-use super::data::{CURRENT_BINARY, ReleasedData, get_previous_binary, get_released_binary};
+use super::data::{CURRENT_BINARY, ReleasedData, get_released_binary};
 use orbital_cluster::{ChildProcess, wait_until};
 use std::process::Command;
 use std::time::Duration;
@@ -17,22 +18,18 @@ struct MixedFleet {
 }
 
 impl MixedFleet {
-    /// The satellites are always in contact with the first center, and never with another.
-    fn start_fleet(center_count: u16) -> Self {
-        Self::start_fleet_with_image(center_count, &get_released_binary())
-    }
-
-    fn start_fleet_with_image(center_count: u16, binary: &str) -> Self {
+    /// The satellites are always in contact with the only center.
+    fn start_fleet() -> Self {
         let data = ReleasedData::create_empty();
         let pairs = (1..=4).flat_map(|satellite| [format!("1001 {satellite}"), format!("{satellite} 1001")]);
         let plan: String = pairs.map(|pair| format!("a contact +0 +900000 {pair} 2000\n")).collect();
         std::fs::write(data.get_path("plan.ionrc"), plan).unwrap();
         data.run_orbital(&format!(
-            "cluster init --satellite-count 4 --center-count {center_count} --plan plan.ionrc --speed {SPEED} --finality two-phase"
+            "cluster init --satellite-count 4 --center-count 1 --plan plan.ionrc --speed {SPEED} --format 3"
         ));
         data.run_orbital("cluster up --only validator,gateway,emulator,satellite-1,satellite-2,satellite-3");
         let mut fleet = Self { target: None, data, executions: String::new() };
-        fleet.start_target(binary);
+        fleet.start_target(&get_released_binary());
         fleet.wait_for_gate();
         fleet
     }
@@ -52,12 +49,6 @@ impl MixedFleet {
             self.executions += &self.data.read_text(name);
             std::fs::remove_file(self.data.get_path(name)).unwrap();
         }
-    }
-
-    fn upgrade_target(&mut self) {
-        self.stop_target();
-        self.data.run_orbital(&format!("{START_ARGUMENTS} --initialize-counter"));
-        self.start_target(CURRENT_BINARY);
     }
 
     fn has_found_old_disk(&self) -> bool {
@@ -86,25 +77,10 @@ impl MixedFleet {
         burn
     }
 
-    fn confirm_burn(&self, burn: &str) {
-        for operator in ["operator-1", "operator-2"] {
-            self.run_client(&format!("confirm {burn} --as {operator}"));
-        }
-    }
-
     #[track_caller]
     fn wait_for_stage(&self, command: &str, stage: &str) {
         let read_report = || self.run_client(&format!("status {command}"));
         assert!(wait_until(TIMEOUT, || read_report()["stage"] == stage), "expected {stage}: {}", read_report());
-    }
-
-    /// Returns a burn that the released image has accepted before an outage of 90 minutes.
-    fn schedule_burn_before_outage(&mut self) -> String {
-        let burn = self.schedule_burn(6);
-        self.stop_target();
-        std::thread::sleep(Duration::from_secs(5400 / SPEED));
-        self.start_target(&get_released_binary());
-        burn
     }
 
     fn count_executions(&mut self, command: &str) -> usize {
@@ -115,30 +91,20 @@ impl MixedFleet {
 
 #[test]
 #[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn hold_burn_on_released_image_after_outage_until_confirmation() {
-    let mut fleet = MixedFleet::start_fleet(2);
-    let first_burn = fleet.schedule_burn(4);
-    fleet.wait_for_stage(&first_burn, "executed");
-    let burn = fleet.schedule_burn_before_outage();
-    fleet.wait_for_stage(&burn, "held");
-    fleet.confirm_burn(&burn);
-    fleet.wait_for_stage(&burn, "executed");
-    assert_eq!([first_burn, burn].map(|burn| fleet.count_executions(&burn)), [1, 1]);
-}
-
-#[test]
-#[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn execute_burn_on_released_image_after_outage_once_every_gateway_has_briefed_it() {
-    let mut fleet = MixedFleet::start_fleet(1);
-    let burn = fleet.schedule_burn_before_outage();
+fn execute_burn_on_released_image_after_outage() {
+    let mut fleet = MixedFleet::start_fleet();
+    let burn = fleet.schedule_burn(6);
+    fleet.stop_target();
+    std::thread::sleep(Duration::from_secs(5400 / SPEED));
+    fleet.start_target(&get_released_binary());
     fleet.wait_for_stage(&burn, "executed");
     assert_eq!(fleet.count_executions(&burn), 1);
 }
 
 /// The current image accepts a burn and the released one runs it. `disk-copy` is the disk from between the two.
 fn execute_burn_after_fallback() -> (MixedFleet, String) {
-    let mut fleet = MixedFleet::start_fleet(1);
-    fleet.upgrade_target();
+    let mut fleet = MixedFleet::start_fleet();
+    fleet.start_target(CURRENT_BINARY);
     fleet.wait_for_gate();
     let burn = fleet.schedule_burn(4);
     fleet.start_target(CURRENT_BINARY);
@@ -160,7 +126,7 @@ fn execute_burn_once_across_fallback_restore_and_upgrade() {
     let disk = fleet.data.get_path("cluster/satellite-4/data");
     std::fs::remove_dir_all(&disk).unwrap();
     std::fs::rename(fleet.data.get_path("disk-copy"), disk).unwrap();
-    fleet.upgrade_target();
+    fleet.start_target(CURRENT_BINARY);
     assert!(fleet.has_found_old_disk());
     fleet.wait_for_gate();
     assert_eq!(fleet.count_executions(&burn), 1);
@@ -168,18 +134,18 @@ fn execute_burn_once_across_fallback_restore_and_upgrade() {
 
 #[test]
 #[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn execute_burn_once_across_fallback_and_upgrade_without_initialization() {
+fn execute_burn_once_across_fallback_and_upgrade() {
     let (mut fleet, burn) = execute_burn_after_fallback();
-    // The released image has not advanced the counter, but has removed its value from the disk.
     fleet.start_target(CURRENT_BINARY);
-    assert!(fleet.has_found_old_disk());
+    assert!(!fleet.has_found_old_disk());
     fleet.wait_for_gate();
     assert_eq!(fleet.count_executions(&burn), 1);
 }
 
-/// Without the gateway's limit, the campaign's cancellations would take all of their signer's pending records.
-fn cancel_burn_after_campaign_that_is_not_on_board(binary: &str) {
-    let mut fleet = MixedFleet::start_fleet_with_image(1, binary);
+#[test]
+#[ignore = "needs ORBITAL_RELEASED_BINARY"]
+fn cancel_burn_on_released_image_after_cancellation_of_large_campaign() {
+    let mut fleet = MixedFleet::start_fleet();
     let burn = fleet.schedule_burn(90);
     // Without a quorum the campaign stays on the ground.
     fleet.data.run_orbital("cluster down");
@@ -199,16 +165,4 @@ fn cancel_burn_after_campaign_that_is_not_on_board(binary: &str) {
     fleet.run_client(&format!("cancel {burn} --as operator-2"));
     fleet.wait_for_stage(&burn, "cancelled");
     assert_eq!(fleet.count_executions(&burn), 0);
-}
-
-#[test]
-#[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn cancel_burn_on_released_image_after_cancellation_of_large_campaign() {
-    cancel_burn_after_campaign_that_is_not_on_board(&get_released_binary());
-}
-
-#[test]
-#[ignore = "needs ORBITAL_PREVIOUS_BINARY"]
-fn cancel_burn_on_previous_image_after_cancellation_of_large_campaign() {
-    cancel_burn_after_campaign_that_is_not_on_board(&get_previous_binary());
 }

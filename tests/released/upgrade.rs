@@ -1,8 +1,8 @@
-//! A fleet of release 10e8ad4 follows `docs/upgrade.md` under load, while its satellites execute burns.
+//! A fleet of release a96668e5 follows `docs/upgrade.md` under load, while its satellites execute burns.
 
 use super::data::{CURRENT_BINARY, ReleasedData, get_released_binary};
 use orbital_cluster::{ChildProcess, wait_until};
-use orbital_protocol::create_telecommand_packet;
+use orbital_protocol::{SOFTWARE_VERSION, create_telecommand_packet};
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,6 +12,8 @@ use std::time::Duration;
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 const SATELLITES: [u16; 4] = [1, 2, 3, 4];
 const CENTERS: [u16; 2] = [1001, 1002];
+const BURN: &str = "--apid 0x100 --data 01";
+const DRAFT: &str = "governance draft format.json enable-format --timeout 120s";
 
 pub struct Fleet {
     pub data: ReleasedData,
@@ -38,36 +40,47 @@ impl Fleet {
             }
             let role = name.split('-').next().unwrap();
             let arguments = format!("{role} --config cluster/{name}/node.toml");
-            if role == "satellite" && binary == CURRENT_BINARY {
-                std::fs::create_dir_all(self.data.get_path("cluster/counters")).unwrap();
-                File::options()
-                    .create(true)
-                    .append(true)
-                    .open(self.data.get_path("cluster/counters").join(&name))
-                    .unwrap();
-                self.data.run_orbital(&format!("{arguments} --initialize-counter"));
-            }
             let mut command = self.data.create_binary_command(binary, &arguments);
             command.stderr(File::options().create(true).append(true).open(entry.path().join("output.log")).unwrap());
             nodes.insert(name, ChildProcess::spawn_command(command).unwrap());
         }
     }
 
+    /// Issues and approves a hazardous command through the center that `satellite` selects.
+    fn approve_command(&self, satellite: u16, arguments: &str) -> String {
+        let center = CENTERS[usize::from(satellite) % 2];
+        let id = self.issue_command(satellite, &format!("{arguments} --center {center}"));
+        self.run_json(&format!("command approve {id} --as operator-2 --center {center}"));
+        id
+    }
+
+    fn issue_command(&self, satellite: u16, arguments: &str) -> String {
+        let report = self.run_json(&format!("command issue --satellite {satellite} --valid-for 200h {arguments}"));
+        report["id"].as_str().unwrap().to_owned()
+    }
+
+    #[track_caller]
+    fn wait_for_stage(&self, id: &str, stage: &str) {
+        let read_report = || self.run_json(&format!("command status {id}"));
+        assert!(wait_until(TIMEOUT, || read_report()["stage"] == stage), "expected {stage}: {}", read_report());
+    }
+
     /// Executes one burn on each satellite, and returns their identifiers.
     pub fn execute_burns(&self) -> [String; 4] {
-        let burns = SATELLITES.map(|satellite| {
-            let center = CENTERS[usize::from(satellite) % 2];
-            let report = self
-                .run_json(&format!("command issue --satellite {satellite} --apid 0x100 --data 01 --center {center}"));
-            let burn = report["id"].as_str().unwrap().to_owned();
-            self.run_json(&format!("command approve {burn} --as operator-2 --center {center}"));
-            (burn, center)
-        });
-        burns.map(|(burn, center)| {
-            let read_report = || self.run_json(&format!("command status {burn} --center {center}"));
-            assert!(wait_until(TIMEOUT, || read_report()["stage"] == "executed"), "{}", read_report());
-            burn
-        })
+        let burns = SATELLITES.map(|satellite| self.approve_command(satellite, BURN));
+        burns.iter().for_each(|burn| self.wait_for_stage(burn, "executed"));
+        burns
+    }
+
+    /// Executes one burn on each satellite, and cancels another that is on board.
+    fn execute_and_cancel_burns(&self, executed: &mut Vec<String>) {
+        let burns = SATELLITES.map(|satellite| self.approve_command(satellite, &format!("{BURN} --execute-at +190h")));
+        executed.extend(self.execute_burns());
+        for burn in &burns {
+            self.wait_for_stage(burn, "accepted");
+            self.run_json(&format!("command cancel {burn}"));
+        }
+        burns.iter().for_each(|burn| self.wait_for_stage(burn, "cancelled"));
     }
 
     fn wait_for_version(&self, satellite: u16, version: u8) {
@@ -76,38 +89,60 @@ impl Fleet {
         assert!(wait_until(TIMEOUT, has_version), "{}", read_versions());
     }
 
+    fn enable_format(&self) {
+        self.run_client(DRAFT);
+        for number in [1, 2] {
+            let key = format!("cluster/governance/governor-{number}.key");
+            self.run_client(&format!("governance sign format.json --key {key} --genesis cluster/genesis.json"));
+        }
+        self.run_json("governance submit format.json --wait");
+        assert_eq!(self.run_json("governance registry")["extensions"]["format"], 4);
+    }
+
+    /// Returns every command that must have run.
     fn upgrade_nodes(&self, nodes: &mut BTreeMap<String, ChildProcess>) -> Vec<String> {
-        const DRAFT: &str = "governance draft witness.json enable-witness-votes --timeout 120s";
-        let mut burns = Vec::from(self.execute_burns());
+        // These burns stay on board until their predecessors are approved, after the last step.
+        let predecessors = SATELLITES.map(|satellite| self.issue_command(satellite, BURN));
+        let approve_successor = |(satellite, id)| self.approve_command(satellite, &format!("{BURN} --after {id}"));
+        let waiting_burns = Vec::from_iter(SATELLITES.into_iter().zip(&predecessors).map(approve_successor));
+        waiting_burns.iter().for_each(|burn| self.wait_for_stage(burn, "accepted"));
+
+        let mut executed = Vec::new();
         for center in CENTERS {
             self.restart_nodes(nodes, &center.to_string(), CURRENT_BINARY);
-            burns.extend(self.execute_burns());
+            self.execute_and_cancel_burns(&mut executed);
         }
         self.has_current_clients.store(true, SeqCst);
         // Satellite 1 falls back once.
         for (satellite, is_current) in [(1, true), (2, true), (3, true), (1, false), (4, true), (1, true)] {
-            let version = if is_current { orbital_protocol::SOFTWARE_VERSION } else { 2 };
             let error = self.data.try_orbital(DRAFT).unwrap_err();
-            assert!(error.contains("need software version 3"), "{error}");
-            let binary = if is_current { CURRENT_BINARY.into() } else { get_released_binary() };
+            assert!(error.contains("needs software version 5"), "{error}");
+            let (binary, version) =
+                if is_current { (CURRENT_BINARY.into(), SOFTWARE_VERSION) } else { (get_released_binary(), 4) };
+            // The test's restart stands for the flight software's, since no pass carries a development build.
+            std::fs::write(self.data.get_path("image.bin"), binary.repeat(100)).unwrap();
+            let load = self.approve_command(satellite, "--image image.bin");
+            self.wait_for_stage(&load, "executed");
+            executed.push(load);
             self.restart_nodes(nodes, &format!("satellite-{satellite}"), &binary);
             self.wait_for_version(satellite, version);
-            burns.extend(self.execute_burns());
+            self.execute_and_cancel_burns(&mut executed);
         }
-        self.run_client(DRAFT);
-        for number in [1, 2] {
-            let key = format!("cluster/governance/governor-{number}.key");
-            self.run_client(&format!("governance sign witness.json --key {key} --genesis cluster/genesis.json"));
+        self.enable_format();
+        self.execute_and_cancel_burns(&mut executed);
+
+        for (predecessor, burn) in predecessors.iter().zip(&waiting_burns) {
+            self.wait_for_stage(burn, "accepted");
+            self.run_json(&format!("command approve {predecessor} --as operator-2"));
         }
-        self.run_json("governance submit witness.json --wait");
-        burns.extend(self.execute_burns());
-        burns
+        waiting_burns.iter().for_each(|burn| self.wait_for_stage(burn, "executed"));
+        [executed, predecessors.into(), waiting_burns].concat()
     }
 }
 
 #[test]
 #[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn upgrade_flying_fleet_to_witness_votes() {
+fn upgrade_flying_fleet_to_format_4() {
     let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: AtomicBool::new(false) };
     let format_pass = |slot: usize| {
         let satellite = SATELLITES[slot % 4];
@@ -115,11 +150,11 @@ fn upgrade_flying_fleet_to_witness_votes() {
         let period = format!("+{} +{}", 150 * slot, 150 * slot + 140);
         format!("a contact {period} {center} {satellite} 2000\na contact {period} {satellite} {center} 2000\n")
     };
-    std::fs::write(fleet.data.get_path("plan.ionrc"), String::from_iter((0..2_000).map(format_pass))).unwrap();
+    std::fs::write(fleet.data.get_path("plan.ionrc"), String::from_iter((0..5_000).map(format_pass))).unwrap();
     let packets = (0..4_000_u16).flat_map(|count| create_telecommand_packet(5, &count.to_be_bytes()).unwrap());
     std::fs::write(fleet.data.get_path("capture.bin"), Vec::from_iter(packets)).unwrap();
     fleet.run_client(
-        "cluster init --satellite-count 4 --center-count 2 --submitter-count 1 --plan plan.ionrc --speed 240",
+        "cluster init --satellite-count 4 --center-count 2 --submitter-count 1 --plan plan.ionrc --speed 480",
     );
     let mut nodes = BTreeMap::new();
     fleet.restart_nodes(&mut nodes, "", &get_released_binary());
@@ -145,41 +180,13 @@ fn upgrade_flying_fleet_to_witness_votes() {
     };
     // A lost entry would move every later one, so a sample with each center's last receipt suffices.
     let mut sample = receipts.rchunks(CENTERS.len()).step_by(16).flatten();
+    assert!(receipts.len() > CENTERS.len());
     assert!(sample.all(|receipt| read_entry(receipt)["status"] == "root-final"));
-    let has_witnessed_proof = || {
-        read_entry(&(CENTERS[0], fleet.run_json("submit action witnessed")["submissions"][0].take()));
-        fleet.data.read_text("proof.json").contains("\"phase\": \"witness\"")
-    };
-    assert!(wait_until(TIMEOUT, has_witnessed_proof));
     let executions = SATELLITES
         .map(|satellite| fleet.data.read_text(&format!("cluster/satellite-{satellite}/logs/executions.jsonl")));
+    assert_eq!(executions.concat().matches("\"command\"").count(), burns.len(), "a cancelled burn has run");
     for burn in &burns {
         assert_eq!(executions.concat().matches(burn).count(), 1, "burn {burn}");
     }
     println!("burn_count {}, entry_count {}", burns.len(), 4_000 * receipts.len());
-}
-
-/// The documented order has the centers first; see `journal/bug-client-before-center.md`.
-#[test]
-#[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn tell_current_client_to_upgrade_released_center() {
-    let error = format!("{:?}", submit_entry_at_released_center().unwrap_err());
-    assert!(error.contains("upgrade the center before its clients") && !error.contains("no receipt within"), "{error}");
-}
-
-#[test]
-#[ignore = "needs ORBITAL_RELEASED_BINARY"]
-#[should_panic(expected = "the released center has logged nothing")]
-fn log_entry_of_current_client_at_released_center() {
-    let result = submit_entry_at_released_center();
-    assert!(result.is_ok(), "the released center has logged nothing: {result:?}");
-}
-
-fn submit_entry_at_released_center() -> Result<String, String> {
-    let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: false.into() };
-    fleet.run_client("cluster init --satellite-count 4 --center-count 1");
-    let mut nodes = BTreeMap::new();
-    fleet.restart_nodes(&mut nodes, "validator", &get_released_binary());
-    fleet.run_json("submit action released");
-    fleet.data.try_orbital("submit action current --as operator-2 --timeout 2min")
 }

@@ -69,8 +69,6 @@ orbital governance submit operation.json --wait
 
 # Epoch 1, with satellite 4 in its second incarnation.
 orbital submit action "first entry of epoch 1"
-# 10e8ad4 loses the end of a closed epoch if all validators stop before their next sync.
-sleep 5
 orbital cluster down
 rm -r cluster/satellite-4/data/*
 orbital cluster up
@@ -84,6 +82,11 @@ issue_command unapproved --satellite 2 --apid 0x100 --data 05
 timed_load=$(issue_command timed-load --satellite 3 --image capture.bin --execute-at 40000)
 approve_command "$timed_load"
 wait_for_stage "$timed_load" accepted
+late_cancelled=$(issue_command late-cancelled --satellite 1 --apid 0x100 --data 07 --execute-at 40000)
+approve_command "$late_cancelled"
+wait_for_stage "$late_cancelled" accepted
+kill -STOP "$(list_pids satellite-1)"
+orbital command cancel "$late_cancelled"
 orbital store backup --config cluster/validator-1001-1/node.toml --to backup
 echo 'version = 1
 command = [{ satellite = 1, input.udp = "127.0.0.1:0" }]

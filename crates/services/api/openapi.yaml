@@ -175,13 +175,16 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [epoch, sequence, previous_stream_tag, proof]
+                required: [epoch, sequence, previous_stream_tag, format, proof]
                 properties:
                   epoch: { $ref: "#/components/schemas/Count" }
                   sequence: { $ref: "#/components/schemas/Count" }
                   previous_stream_tag:
                     type: integer
                     description: The stream tag of the caller's previous submission, or 0. A new stream must have another one.
+                  format:
+                    type: integer
+                    description: The fleet's format. From 4 on, a submission may ask for its whole stream identifier in its leaves.
                   proof:
                     type: [object, "null"]
                     description: The proof of the epoch's last entry, if it has one. Whatever takes `sequence` lies beyond its `tree_size`.

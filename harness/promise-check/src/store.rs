@@ -154,7 +154,14 @@ impl StoredLog {
                 let content = hash_content(&submission.entries);
                 submissions.push(StoredSubmission { first_index, time, client, sequence, content });
                 for (entry, position) in submission.entries.into_iter().zip(0..) {
-                    tree.append_leaf(hash_entry(time, client, sequence, submission.stream.get_tag(), position, &entry));
+                    tree.append_leaf(hash_entry(
+                        time,
+                        client,
+                        sequence,
+                        (submission.stream.get_tag(), submission.stream.get_leaf_id()),
+                        position,
+                        &entry,
+                    ));
                     if let Entry::Telemetry { satellite, digest } = entry
                         && satellite != LOAD_SATELLITE
                     {

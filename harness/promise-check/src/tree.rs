@@ -16,15 +16,18 @@ pub fn hash_entry(
     time: MissionTime,
     client: PrincipalId,
     sequence: u64,
-    stream_tag: u32,
+    (stream_tag, stream_id): (u32, Option<u64>),
     position: u16,
     entry: &Entry,
 ) -> Hash {
-    let sequence = sequence | u64::from(stream_tag) << 40;
+    let (sequence, position, id_bytes) = match stream_id {
+        Some(id) => (sequence, position | 0x8000, id.to_le_bytes().to_vec()),
+        None => (sequence | u64::from(stream_tag) << 40, position, Vec::new()),
+    };
     let time = time.0.to_le_bytes();
     let client = client.0.to_le_bytes();
     let sequence = sequence.to_le_bytes();
-    hash_parts([&[0][..], &time, &client, &sequence, &position.to_le_bytes(), &codec::encode(entry)])
+    hash_parts([&[0][..], &time, &client, &sequence, &position.to_le_bytes(), &id_bytes, &codec::encode(entry)])
 }
 
 /// Identifies the content of a submission, whatever its log and sequence number.

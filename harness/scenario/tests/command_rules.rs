@@ -337,8 +337,13 @@ fn detect_execution_on_private_receipt_whose_outcome_or_bundle_is_unlogged() {
         let time = convert_hours(2.0);
         let client = OPERATORS[0];
         let ground_proof = None;
-        let copy =
-            CommandCopy { log: LOG, index: 99, time, client, tagged_sequence: 0, position: 0, command, ground_proof };
+        let copy = CommandCopy {
+            log: LOG,
+            index: 99,
+            header: LeafHeader::new(time, client, 0, Default::default(), 0),
+            command,
+            ground_proof,
+        };
         if has_outcome {
             let outcome = history.create_outcome(2.0, Executed);
             let copy = has_copy.then(|| Box::new(copy));

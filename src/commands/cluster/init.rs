@@ -9,7 +9,7 @@ use orbital_cluster::{ClusterOptions, create_cluster};
 use orbital_config::{ClockConfig, LinkConditions, MissionClock};
 use orbital_contact_plan::{ContactPlan, UtcScale, parse_timestamp};
 use orbital_protocol::NodeId;
-use orbital_protocol::{FinalityMode, MAX_CENTER_COUNT, Role, RoutineRule};
+use orbital_protocol::{FinalityMode, FleetFormat, MAX_CENTER_COUNT, Role, RoutineRule};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -64,6 +64,9 @@ pub struct InitArguments {
     /// disable them.
     #[arg(long, value_name = "MODE", default_value_t)]
     finality: FinalityMode,
+    /// Start in an earlier format, to rehearse `governance draft enable-format`.
+    #[arg(long, default_value_t = FleetFormat::NEWEST.into())]
+    format: u8,
     /// The one-way delay of space links, in mission milliseconds.
     #[arg(long, default_value_t = 20)]
     link_delay_ms: u64,
@@ -145,6 +148,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         options.spec.hazard_table.routine = arguments.routine_apid.into_iter().map(create_rule).collect();
     }
     options.spec.finality = arguments.finality;
+    options.spec.format = arguments.format.try_into()?;
     if !arguments.dictionary.is_empty() {
         (options.spec.dictionary, options.dictionary) =
             Some(crate::commands::input::read_dictionary(&arguments.dictionary)?).unzip();

@@ -152,7 +152,7 @@ impl Client {
         Ok(())
     }
 
-    /// Returns `false` without a request unless a witnessed anchor can exist, since validators of earlier releases do not know it.
+    /// Returns `false` without a request unless a witnessed anchor can exist.
     async fn fetch_witnessed_anchors(&self, channel: &Channel) -> Result<bool, ClientError> {
         let VerifiedRoot { head, witnessed_anchors } = self.get_trust().get_root();
         let committee = &head.state.registry.committee;

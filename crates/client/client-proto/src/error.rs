@@ -66,10 +66,6 @@ pub enum ClientError {
     HoldersUnread { log: LogId, centers: Vec<NodeId> },
     #[error("no validator of center {center} accepts a connection ({failures})")]
     Unreachable { center: NodeId, failures: String },
-    #[error(
-        "the validators of center {0} answer reads, but close the connection at each submission, as release 10e8ad4 does; upgrade the center before its clients"
-    )]
-    OutdatedCenter(NodeId),
     #[error("center {0} is not in the registry, or the client has no address for it")]
     UnknownCenter(NodeId),
     #[error("key {0} belongs to no principal in the registry")]

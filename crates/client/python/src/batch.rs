@@ -36,11 +36,20 @@ impl Batch {
         format_json(&(status, log.center, log.epoch, head.committee_epoch, head.height, is_witnessed))
     }
 
-    /// Returns `[index, time_ms, client, sequence, stream_tag, entry, leaf_hash]` for the entries at offsets `start..end`.
+    /// Returns `[index, time_ms, client, sequence, stream_tag, stream_id, entry, leaf_hash]` for the entries at offsets `start..end`.
     fn format_rows(&self, start: usize, end: usize) -> String {
         let entries = self.entries.iter().take(end).skip(start);
         let rows = entries.map(|VerifiedEntry { index, leaf, .. }| {
-            (index, leaf.time, leaf.client, leaf.sequence, leaf.stream_tag, &leaf.entry, leaf.compute_hash())
+            (
+                index,
+                leaf.time,
+                leaf.client,
+                leaf.sequence,
+                leaf.stream_tag,
+                leaf.stream_id,
+                &leaf.entry,
+                leaf.compute_hash(),
+            )
         });
         format_json(&rows.collect::<Vec<_>>())
     }

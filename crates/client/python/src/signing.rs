@@ -3,8 +3,8 @@
 use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
 use orbital_contact_plan::Notice;
 use orbital_protocol::{
-    AccessToken, BlobId, BlobUpload, BootId, CommandOrder, Entry, Hash, LogId, MissionTime, NodeId, PrincipalId,
-    SecretKeys, SignedCommand, Signer, Submission, SubmissionStream, codec,
+    AccessToken, BlobId, BlobUpload, BootId, CommandOrder, Entry, FleetFormat, Hash, LogId, MissionTime, NodeId,
+    PrincipalId, SecretKeys, SignedCommand, Signer, Submission, SubmissionStream, codec,
 };
 use pyo3::prelude::*;
 
@@ -52,21 +52,26 @@ impl SigningKey {
         Ok(format_json(&Entry::PlanChange(Box::new(change.sign_change(&genesis.context, &self.0)))))
     }
 
-    /// Returns the submission, which starts a new stream, and the tag of that stream.
+    /// Returns the submission, which starts a new stream, and what its leaves hold of that stream's identifier.
+    /// `reported_format` counts only if it is above that of `genesis`.
     fn sign_submission(
         &self,
         genesis: &Genesis,
-        center: u16,
-        epoch: u32,
+        reported_format: u8,
+        log: (u16, u32),
         principal: u32,
         sequence: u64,
         entries_json: &str,
-    ) -> PyResult<(Vec<u8>, u32)> {
-        let log = LogId { center: NodeId(center), epoch };
+    ) -> PyResult<(Vec<u8>, u64)> {
+        let log = LogId { center: NodeId(log.0), epoch: log.1 };
         let entries = parse_json("entries", entries_json)?;
-        let stream = SubmissionStream { id: rand::random(), is_continuation: false };
+        let format = FleetFormat::try_from(reported_format).map_err(create_value_error)?;
+        let stream = SubmissionStream::new(rand::random(), format.max(genesis.genesis.registry.get_format()));
         let submission = Submission { log, client: PrincipalId(principal), sequence, stream, entries };
-        Ok((codec::encode(&submission.sign(&genesis.context, &self.0)), stream.get_tag()))
+        Ok((
+            codec::encode(&submission.sign(&genesis.context, &self.0)),
+            stream.get_leaf_id().unwrap_or(stream.get_tag().into()),
+        ))
     }
 }
 

@@ -38,7 +38,7 @@ impl<'a> LoggedCopy<'a> {
         Some(Self {
             entry,
             command: &copy.command,
-            logged_at: copy.time.min(entry.leaf.time),
+            logged_at: copy.header.time.min(entry.leaf.time),
             claimed_location: Some(EntryLocation { log: copy.log, index: copy.index }),
         })
     }

@@ -50,24 +50,16 @@ pub enum ChainEvent {
 
 /// The content of a bundle that a gate admitted, so that no center can withhold it.
 ///
-/// It repeats the fields of [`Leaf`], because an entry that holds a leaf could nest without limit.
+/// It holds no [`Leaf`], because an entry that holds a leaf could nest without limit.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct CommandCopy {
     pub log: LogId,
     pub index: u64,
-    pub time: MissionTime,
-    pub client: PrincipalId,
-    /// As in [`LeafHeader`].
-    #[serde(rename = "sequence", serialize_with = "serialize_sequence")]
-    pub tagged_sequence: u64,
-    pub position: u16,
+    #[serde(flatten)]
+    pub header: LeafHeader,
     pub command: SignedCommand,
     /// Absent if the bundle had a root-final proof.
     pub ground_proof: Option<GroundProof>,
-}
-
-fn serialize_sequence<S: serde::Serializer>(tagged_sequence: &u64, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_u64(split_sequence_and_tag(*tagged_sequence).0)
 }
 
 /// A receipt, and the path from a leaf to its checkpoint.
@@ -79,7 +71,6 @@ pub struct GroundProof {
 
 impl CommandCopy {
     pub fn from_bundle(bundle: &CommandBundle) -> Result<Self, CommandError> {
-        let (time, client, tagged_sequence, position) = bundle.leaf.get_header();
         let ground_proof = match &bundle.finality {
             CommandFinality::GroundFinal(receipt) => {
                 Some(GroundProof { receipt: receipt.clone(), inclusion: bundle.inclusion.clone() })
@@ -88,13 +79,12 @@ impl CommandCopy {
         };
         let log = bundle.get_checkpoint().log;
         let command = bundle.get_command()?.clone();
-        Ok(Self { log, index: bundle.index, time, client, tagged_sequence, position, command, ground_proof })
+        Ok(Self { log, index: bundle.index, header: bundle.leaf.get_header(), command, ground_proof })
     }
 
     /// Returns the leaf that `log` must hold at `index`.
     pub fn to_leaf(&self) -> Leaf {
-        let header = (self.time, self.client, self.tagged_sequence, self.position);
-        Leaf::from_header(header, Entry::Command(Box::new(self.command.clone())))
+        Leaf::from_header(self.header, Entry::Command(Box::new(self.command.clone())))
     }
 }
 

@@ -159,24 +159,20 @@ impl Submission {
     /// Returns the leaf of the entry at `position`, as ordered at `time`.
     pub fn create_leaf(&self, time: MissionTime, position: u16) -> Option<Leaf> {
         let entry = self.entries.get(usize::from(position))?.clone();
-        Some(Leaf {
-            time,
-            client: self.client,
-            sequence: self.sequence,
-            stream_tag: self.stream.get_tag(),
-            position,
-            entry,
-        })
+        Some(Leaf::from_header(self.create_leaf_header(time, position), entry))
+    }
+
+    fn create_leaf_header(&self, time: MissionTime, position: u16) -> LeafHeader {
+        LeafHeader::new(time, self.client, self.sequence, self.stream, position)
     }
 
     /// Returns the hash of each leaf, as ordered at `time`, without building the leaves.
     pub fn hash_leaves(&self, time: MissionTime) -> impl Iterator<Item = Hash> + '_ {
         let mut buffer = Vec::with_capacity(128);
         let mut hasher = BatchHasher::with_capacity(self.entries.len());
-        let tagged_sequence = join_sequence_and_tag(self.sequence, self.stream.get_tag());
         for (entry, position) in self.entries.iter().zip(0..=u16::MAX) {
             buffer.clear();
-            borsh::to_writer(&mut buffer, &(time, self.client, tagged_sequence, position, entry))
+            borsh::to_writer(&mut buffer, &(self.create_leaf_header(time, position), entry))
                 .expect("encoding to memory does not fail");
             hasher.add_leaf(&buffer);
         }
@@ -244,13 +240,17 @@ pub struct Leaf {
     /// See [`SubmissionStream::get_tag`].
     #[serde(skip_serializing_if = "extension::is_default")]
     pub stream_tag: u32,
+    /// The whole identifier of the stream, if its submission asks for that. JSON has it as 16 hexadecimal digits.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "serialize_stream_id")]
+    pub stream_id: Option<u64>,
     /// The entry's index within its submission.
     pub position: u16,
     pub entry: Entry,
 }
 
-/// The encoded fields of a [`Leaf`] before its entry: the time, the client, the tagged sequence number and the position.
-pub type LeafHeader = (MissionTime, PrincipalId, u64, u16);
+fn serialize_stream_id<S: serde::Serializer>(stream_id: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    Serialize::serialize(&stream_id.map(|id| format!("{id:016x}")), serializer)
+}
 
 impl BorshSerialize for Leaf {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -266,13 +266,14 @@ impl BorshDeserialize for Leaf {
 }
 
 impl Leaf {
-    pub fn from_header((time, client, tagged_sequence, position): LeafHeader, entry: Entry) -> Self {
-        let (sequence, stream_tag) = split_sequence_and_tag(tagged_sequence);
-        Self { time, client, sequence, stream_tag, position, entry }
+    pub fn from_header(header: LeafHeader, entry: Entry) -> Self {
+        let LeafHeader { time, client, sequence, stream_tag, stream_id, position } = header;
+        Self { time, client, sequence, stream_tag, stream_id, position, entry }
     }
 
     pub fn get_header(&self) -> LeafHeader {
-        (self.time, self.client, join_sequence_and_tag(self.sequence, self.stream_tag), self.position)
+        let Self { time, client, sequence, stream_tag, stream_id, position, .. } = *self;
+        LeafHeader { time, client, sequence, stream_tag, stream_id, position }
     }
 
     pub fn compute_hash(&self) -> Hash {

@@ -7,7 +7,8 @@ use orbital_protocol::*;
 const EXTENSION_HEX: &str = "ffffffff010000000001000000050001000100000007";
 
 fn create_registries() -> (Registry, Registry) {
-    let plain = (*TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes()).genesis.registry).clone();
+    let spec = FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(4, 1).with_witness_votes() };
+    let plain = (*TestFleet::create_stand_in(&spec).genesis.registry).clone();
     let mut extended = plain.clone();
     extended.extensions.recovery_rules = vec![RoutineRule { apid: 5, offset: 1, pattern: vec![7] }];
     (Registry { extensions: RegistryExtensions::default(), ..plain }, extended)

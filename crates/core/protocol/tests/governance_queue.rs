@@ -200,7 +200,8 @@ fn reconstruct_the_registry_history_in_the_order_of_the_root() {
 
 #[test]
 fn match_known_encoding() {
-    let fleet = create_fleet();
+    let fleet =
+        TestFleet::create_stand_in(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(5, 2).with_witness_votes() });
     let key = Ed25519PublicKey([0xaa; 32]);
     let base = BlockId { committee_epoch: 1, view: View { term: 2, rank: 3 }, height: 4, hash: Hash([0xbb; 32]) };
     let requests = vec![ReadmittedRequest { satellite: NodeId(5), nonce: [0xcc; 16] }];
@@ -307,4 +308,14 @@ fn apply_concurrent_lockout_in_format_3() {
     let closing = vec![CloseEpoch { log: LogId { center: NodeId::FIRST_CENTER, epoch: 0 } }];
     let state = apply_operations(&fleet, &sign_drafts(&fleet, vec![revocations, closing]));
     assert_eq!((state.registry.principals.len(), state.count_open_centers()), (0, 0));
+}
+
+#[test]
+fn raise_format_once() {
+    let fleet = TestFleet::create_stand_in(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(5, 1) });
+    let drafts = [FleetFormat::V4, FleetFormat::V4, FleetFormat::V3].map(|format| vec![EnableFormat { format }]);
+    let registry = apply_operations(&fleet, &sign_drafts(&fleet, drafts.into())).registry;
+    let results = Vec::from_iter(registry.extensions.governance.operations.iter().map(|record| record.result));
+    assert_eq!(results, [OperationResult::Applied, OperationResult::Refused, OperationResult::Refused]);
+    assert_eq!(serde_json::to_value(&registry).unwrap()["extensions"]["format"], 4);
 }

@@ -21,7 +21,15 @@ fn generate_leaves(client_count: u32, packet_count: u64) -> impl Iterator<Item =
             _ => Entry::Telemetry { satellite, digest: Hash::compute(&bytes) },
         };
         let client = PrincipalId(random.sample::<f64, _>(clients) as u32);
-        Leaf { time: MissionTime(index / 40 * 2), client, sequence: 0, stream_tag: 0, position: 0, entry }
+        Leaf {
+            time: MissionTime(index / 40 * 2),
+            client,
+            sequence: 0,
+            stream_tag: 0,
+            stream_id: None,
+            position: 0,
+            entry,
+        }
     })
 }
 

@@ -94,6 +94,7 @@ impl Hide {
             client: COLLUDING_OPERATOR,
             sequence: now.0 / COMMAND_INTERVAL_MS,
             stream_tag: 0,
+            stream_id: None,
             position: 0,
             entry,
         });
@@ -143,7 +144,8 @@ impl ProposalPolicy for Hide {
                 for forwarded in reports {
                     let satellite = forwarded.report.get_satellite();
                     let key = forwarded.report.compute_key();
-                    let leaf_header = (key.time, PrincipalId::from_gateway(self.center), 0, 0);
+                    let leaf_header =
+                        LeafHeader::new(key.time, PrincipalId::from_gateway(self.center), 0, Default::default(), 0);
                     let inclusion = ReportInclusion { satellite, key, leaf_header, index: 0, path: Vec::new() };
                     session.false_inclusions.extend([(0, inclusion.clone()), (1, inclusion)]);
                 }

@@ -122,7 +122,14 @@ fn record_acknowledgement(
     load.next_sample_us = now_us + SAMPLE_INTERVAL_US;
     load.samples.push(Arc::new(Sample {
         location: Location { log, index: first_index + position as u64 },
-        leaf_hash: hash_entry(time, client, sequence, result.stream.get_tag(), position as u16, &entries[position]),
+        leaf_hash: hash_entry(
+            time,
+            client,
+            sequence,
+            (result.stream.get_tag(), result.stream.get_leaf_id()),
+            position as u16,
+            &entries[position],
+        ),
         packet_digest: match entries[position] {
             Entry::Telemetry { digest, .. } => Some(digest),
             _ => None,

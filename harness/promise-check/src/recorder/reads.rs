@@ -86,7 +86,14 @@ pub(super) async fn follow_log(recorder: Arc<Recorder>, reader: Client) {
             Ok(batch) => {
                 let leaves = batch.leaves.iter();
                 let hashes = leaves.map(|leaf| {
-                    hash_entry(leaf.time, leaf.client, leaf.sequence, leaf.stream_tag, leaf.position, &leaf.entry)
+                    hash_entry(
+                        leaf.time,
+                        leaf.client,
+                        leaf.sequence,
+                        (leaf.stream_tag, leaf.stream_id),
+                        leaf.position,
+                        &leaf.entry,
+                    )
                 });
                 recorder.write_event(Event::Batch {
                     start: convert_location(batch.start),

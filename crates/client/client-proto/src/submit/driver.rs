@@ -3,13 +3,12 @@
 use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection, ValidatorLink};
 use super::pipeline::Position;
 use super::{SharedState, SubmissionLookup};
-use crate::channel::{Channel, expect_response};
 use crate::machine::wait_until;
 use crate::query::Agreement;
 use crate::{Client, ClientError};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
-use orbital_protocol::ledger::{Refusal, Request};
+use orbital_protocol::ledger::Refusal;
 use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot};
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, VecDeque};
@@ -51,8 +50,6 @@ pub(super) struct Driver<'a> {
     was_registered: bool,
     /// A root head from before every signed submission that has no result.
     signing_head: Arc<RootSnapshot>,
-    /// How many connections in a row were closed while `stalled_submission` was the oldest.
-    closed_connection_count: usize,
 }
 
 pub(super) async fn run_driver(shared: Arc<SharedState>) {
@@ -81,38 +78,17 @@ pub(super) async fn run_driver(shared: Arc<SharedState>) {
     }
 }
 
-/// Returns whether the validator answers requests that release 10e8ad4 knows, and closes the connection at one that it
-/// cannot decode. A network fault or a limit on connections does not tell those apart.
-async fn detect_outdated_validator(channel: &Channel) -> Result<bool, ClientError> {
-    for _ in 0..2 {
-        expect_response!(channel, Request::GetStatus, Status);
-    }
-    let request = Request::GetWitnessedAnchors { known_sizes: Vec::new() };
-    let fetch_anchors = async { Ok(expect_response!(channel, request, WitnessedAnchors)) };
-    Ok(matches!(fetch_anchors.await, Err(ClientError::Connection(_))))
-}
-
 impl<'a> Driver<'a> {
     pub fn new(shared: &'a SharedState, route: Route) -> Self {
         let signing_head = shared.client.get_session().get_head();
-        Self {
-            shared,
-            route,
-            refusals: None,
-            stalled_submission: None,
-            was_registered: false,
-            signing_head,
-            closed_connection_count: 0,
-        }
+        Self { shared, route, refusals: None, stalled_submission: None, was_registered: false, signing_head }
     }
 
     /// Uses one validator for as long as it works. A timeout or connection error is retried; any other error ends
     /// every pending submission.
     async fn run_attempt(&mut self) -> Result<(), ClientError> {
         let oldest = self.shared.pipeline.lock().get_first_signed().map(|oldest| (oldest.log, oldest.sequence));
-        if self.stalled_submission.take_if(|(stalled, _)| Some(*stalled) != oldest).is_some() {
-            self.closed_connection_count = 0;
-        }
+        self.stalled_submission.take_if(|(stalled, _)| Some(*stalled) != oldest);
         self.stalled_submission =
             self.stalled_submission.or(oldest.map(|oldest| (oldest, self.shared.client.get_time())));
         let log = self.synchronize_position().await?.log;
@@ -128,18 +104,6 @@ impl<'a> Driver<'a> {
             None => Self::connect_validator(shared, candidates, timeout.get_timeout()).await?,
         };
         let slots = session.get_slots(log.center)?;
-        let mut closed_count = std::mem::take(&mut self.closed_connection_count);
-        if closed_count >= slots.len() {
-            let probe = detect_outdated_validator(&link.channel);
-            if shared.client.limit_request(log.center, timeout.get_timeout() * 3, probe).await? {
-                if closed_count >= 2 * slots.len() {
-                    return Err(ClientError::OutdatedCenter(log.center));
-                }
-                self.closed_connection_count = closed_count + 1;
-                return Ok(());
-            }
-            closed_count = 0;
-        }
         let end = loop {
             let end = SubmitConnection::run_connection(shared, &slots[link.index], &mut link, log, timeout).await;
             if shared.is_relay || !matches!(end, ConnectionEnd::Slow) {
@@ -169,10 +133,6 @@ impl<'a> Driver<'a> {
         };
         session.0.statistics.lock().failover_count += 1;
         session.record_failure(&slot.address, &error);
-        let has_stream = shared.pipeline.lock().get_first_signed().is_some_and(|oldest| oldest.stream.id != 0);
-        if has_stream && matches!(error, ClientError::Connection(_)) {
-            self.closed_connection_count = closed_count + 1;
-        }
         *self.shared.last_failure.lock() = Some(error);
         match end {
             ConnectionEnd::Failed(error @ ClientError::ConflictingHeads { .. }) => Err(error),
@@ -211,7 +171,7 @@ impl<'a> Driver<'a> {
         let previous_leaf = newest.map(|(_, leaf)| leaf);
         let last_sequence = previous_leaf.as_ref().map(|leaf| leaf.sequence).max(unanswered_sequence);
         let next_sequence = last_sequence.map_or(0, |sequence| sequence + 1);
-        // A gateway is the only user of its key, and it also logs at centers whose validators may not know streams.
+        // A gateway is the only user of its key.
         let is_gateway = session
             .get_head()
             .state

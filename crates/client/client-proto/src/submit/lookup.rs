@@ -70,8 +70,7 @@ impl Client {
         submission: &Submission,
         is_closed_as_planned: bool,
     ) -> Result<SubmissionLookup, ClientError> {
-        let stream_tag = (submission.stream.id != 0).then(|| submission.stream.get_tag());
-        self.search_tagged_entries(submission, stream_tag.as_slice(), is_closed_as_planned).await
+        self.search_tagged_entries(submission, &[], is_closed_as_planned).await
     }
 
     async fn search_tagged_entries(
@@ -86,7 +85,9 @@ impl Client {
         else {
             return Ok(SubmissionLookup::Absent);
         };
-        if !stream_tags.is_empty() && !stream_tags.contains(&first_leaf.stream_tag) {
+        if (stream.id != 0 && !stream.matches_leaf(&first_leaf))
+            || (!stream_tags.is_empty() && !stream_tags.contains(&first_leaf.stream_tag))
+        {
             return Ok(SubmissionLookup::Taken);
         }
         let mut position = 0;
@@ -107,7 +108,7 @@ impl Client {
                     log,
                     client: principal,
                     sequence,
-                    stream: stream.replace_tag(first_leaf.stream_tag),
+                    stream: stream.merge_leaf(&first_leaf),
                     first_index: start.index,
                     entry_count: entries.len() as u32,
                     time: first_leaf.time,

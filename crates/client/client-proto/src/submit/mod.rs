@@ -25,8 +25,8 @@ use futures::channel::oneshot;
 use futures::future::{AbortHandle, abortable};
 use orbital_protocol::ledger::{ClientMessage, EntryLocation};
 use orbital_protocol::{
-    CheckpointCertificate, Entry, Hash, Leaf, LogId, MissionTime, NodeId, PrincipalId, SignedSubmission, Submission,
-    SubmissionStream,
+    CheckpointCertificate, Entry, Hash, Leaf, LeafHeader, LogId, MissionTime, NodeId, PrincipalId, SignedSubmission,
+    Submission, SubmissionStream,
 };
 use parking_lot::{Mutex, MutexGuard};
 use pipeline::Pipeline;
@@ -53,8 +53,7 @@ pub struct Acknowledgement {
 impl Acknowledgement {
     /// Returns the leaf of `entry`, which the submission has at `position`.
     pub fn create_leaf(&self, position: u16, entry: Entry) -> Leaf {
-        let stream_tag = self.stream.get_tag();
-        Leaf { time: self.time, client: self.client, sequence: self.sequence, stream_tag, position, entry }
+        Leaf::from_header(LeafHeader::new(self.time, self.client, self.sequence, self.stream, position), entry)
     }
 
     /// Returns the location of the submission's entry at `position`.
@@ -241,10 +240,11 @@ impl SharedState {
     /// Fills the window, signing up to `max_count` submissions. Signatures are the client's main cost, so they are made
     /// outside the lock: threads that share a submitter sign in parallel, and a refusal never waits for a signature.
     fn send_submissions(&self, max_count: usize) {
+        let format = self.client.get_session().get_head().state.registry.get_format();
         let mut pipeline = self.pipeline.lock();
         pipeline.transmit_signed(self.client.get_time());
         for _ in 0..max_count {
-            let Some(submission) = pipeline.assign_sequence() else { return };
+            let Some(submission) = pipeline.assign_sequence(format) else { return };
             let message = MutexGuard::unlocked(&mut pipeline, || {
                 Arc::new(ClientMessage::Submit(self.sign_submission((*submission).clone())))
             });

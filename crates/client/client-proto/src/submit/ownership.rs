@@ -1,6 +1,6 @@
 //! Tells a submitter's leaves from the equal ones of another process with the same key.
 //!
-//! A proof covers only the 24-bit tag of a stream. No stream starts with the tag of the key's previous submission, so a leaf
+//! In format 4 a leaf holds the stream's identifier, which decides. In format 3 it holds only the 24-bit tag. No stream starts with the tag of the key's previous submission, so a leaf
 //! that directly follows one of a stream, with the same tag, is of that stream. Any other leaf may be of a stream that has
 //! drawn the same tag. Its signature decides, which covers the whole identifier.
 
@@ -14,7 +14,7 @@ impl SharedState {
     /// Draws a stream whose tag is neither `excluded_tag` nor 0, which is that of submissions without a stream.
     pub(super) fn draw_stream(&self, excluded_tag: u32) -> SubmissionStream {
         loop {
-            let stream = SubmissionStream { id: self.client.get_session().draw_random(), is_continuation: false };
+            let stream = SubmissionStream { id: self.client.get_session().draw_random(), ..Default::default() };
             if ![0, excluded_tag].contains(&stream.get_tag()) {
                 return stream;
             }
@@ -43,6 +43,7 @@ impl SharedState {
         // A second copy of an order or an operation has no effect, and an operation may revoke the key that would ask.
         let is_idempotent = |entry: &Entry| matches!(entry, Entry::Command(_) | Entry::Governance(_));
         if submission.stream.id == 0
+            || submission.stream.has_id_in_leaves
             || self.pipeline.lock().follows_own_submission(submission)
             || submission.entries.iter().all(is_idempotent)
         {
@@ -61,6 +62,9 @@ impl SharedState {
         submission: &Submission,
         logged: &Acknowledgement,
     ) -> Result<bool, ClientError> {
+        if submission.stream.has_id_in_leaves {
+            return Ok(false);
+        }
         // In a forked log, validators answer for different branches.
         let has_forked = || self.client.get_session().has_forked(submission.log);
         let location = logged.get_location(0);

@@ -4,7 +4,9 @@ use super::{Acknowledgement, SubmitLimits};
 use crate::ClientError;
 use crate::channel::Channel;
 use orbital_protocol::ledger::ClientMessage;
-use orbital_protocol::{Ed25519Signature, LogId, PrincipalId, SignedSubmission, Submission, SubmissionStream, codec};
+use orbital_protocol::{
+    Ed25519Signature, FleetFormat, LogId, PrincipalId, SignedSubmission, Submission, SubmissionStream, codec,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -180,7 +182,7 @@ impl Pipeline {
 
     /// Gives the oldest queued submission its sequence number, if the window has room. The caller signs it without
     /// holding the lock, and then calls [`Self::attach_message`].
-    pub fn assign_sequence(&mut self) -> Option<Arc<Submission>> {
+    pub fn assign_sequence(&mut self, format: FleetFormat) -> Option<Arc<Submission>> {
         let transmission = self.transmission.as_ref().filter(|transmission| !transmission.is_paused)?;
         if self.signed.len() >= self.window as usize || transmission.sent_bytes >= MAX_WINDOW_BYTES {
             return None;
@@ -188,7 +190,10 @@ impl Pipeline {
         let position = self.position.as_mut()?;
         let QueuedSubmission { submission, byte_count, completion, .. } = self.queued.pop_front()?;
         let Position { log, client, next_sequence: sequence, stream_id, .. } = *position;
-        let stream = SubmissionStream { id: stream_id, is_continuation: stream_id != 0 && !self.signed.is_empty() };
+        let stream = SubmissionStream {
+            is_continuation: stream_id != 0 && !self.signed.is_empty(),
+            ..SubmissionStream::new(stream_id, format)
+        };
         position.next_sequence += 1;
         let submission = Arc::new(Submission { log, client, sequence, stream, entries: submission.entries });
         self.insert_submission(submission.clone(), None, byte_count, completion);

@@ -1,7 +1,7 @@
 //! The streams of a tagged submitter, which a later process must recognize in the log.
 //!
-//! Their identifiers are `tag: 24 bits | instance: 16 bits | counter: 24 bits`, and the first one is random. A leaf has
-//! only the tag. The instance tells apart two processes whose tags collide, and the counter keeps the streams distinct.
+//! Their identifiers are `tag: 24 bits | instance: 16 bits | counter: 24 bits`, and the first one is random. In format 3, a leaf
+//! has only the tag. The instance tells apart two processes whose tags collide, and the counter keeps the streams distinct.
 
 use super::Acknowledgement;
 use crate::channel::{Channel, expect_response};
@@ -38,9 +38,12 @@ pub(super) fn increment_counter(stream: SubmissionStream) -> SubmissionStream {
 }
 
 impl Client {
-    /// Returns the prefix of the stream under which this client's key has signed the submission of `logged`. Fails if
-    /// another key has signed it, and at validators of 59c83e23.
+    /// Returns the prefix of the stream under which this client's key has signed the submission of `logged`. In format 3,
+    /// it fails if another key has signed it.
     pub async fn fetch_stream_prefix(&self, logged: &Acknowledgement) -> Result<StreamPrefix, ClientError> {
+        if logged.stream.has_id_in_leaves {
+            return Ok(StreamPrefix::from_stream(logged.stream));
+        }
         // A faulty validator can hold a valid submission that has lost the sequence number.
         let signature = self.get_submission_signature(logged.get_location(0)).await?;
         let key = self.0.signer.get_ed25519_key();
@@ -52,13 +55,7 @@ impl Client {
         let tree = *logged.certificate.get_checkpoint();
         let fetch_prefix = |channel: Arc<Channel>| async move {
             let request = Request::ReadBranchSubmissions { tree, start_index: logged.first_index };
-            let result: Result<_, ClientError> =
-                async { Ok(expect_response!(channel, request, BranchSubmissions)) }.await;
-            let submissions = match result {
-                // A validator closes the connection at a request that it cannot decode.
-                Err(ClientError::Connection(_)) => Vec::new(),
-                result => result?.submissions,
-            };
+            let submissions = expect_response!(channel, request, BranchSubmissions).submissions;
             let (_, signed) = submissions.iter().find(|(_, signed)| is_logged(signed)).ok_or(Refusal::Unavailable)?;
             Ok(StreamPrefix::from_stream(signed.submission.stream))
         };
@@ -72,7 +69,7 @@ mod tests {
 
     #[test]
     fn keep_prefix_when_counter_wraps() {
-        let stream = SubmissionStream { id: u64::MAX, is_continuation: false };
+        let stream = SubmissionStream { id: u64::MAX, ..Default::default() };
         assert_eq!(increment_counter(stream).id, 0xffff_ffff_ff00_0000);
     }
 

@@ -13,6 +13,18 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 /// Changes the instance in the identifier of a stream, and keeps its tag.
 const RIVAL_INSTANCE_MASK: u64 = 1 << 24;
 
+fn create_format_3_head() -> RootSnapshot {
+    let mut registry = Registry::clone(&FLEET.genesis.registry);
+    registry.extensions.format = FleetFormat::V3;
+    FLEET.finalize_block(&FLEET.genesis.create_snapshot(), |state| state.registry = Hashed::new(registry))
+}
+
+fn start_format_3_fleet() -> MockFleet {
+    let fleet = MockFleet::start_fleet();
+    fleet.set_head(CENTER, &create_format_3_head());
+    fleet
+}
+
 /// Makes the validators pass each submission to the result, instead of committing it.
 fn capture_submissions(fleet: &MockFleet) -> UnboundedReceiver<Submission> {
     let (sender, receiver) = unbounded_channel();
@@ -33,7 +45,8 @@ fn sign_submission(submission: Submission) -> SignedSubmission {
 
 /// Logs `submission` under a stream whose identifier differs in the bits of `id_mask`.
 fn log_rival_submission(fleet: &MockFleet, mut submission: Submission, id_mask: u64) {
-    submission.stream = SubmissionStream { id: submission.stream.id ^ id_mask, is_continuation: false };
+    submission.stream =
+        SubmissionStream { id: submission.stream.id ^ id_mask, is_continuation: false, ..submission.stream };
     let mut world = fleet.lock_world();
     let index = world.logs.entry((LOG, 0)).or_default().append_submission(MissionTime::ZERO, &submission);
     world.submissions.insert((create_location(index), 0), sign_submission(submission));
@@ -50,7 +63,7 @@ fn report_signature(signature: Ed25519Signature) -> Behavior {
 /// Lets another process take the sequence number of a submission, with equal entries and an equal stream tag. Validators
 /// then answer as `behavior` does. Returns the number of logged entries after the receipt.
 async fn count_entries_after_tag_collision(behavior: Behavior) -> usize {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let mut captured = capture_submissions(&fleet);
     let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
     let receipt = submitter.submit_entries(create_entries([0]));
@@ -84,7 +97,7 @@ async fn reject_receipt_for_equal_entry_of_process_whose_stream_tag_collides() {
 
 #[tokio::test]
 async fn reject_equal_entry_although_two_validators_report_the_submitters_signature() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let mut captured = capture_submissions(&fleet);
     let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
     let receipt = submitter.submit_entries(create_entries([0]));
@@ -102,7 +115,7 @@ async fn confirm_first_receipt_without_failover_while_two_validators_are_silent_
         _ => answer_honestly(),
     });
     for behavior in [ignore_messages, report_signature(Ed25519Signature([0; 64]))] {
-        let fleet = MockFleet::start_fleet();
+        let fleet = start_format_3_fleet();
         fleet.set_behavior([HOME, HOME + 1], behavior);
         let timeouts = Timeouts { failover: Duration::from_secs(3_600), ..MockFleet::get_timeouts() };
         let submitter = fleet.create_client_with(OPERATOR, timeouts).open_submitter(CENTER);
@@ -114,7 +127,7 @@ async fn confirm_first_receipt_without_failover_while_two_validators_are_silent_
 
 #[tokio::test]
 async fn request_signature_only_for_first_submission_of_stream() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let indexes = Arc::new(Mutex::new(BTreeSet::new()));
     let recorded_indexes = indexes.clone();
     let record_requests: Behavior = Arc::new(move |message, answer_honestly| {
@@ -135,7 +148,7 @@ async fn request_signature_only_for_first_submission_of_stream() {
 /// One rival takes sequence 1 with another tag, so a second one may draw the submitter's tag for sequence 2.
 #[tokio::test]
 async fn reject_receipt_for_equal_entry_that_overtakes_the_result_of_its_predecessor() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
     submitter.submit_entries(create_entries([0])).await.unwrap();
     let mut captured = capture_submissions(&fleet);
@@ -163,8 +176,8 @@ async fn reject_receipt_for_equal_entry_that_overtakes_the_result_of_its_predece
 
 #[tokio::test]
 async fn refuse_relayed_submission_whose_equal_entry_is_of_another_process() {
-    let fleet = MockFleet::start_fleet();
-    let stream = SubmissionStream { id: u64::MAX, is_continuation: false };
+    let fleet = start_format_3_fleet();
+    let stream = SubmissionStream::new(u64::MAX, FleetFormat::V3);
     let submission = Submission { log: LOG, client: OPERATOR, sequence: 0, stream, entries: create_entries([0]) };
     log_rival_submission(&fleet, submission.clone(), 1);
     let result = fleet.create_client(OPERATOR).relay_submission(&sign_submission(submission)).await;
@@ -173,14 +186,14 @@ async fn refuse_relayed_submission_whose_equal_entry_is_of_another_process() {
 
 #[tokio::test]
 async fn log_equal_entry_in_next_epoch_after_tag_collision_in_closed_one() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let mut captured = capture_submissions(&fleet);
     let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
     let receipt = submitter.submit_entries(create_entries([0]));
     log_rival_submission(&fleet, captured.recv().await.unwrap(), 1);
     let closing = SignedSubmission::create_closing(LOG).submission;
     fleet.lock_world().logs.entry((LOG, 0)).or_default().append_submission(MissionTime(9), &closing);
-    fleet.set_head(CENTER, &finalize_governance(&FLEET.genesis.create_snapshot(), vec![create_replacement()]));
+    fleet.set_head(CENTER, &finalize_governance(&create_format_3_head(), vec![create_replacement()]));
     fleet.update_validators(CENTER, 1..=7, |validator| {
         validator.epoch = 1;
         validator.behavior = None;
@@ -190,7 +203,7 @@ async fn log_equal_entry_in_next_epoch_after_tag_collision_in_closed_one() {
 
 #[tokio::test]
 async fn sign_no_second_copy_if_validators_report_the_signature_of_another_branch() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let stream = SubmissionStream::default();
     let other = Submission { log: LOG, client: PrincipalId(99), sequence: 0, stream, entries: create_entries([9]) };
     log_rival_submission(&fleet, other, 1);
@@ -226,7 +239,7 @@ async fn collide_with_durable_submitter(fleet: &MockFleet, directory: &tempfile:
 /// The other process would take a leaf with its tag at its next sequence number for its own.
 #[tokio::test]
 async fn change_tag_of_durable_submitter_after_another_process_has_used_it() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let directory = tempfile::tempdir().unwrap();
     let submitter = collide_with_durable_submitter(&fleet, &directory).await;
     fleet.set_behavior(1..=7, refuse_first_sequence_as_taken());
@@ -237,7 +250,7 @@ async fn change_tag_of_durable_submitter_after_another_process_has_used_it() {
 
 #[tokio::test]
 async fn log_equal_entry_after_restart_of_durable_submitter_whose_stream_tag_collides() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let directory = tempfile::tempdir().unwrap();
     collide_with_durable_submitter(&fleet, &directory).await.close_submitter().await;
     fleet.set_behavior(1..=7, refuse_first_sequence_as_taken());
@@ -247,7 +260,7 @@ async fn log_equal_entry_after_restart_of_durable_submitter_whose_stream_tag_col
 
 /// Logs a submission of a durable submitter without its receipt, and restarts the submitter at validators with `behavior`.
 async fn count_digests_after_restart(behavior: Behavior) -> usize {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let directory = tempfile::tempdir().unwrap();
     let mut captured = capture_submissions(&fleet);
     let submitter = open_durable_submitter(&fleet, &directory);
@@ -278,7 +291,7 @@ async fn log_no_second_copy_after_restart_if_validators_withhold_or_falsify_the_
 
 #[tokio::test]
 async fn log_no_second_copy_after_restart_that_follows_a_change_of_tag() {
-    let fleet = MockFleet::start_fleet();
+    let fleet = start_format_3_fleet();
     let directory = tempfile::tempdir().unwrap();
     let mut captured = capture_submissions(&fleet);
     let submitter = open_durable_submitter(&fleet, &directory);
@@ -305,10 +318,8 @@ async fn log_no_second_copy_after_restart_that_follows_a_change_of_tag() {
     assert_eq!(list_digest_tags(&fleet).len(), 2);
 }
 
-/// A process of 59c83e23 can start a stream with the previous submission's tag; see `journal/bug-stream-tag-collision.md`.
 #[tokio::test]
-#[should_panic(expected = "one entry was confirmed to both processes")]
-async fn reject_receipt_for_equal_entry_of_earlier_release_whose_stream_tag_collides() {
+async fn reject_receipt_for_equal_entry_of_process_that_repeats_the_previous_tag() {
     let fleet = MockFleet::start_fleet();
     let submitter = fleet.create_client(OPERATOR).open_submitter(CENTER);
     submitter.submit_entries(create_entries([0])).await.unwrap();
@@ -322,4 +333,21 @@ async fn reject_receipt_for_equal_entry_of_earlier_release_whose_stream_tag_coll
     fleet.update_validators(CENTER, 1..=7, |validator| validator.behavior = None);
     receipt.await.unwrap();
     assert_eq!(fleet.list_entries(LOG).len(), 3, "one entry was confirmed to both processes");
+}
+
+#[tokio::test]
+async fn recover_durable_submitter_after_tag_collision_from_the_leaves_alone() {
+    let fleet = MockFleet::start_fleet();
+    let directory = tempfile::tempdir().unwrap();
+    collide_with_durable_submitter(&fleet, &directory).await.close_submitter().await;
+    let withhold_stream: Behavior = Arc::new(|message, answer_honestly| match message {
+        ClientMessage::Request {
+            request: Request::ReadBranchSubmissions { .. } | Request::GetSubmissionSignature(_),
+            ..
+        } => Vec::new(),
+        _ => refuse_first_sequence_as_taken()(message, answer_honestly),
+    });
+    fleet.set_behavior(1..=7, withhold_stream);
+    open_durable_submitter(&fleet, &directory).get_outbox().wait_until_acknowledged().await.unwrap();
+    assert_eq!(list_digest_tags(&fleet).len(), 2, "one entry was confirmed to both processes");
 }

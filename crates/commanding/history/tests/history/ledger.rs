@@ -107,10 +107,7 @@ impl Ledger {
         let copy = CommandCopy {
             log: HOME,
             index: 900,
-            time: self.now,
-            client: OPERATOR,
-            tagged_sequence: 0,
-            position: 0,
+            header: LeafHeader::new(self.now, OPERATOR, 0, Default::default(), 0),
             command: self.fleet.sign_command(order.clone(), &[OPERATOR]),
             ground_proof: None,
         };

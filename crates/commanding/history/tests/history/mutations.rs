@@ -118,11 +118,8 @@ fn reject_any_added_genuine_entry() {
 #[test]
 fn verify_file_of_version_1() {
     let mut ledger = Ledger::new();
-    // The file's genesis has no fast path.
-    ledger.fleet = orbital_fixtures::TestFleet::create_stand_in(&FleetSpec {
-        finality: FinalityMode::TwoPhase,
-        ..FleetSpec::new(7, 2)
-    });
+    ledger.fleet =
+        orbital_fixtures::TestFleet::create_stand_in(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(7, 2) });
     let summary = ledger.verify_json(include_str!("version_1.json")).unwrap();
     assert_eq!((summary.is_complete, summary.commands.len()), (true, 2));
 }

@@ -25,11 +25,11 @@ fn log_hold_at(ledger: &mut Ledger, order: &CommandOrder, time: MissionTime) -> 
 fn log_outcome_with_copy(ledger: &mut Ledger, location: EntryLocation, kind: OutcomeKind) {
     let leaf = &ledger.entries.iter().find(|entry| entry.location == location).unwrap().leaf;
     let Entry::Command(command) = &leaf.entry else { panic!("expected a command at {location:?}") };
-    let (time, client, tagged_sequence, position) = leaf.get_header();
+    let header = leaf.get_header();
     let EntryLocation { log, index } = location;
     let command = (**command).clone();
     let outcome = ledger.create_outcome(&command.order, kind);
-    let copy = CommandCopy { log, index, time, client, tagged_sequence, position, command, ground_proof: None };
+    let copy = CommandCopy { log, index, header, command, ground_proof: None };
     ledger.log_link(ChainEvent::Outcome { outcome, copy: Some(Box::new(copy)) });
 }
 

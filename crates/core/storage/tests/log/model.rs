@@ -121,6 +121,7 @@ impl Model {
                 client,
                 sequence,
                 stream_tag: 0,
+                stream_id: None,
                 position,
                 entry,
             }));

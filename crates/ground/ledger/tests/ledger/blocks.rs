@@ -69,7 +69,7 @@ fn refuse_block_with_forged_signature() {
 #[test]
 fn refuse_block_that_continues_another_stream() {
     for is_continuation in [false, true] {
-        let stream = SubmissionStream { id: 5, is_continuation };
+        let stream = SubmissionStream { id: 5, is_continuation, has_id_in_leaves: true };
         let is_accepted = is_extra_submission_accepted(|network| network.create_stream_submission(1, stream, 2));
         assert_eq!(is_accepted, !is_continuation);
     }
@@ -82,7 +82,7 @@ fn commit_one_of_two_rival_streams_without_view_change() {
         let view = network.get_status(ValidatorId(4)).view;
         for (id, validator, length) in [(5, first_validator, 1), (6, second_validator, 3)] {
             for sequence in 0..length {
-                let stream = SubmissionStream { id, is_continuation: sequence > 0 };
+                let stream = SubmissionStream { id, is_continuation: sequence > 0, has_id_in_leaves: true };
                 network.submit_at(ValidatorId(validator), network.create_stream_submission(id as u8, stream, sequence));
             }
         }

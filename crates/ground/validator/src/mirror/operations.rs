@@ -93,7 +93,15 @@ mod tests {
             let governance = SignedGovernance::create_unsigned(GovernanceOperation { sequence, actions: Vec::new() });
             let client = PrincipalId(client);
             let entry = Entry::Governance(Box::new(governance));
-            known.add_leaf(&Leaf { time: MissionTime::ZERO, client, sequence, stream_tag: 0, position: 0, entry });
+            known.add_leaf(&Leaf {
+                time: MissionTime::ZERO,
+                client,
+                sequence,
+                stream_tag: 0,
+                stream_id: None,
+                position: 0,
+                entry,
+            });
         }
         let last_operations = known.list_operations(MAX_BYTES_PER_CLIENT / MIN_OPERATION_BYTES);
         assert!(last_operations.iter().map(|logged| logged.governance.operation.sequence).eq([9000]));

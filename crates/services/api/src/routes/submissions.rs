@@ -110,6 +110,7 @@ pub(super) struct NextSequence {
     sequence: u64,
     /// The tag of the caller's previous submission, or 0. A new stream must have another one.
     previous_stream_tag: u32,
+    format: FleetFormat,
     /// The proof of the epoch's last entry. Whatever takes `sequence` lies beyond its tree, so a client that distrusts
     /// a refusal needs to read the log only from there.
     proof: Option<EntryProof>,
@@ -129,7 +130,8 @@ pub(super) async fn get_next_sequence(
     let proof = client.read_open_log(log, client.find_last_entry(log, 0)).await?.map(|proven| proven.proof);
     let newest = client.read_open_log(log, client.find_submission(log, caller.0, None)).await?;
     let (sequence, previous_stream_tag) = newest.map_or((0, 0), |(_, leaf)| (leaf.sequence + 1, leaf.stream_tag));
-    Ok(Json(NextSequence { epoch: log.epoch, sequence, previous_stream_tag, proof }))
+    let format = session.get_head().state.registry.get_format();
+    Ok(Json(NextSequence { epoch: log.epoch, sequence, previous_stream_tag, format, proof }))
 }
 
 #[derive(Deserialize)]

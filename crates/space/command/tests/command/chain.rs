@@ -66,7 +66,7 @@ fn prove_entry(ledger: &Ledger, center: NodeId, entry: Entry, report: &Report) -
     let log = LogId { center, epoch: 0 };
     let mut view = FillerLog::default();
     let leaf = TestFleet::create_leaf(START, entry);
-    let leaf_header = (leaf.time, leaf.client, leaf.sequence, leaf.position);
+    let leaf_header = leaf.get_header();
     let index = view.append_leaf(leaf);
     let record = Arc::new(ledger.keys.finalize_log(&ledger.head, &view, log).prove_record(log).unwrap());
     let inclusion =
@@ -174,8 +174,11 @@ fn fit_the_largest_bundle_in_one_link() {
 /// A changed digest means that stored records or logged links no longer open.
 #[test]
 fn encode_chain_and_courier_records_as_known() {
-    let mut ledger =
-        Ledger::from_spec(&FleetSpec { finality: FinalityMode::Fast(FastQuorum::High), ..FleetSpec::new(4, 2) });
+    let mut ledger = Ledger::from_spec(&FleetSpec {
+        finality: FinalityMode::Fast(FastQuorum::High),
+        format: FleetFormat::V3,
+        ..FleetSpec::new(4, 2)
+    });
     let mut satellite = Satellite::start_boot(&ledger, 7, Arc::default());
     assert!(satellite.execute_bundle(ledger.log_order(&create_routine(1), &BOTH_OPERATORS)));
     assert!(satellite.execute_bundle(ledger.finalize_order(&create_burn(2))));
