@@ -46,7 +46,7 @@ fn violates_condition(headers: &HeaderMap, e_tag: Option<&str>) -> bool {
 }
 
 fn back_up_to_server(router: axum::Router, options: &[&str]) -> std::process::Output {
-    let data = ReleasedData::unpack_archive(1);
+    let data = ReleasedData::unpack_archive("1");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());

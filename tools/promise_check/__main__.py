@@ -39,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
         subparser.add_argument("--promise-check", type=parse_path, default=TARGET_DIRECTORY / "release/promise-check")
     run.add_argument("--directory", type=parse_path, required=True, help="receives the cluster and its data")
     run.add_argument("--orbital", type=parse_path, default=TARGET_DIRECTORY / "release/orbital")
-    run.add_argument("--upgrade-from", type=parse_path, metavar="BINARY", help="start the fleet on release 10e8ad4")
+    run.add_argument("--upgrade-from", type=parse_path, metavar="BINARY", help="start the fleet on release a96668e5")
     run.add_argument(
         "--client-python",
         type=parse_path,
@@ -50,7 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--start-unix-s", type=int, default=int(time.time()) + SETUP_DURATION_S)
     run.add_argument("--first-port", type=int, default=9000, help="the first of --satellite-count + 110 ports")
     run.add_argument("--satellite-count", type=int, default=31)
-    run.add_argument("--finality", default="two-phase", help="as for `orbital cluster init`; not with --upgrade-from")
+    run.add_argument("--finality", default="two-phase", help="as for `orbital cluster init`")
     run.add_argument("--speed", type=int, default=600, help="mission seconds per second of the schedule")
     run.add_argument("--time-scale", type=int, default=1, help="wall seconds per second of the schedule")
     run.add_argument("--rate", type=int, default=20_000, help="entries per second and center")

@@ -85,7 +85,8 @@ def create_fleet(machine: Machine) -> None:
         f"--insecure-key-seed={machine.key_seed}",
         f"--mission-start-unix-ms={options.start_unix_s * 1000}",
         *[f"--principal={name}={roles}" for name, roles in PRINCIPALS.items()],
-        *([] if options.upgrade_from else ["--opportunities=opportunities.ionrc", f"--finality={options.finality}"]),
+        *([] if options.upgrade_from else ["--opportunities=opportunities.ionrc"]),
+        f"--finality={options.finality}",
         *options.init_options,
         binary=options.upgrade_from,
     )
@@ -236,22 +237,17 @@ def upgrade_ground(machine: Machine) -> None:
 
 def upgrade_satellites(machine: Machine) -> None:
     satellites = list_satellites(machine)
-    for number, name in enumerate(satellites, 1):
+    for name in satellites:
         if machine.select_local([name]):
-            start_ms = machine.get_unix_ms()
             machine.stop_processes([name])
-            replace_file(machine.cluster / "counters" / name, "")
-            machine.run_orbital("satellite", "--config", machine.get_config_path(name), "--initialize-counter")
             machine.start_nodes([name])
-            period = {"satellite": number, "start_ms": start_ms, "end_ms": machine.get_unix_ms()}
-            machine.declare_fault("counter_resets", period)
         time.sleep(10 / len(satellites))
 
 
-def enable_witness_votes(machine: Machine) -> None:
+def enable_format(machine: Machine) -> None:
     if not machine.has_clients(GOVERNING_CENTER):
         return
     query = ["governance", "versions", "--as=administrator", "--timeout=60s", "--json"]
-    while any((item["version"] or 0) < 3 for item in json.loads(machine.run_orbital(*query))):
+    while any((item["version"] or 0) < 5 for item in json.loads(machine.run_orbital(*query))):
         time.sleep(2)
-    apply_operation(machine, "witness-votes", ["enable-witness-votes"])
+    apply_operation(machine, "format", ["enable-format"])

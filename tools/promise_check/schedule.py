@@ -119,7 +119,7 @@ def create_schedule(machine: Machine) -> Schedule:
             *(create_step(3, "upgrade", fleet.write_released_data, center, 45) for center in CENTERS),
             create_step(55, "upgrade", fleet.upgrade_ground),
             create_step(100, "upgrade", fleet.upgrade_satellites),
-            create_step(115, "upgrade", fleet.enable_witness_votes),
+            create_step(115, "upgrade", fleet.enable_format),
         ]
     if options.only:
         fault_steps = [step for step in fault_steps if step.name in options.only]
