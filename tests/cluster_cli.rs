@@ -113,6 +113,13 @@ fn run_cluster_whose_genesis_has_only_seen_public_keys() {
     workspace.run_orbital(&init).unwrap();
     let genesis = orbital_config::read_genesis(&workspace.0.path().join("cluster/genesis.json")).unwrap();
     assert_eq!(genesis.registry.hazard_table.routine, []);
+    let message = workspace.run_orbital("satellite --config cluster/satellite-1/node.toml").unwrap_err();
+    assert!(message.contains("names no flight software"), "{message}");
+    for number in 1..=4 {
+        let path = workspace.0.path().join(format!("cluster/satellite-{number}/node.toml"));
+        let tables = "[stand_ins]\nflight_software = true\ncounter_directory = '../counters'\n";
+        fs::write(&path, fs::read_to_string(&path).unwrap() + tables).unwrap();
+    }
     assert!(workspace.run_orbital("cluster up").unwrap_err().contains("secret.key"));
 
     let install_key = |name: &str, directory: &Path| {

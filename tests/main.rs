@@ -12,5 +12,6 @@ mod inspect;
 mod plan_cli;
 mod promise_check;
 mod released;
+mod satellite_config;
 mod satellite_process;
 mod tutorial;

@@ -349,7 +349,7 @@ fn hold_command_after_restart_only_without_counter() {
     for (has_device, counter) in [(false, None), (true, None), (false, Some(Arc::new(AtomicU64::new(5))))] {
         let mut fixture = Fixture { counter, ..Fixture::new(0) };
         if !has_device {
-            std::fs::remove_file(fixture.read_config().get_counter().path).unwrap();
+            std::fs::remove_file(fixture.read_config().stand_ins.get_counter_path(SATELLITE).unwrap()).unwrap();
         }
         fixture.run_pass(|_| false);
         fixture.order.extensions.issued_at =

@@ -20,7 +20,19 @@ impl ReleasedData {
         let directory = tempfile::tempdir().unwrap();
         let archive = &format!("{}/tests/released/version-{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status().unwrap().success());
-        Self(directory)
+        let data = Self(directory);
+        data.name_stand_ins();
+        data
+    }
+
+    /// The upgrade step of a test fleet's satellites, which the released image ignores.
+    pub fn name_stand_ins(&self) {
+        for entry in std::fs::read_dir(self.get_path("cluster")).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with("satellite-") {
+                let stand_ins = "flight_software = true\ncounter_directory = '../counters'\n";
+                std::fs::write(entry.path().join("stand-ins.toml"), stand_ins).unwrap();
+            }
+        }
     }
 
     pub fn create_empty() -> Self {

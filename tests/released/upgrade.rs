@@ -33,6 +33,7 @@ impl Fleet {
     /// Kills the nodes whose names contain `pattern`, and starts them with `binary`.
     pub fn restart_nodes(&self, nodes: &mut BTreeMap<String, ChildProcess>, pattern: &str, binary: &str) {
         nodes.retain(|name, _| !name.contains(pattern));
+        self.data.name_stand_ins();
         for entry in std::fs::read_dir(self.data.get_path("cluster")).unwrap().map(Result::unwrap) {
             let name = entry.file_name().into_string().unwrap();
             if !name.contains(pattern) || !entry.path().join("node.toml").exists() {

@@ -240,6 +240,8 @@ def upgrade_satellites(machine: Machine) -> None:
     for name in satellites:
         if machine.select_local([name]):
             machine.stop_processes([name])
+            stand_ins = 'flight_software = true\ncounter_directory = "../counters"\n'
+            replace_file(machine.cluster / name / "stand-ins.toml", stand_ins)
             machine.start_nodes([name])
         time.sleep(10 / len(satellites))
 

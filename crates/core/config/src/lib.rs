@@ -37,8 +37,8 @@ pub use keys::{
 pub use logging::{initialize_logging, initialize_logging_with};
 pub use nodes::{
     ArchiveConfig, ClientProfile, CounterConfig, EmulatorConfig, ForwardingConfig, GatewayAddress, GatewayConfig,
-    LinkConditions, Maintenance, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, StationsConfig,
-    ValidatorAddress, ValidatorConfig,
+    LinkConditions, Maintenance, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, StandInConfig,
+    StationsConfig, ValidatorAddress, ValidatorConfig,
 };
 pub use orbital_contact_plan::{UtcScale, format_duration};
 pub use planner::{BookingEndpoint, PlannerConfig, SlotConfig};

@@ -207,29 +207,49 @@ pub struct SatelliteConfig {
     pub plan: PathBuf,
     pub node: NodeFiles,
     pub radio: RadioConfig,
-    /// Without this table, the binary only records the commands that the gate releases.
+    /// The flight software of the binary. It takes precedence over `stand_ins.flight_software`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub forwarding: Option<ForwardingConfig>,
-    /// See [`Self::get_counter`].
+    /// Required unless the flight software has its own counter. It takes precedence over `stand_ins.counter_directory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counter: Option<CounterConfig>,
-}
-
-impl SatelliteConfig {
-    /// Returns the `[counter]` table. The default is `counters/satellite-N` in the directory of the genesis file.
-    pub fn get_counter(&self) -> CounterConfig {
-        self.counter.clone().unwrap_or_else(|| {
-            let path = self.node.genesis.with_file_name("counters").join(format!("satellite-{}", self.satellite));
-            CounterConfig { path, offset: 0 }
-        })
-    }
+    #[serde(default, skip_serializing_if = "StandInConfig::is_empty")]
+    pub stand_ins: StandInConfig,
 }
 
 impl ConfigFile for SatelliteConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
         let image_directory = self.forwarding.as_mut().and_then(|forwarding| forwarding.image_directory.as_mut());
         let counter = self.counter.as_mut().map(|counter| &mut counter.path);
-        self.node.get_paths().into_iter().chain([&mut self.plan]).chain(image_directory).chain(counter).collect()
+        let paths = self.node.get_paths().into_iter().chain([&mut self.plan]).chain(image_directory).chain(counter);
+        paths.chain(self.stand_ins.get_paths()).collect()
+    }
+}
+
+/// The `[stand_ins]` table: what replaces the flight hardware of a test satellite.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StandInConfig {
+    /// Records each command in `executions.jsonl` and reports it as executed.
+    pub flight_software: bool,
+    /// The file `satellite-N` in this directory is the counter. A restore of the volume with both goes undetected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counter_directory: Option<PathBuf>,
+}
+
+impl StandInConfig {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn get_counter_path(&self, satellite: NodeId) -> Option<PathBuf> {
+        Some(self.counter_directory.as_ref()?.join(format!("satellite-{satellite}")))
+    }
+}
+
+impl ConfigFile for StandInConfig {
+    fn get_paths(&mut self) -> Vec<&mut PathBuf> {
+        self.counter_directory.iter_mut().collect()
     }
 }
 
@@ -237,7 +257,7 @@ impl ConfigFile for SatelliteConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CounterConfig {
-    /// A device or file on a medium that is never restored with the data directory.
+    /// A device or file on another medium than the data directory, which is never restored with it.
     pub path: PathBuf,
     /// The position of the first byte.
     #[serde(default)]

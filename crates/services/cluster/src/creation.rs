@@ -122,7 +122,12 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     if has_secret_keys {
         write_keys(&cluster, options, &genesis)?;
     }
-    let writer = ProcessWriter { cluster: &cluster, has_wan: spec.parameters.has_wan, has_secret_keys };
+    let writer = ProcessWriter {
+        cluster: &cluster,
+        has_wan: spec.parameters.has_wan,
+        has_secret_keys,
+        genesis_format: genesis.registry.get_format(),
+    };
     cluster.get_process_ids().into_iter().try_for_each(|id| writer.write_process(id))?;
     EmulatorConfig::update_file(&cluster.get_config_path(ProcessId::Emulator), |config| {
         config.seed = options.link_seed;

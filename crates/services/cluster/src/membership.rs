@@ -35,7 +35,8 @@ impl Cluster {
         }
         self.manifest.port_blocks.extend(ports.get_blocks());
         self.manifest.processes.extend(&added.0);
-        let writer = ProcessWriter { cluster: self, has_wan: self.has_wan()?, has_secret_keys };
+        let genesis_format = self.read_genesis()?.registry.get_format();
+        let writer = ProcessWriter { cluster: self, has_wan: self.has_wan()?, has_secret_keys, genesis_format };
         for &id in ids {
             if has_secret_keys && !self.get_key_path(id).exists() {
                 orbital_config::generate_key_files(&self.get_key_path(id))?;

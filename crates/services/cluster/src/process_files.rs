@@ -6,16 +6,20 @@ use crate::cluster::{
 };
 use crate::{Cluster, ClusterError, ProcessId};
 use orbital_config::{
-    ConfigFile, EmulatorConfig, FormatVersion, GatewayConfig, NodeFiles, RadioConfig, SatelliteConfig, ValidatorConfig,
-    write_text,
+    ConfigFile, EmulatorConfig, FormatVersion, GatewayConfig, NodeFiles, RadioConfig, SatelliteConfig, StandInConfig,
+    ValidatorConfig, write_text,
 };
+use orbital_protocol::FleetFormat;
+use orbital_satellite::migration::{get_stand_in_path, read_satellite_config};
 use std::fs;
 use std::path::Path;
 
 pub(crate) struct ProcessWriter<'a> {
     pub cluster: &'a Cluster,
     pub has_wan: bool,
+    /// Marks a test fleet, whose satellites get stand-ins for their flight software and counter.
     pub has_secret_keys: bool,
+    pub genesis_format: FleetFormat,
 }
 
 impl ProcessWriter<'_> {
@@ -75,18 +79,24 @@ impl ProcessWriter<'_> {
                 SatelliteConfig::update_file(&path, |config| config.radio = radio)?
             }
             ProcessId::Satellite(satellite) => {
-                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None }
+                let mut stand_ins = StandInConfig::default();
+                if self.has_secret_keys {
+                    stand_ins = StandInConfig { flight_software: true, counter_directory: Some(root.join("counters")) };
+                    if self.genesis_format == FleetFormat::V3 {
+                        std::mem::take(&mut stand_ins).write_file(&get_stand_in_path(&path))?;
+                    }
+                }
+                SatelliteConfig { version, satellite, plan, node, radio, forwarding: None, counter: None, stand_ins }
                     .write_file(&path)?;
-                let config = SatelliteConfig::read_file(&path)?;
+                let config = read_satellite_config(&path)?;
                 let data_directory = &config.node.data_directory;
                 if orbital_satellite::is_provisioned(data_directory)
                     .map_err(ClusterError::from_io("read", data_directory))?
                 {
                     return Ok(());
                 }
-                // A file stands in for the counter's medium, except in a fleet whose nodes hold their own keys.
-                if self.has_secret_keys {
-                    write_text(&config.get_counter().path, "")?;
+                if let Some(counter_path) = config.stand_ins.get_counter_path(satellite) {
+                    write_text(&counter_path, "")?;
                 }
                 let result = orbital_satellite::provision_satellite(&config).map_err(std::io::Error::other);
                 result.map_err(ClusterError::from_io("provision", data_directory))?;

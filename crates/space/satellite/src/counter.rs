@@ -3,15 +3,51 @@
 //! Two slots hold the value and are written one after the other, so a torn write or a flipped bit leaves one intact.
 //! A slot is [`SLOT_HEADER`], the value, and the CRC-32C of both, in little-endian order.
 
-use anyhow::Context;
-use orbital_config::CounterConfig;
+use anyhow::{Context, ensure};
+use orbital_config::{CounterConfig, SatelliteConfig};
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::path::Path;
 
 /// The last byte is the format version.
 const SLOT_HEADER: [u8; 4] = *b"OMC\x01";
 const SLOT_SIZE: usize = 16;
+
+/// Returns the counter that `config` names, if any. Fails if `[counter]` would be restored with the data directory.
+pub(crate) fn find_counter(config: &SatelliteConfig) -> anyhow::Result<Option<CounterConfig>> {
+    let Some(counter) = &config.counter else {
+        return Ok(config.stand_ins.get_counter_path(config.satellite).map(|path| CounterConfig { path, offset: 0 }));
+    };
+    let data_directory = &config.node.data_directory;
+    ensure!(
+        !shares_file_system(&counter.path, data_directory),
+        "counter.path {} is on the file system of node.data_directory {}, so a restored volume would run commands again; \
+         stop the satellite and copy the counter to a medium of its own, or on a test satellite replace [counter] with \
+         stand_ins.counter_directory (docs/flight-software.md)",
+        counter.path.display(),
+        data_directory.display()
+    );
+    Ok(Some(counter.clone()))
+}
+
+/// Like [`find_counter`], but also fails if `config` names no counter.
+pub(crate) fn require_counter(config: &SatelliteConfig) -> anyhow::Result<CounterConfig> {
+    find_counter(config)?.context(
+        "the configuration names no monotonic counter; set counter.path to its device, or on a test satellite set \
+         stand_ins.counter_directory, which for the former default is \"../counters\" (docs/flight-software.md)",
+    )
+}
+
+/// A counter that does not exist shares nothing: it is unreadable, so every disk counts as old.
+fn shares_file_system(counter_path: &Path, data_directory: &Path) -> bool {
+    let data_metadata = data_directory.ancestors().find_map(|path| Path::new(".").join(path).metadata().ok());
+    let (Ok(counter_metadata), Some(data_metadata)) = (counter_path.metadata(), data_metadata) else { return false };
+    if counter_metadata.file_type().is_block_device() {
+        return counter_metadata.rdev() == data_metadata.dev();
+    }
+    counter_metadata.is_file() && counter_metadata.dev() == data_metadata.dev()
+}
 
 pub(crate) struct CounterDevice {
     file: File,
@@ -25,16 +61,17 @@ impl CounterDevice {
     pub fn open(config: &CounterConfig) -> anyhow::Result<Self> {
         let path = config.path.display();
         let file = open_file(config)?;
-        let values = [0, 1].map(|index| read_slot(&file, compute_slot_offset(config.offset, index)));
-        let value = values[0].max(values[1]).with_context(|| {
-            format!("counter {path} has no valid value; run the satellite once with --initialize-counter")
-        })?;
+        let (value, outdated_index) = read_newest_value(&file, config)?;
         let device = Self { file, offset: config.offset, value };
-        let outdated_index = u64::from(values[1] < values[0]);
         for value in [value.saturating_sub(1), value] {
             device.write_slot(outdated_index, value).with_context(|| format!("cannot write counter {path}"))?;
         }
         Ok(device)
+    }
+
+    /// Fails unless the counter holds a value. It writes nothing.
+    pub fn check_value(config: &CounterConfig) -> anyhow::Result<()> {
+        read_newest_value(&open_file(config)?, config).map(drop)
     }
 
     /// Starts at a random value, so that no disk matches it even if the medium has lost an earlier one.
@@ -77,6 +114,18 @@ fn open_file(config: &CounterConfig) -> anyhow::Result<File> {
     file.with_context(|| {
         format!("cannot open counter {}, which must be an existing device or file", config.path.display())
     })
+}
+
+/// Returns the greater value of the two slots, and the index of the other slot.
+fn read_newest_value(file: &File, config: &CounterConfig) -> anyhow::Result<(u64, u64)> {
+    let values = [0, 1].map(|index| read_slot(file, compute_slot_offset(config.offset, index)));
+    let value = values[0].max(values[1]).with_context(|| {
+        format!(
+            "counter {} has no valid value; run the satellite once with --initialize-counter",
+            config.path.display()
+        )
+    })?;
+    Ok((value, u64::from(values[1] < values[0])))
 }
 
 fn compute_slot_offset(offset: u64, index: u64) -> u64 {

@@ -1,4 +1,4 @@
-//! The default flight software, which only records what it is given.
+//! The stand-in for flight software, which only records what it is given.
 
 use crate::{Execution, ExecutionResult, FlightSoftware};
 use orbital_protocol::{CommandAction, CommandId, Hash, MissionTime};

@@ -1,6 +1,6 @@
 //! The explicit steps that prepare a satellite's data directory and counter. A start never performs them.
 
-use crate::counter::CounterDevice;
+use crate::counter::{CounterDevice, find_counter, require_counter};
 use crate::create_provisioning_write;
 use anyhow::ensure;
 use orbital_config::SatelliteConfig;
@@ -23,12 +23,12 @@ pub fn provision_satellite(config: &SatelliteConfig) -> anyhow::Result<()> {
         "cannot provision {}: it is not empty; to initialize only the counter, pass --initialize-counter",
         data_directory.display()
     );
-    let counter_config = config.get_counter();
-    let counter = if counter_config.path.try_exists()? {
-        Some(CounterDevice::initialize(&counter_config)?.get_value())
-    } else {
-        tracing::warn!(path = %counter_config.path.display(), "the counter does not exist, so it was not initialized");
-        None
+    let counter = match find_counter(config)? {
+        Some(counter) if counter.path.try_exists()? => Some(CounterDevice::initialize(&counter)?.get_value()),
+        _ => {
+            tracing::warn!("no counter exists yet; install it, and then run --initialize-counter");
+            None
+        }
     };
     let (mut directory, _) = RecordDirectory::open(Directory::open(data_directory)?)?;
     directory.queue_writes([create_provisioning_write(counter)]);
@@ -38,5 +38,5 @@ pub fn provision_satellite(config: &SatelliteConfig) -> anyhow::Result<()> {
 /// Gives the counter a value that no copy of the disk has. This is always safe: the next start finds its disk old.
 pub fn initialize_counter(config: &SatelliteConfig) -> anyhow::Result<()> {
     let _lock = DirectoryLock::acquire(&config.node.data_directory)?;
-    CounterDevice::initialize(&config.get_counter()).map(drop)
+    CounterDevice::initialize(&require_counter(config)?).map(drop)
 }

@@ -8,6 +8,7 @@ pub mod cli;
 mod counter;
 mod execution_log;
 mod installation;
+pub mod migration;
 mod node;
 mod process;
 mod reporter;

@@ -1,6 +1,6 @@
 //! The satellite's process driver.
 
-use crate::counter::CounterDevice;
+use crate::counter::{CounterDevice, require_counter};
 use crate::{ExecutionRequest, ExecutionResult, FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode};
 use anyhow::{Context, ensure};
 use orbital_config::{SatelliteConfig, UptimeClock};
@@ -53,7 +53,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         let counter = match flight_software.read_counter() {
             Ok(Some(value)) => Ok(value),
             Ok(None) => {
-                CounterDevice::open(&config.get_counter()).map(|device| counter_device.insert(device).get_value())
+                CounterDevice::open(&require_counter(config)?).map(|device| counter_device.insert(device).get_value())
             }
             Err(error) => Err(error.into()),
         };
