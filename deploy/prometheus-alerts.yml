@@ -3,7 +3,7 @@ groups:
   - name: orbital
     rules:
       - alert: OrbitalServerDown
-        expr: up{job="orbital"} == 0
+        expr: up{job="orbital"} == 0 or absent(up{job="orbital"})
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "The metrics server does not answer, so no other alert can fire." }
@@ -22,6 +22,11 @@ groups:
         for: 10m
         labels: { severity: critical }
         annotations: { summary: "The root has anchored entries of center {{ $labels.center }} that its validators do not serve." }
+      - alert: OrbitalEntriesUnknown
+        expr: orbital_center_accepting == 1 unless (orbital_center_root_lag_seconds and orbital_center_unavailable_entries)
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "Entries of center {{ $labels.center }} cannot be read, so alerts about them may be missing." }
       - alert: OrbitalMirrorLag
         expr: orbital_center_mirror_up unless orbital_center_mirror_lag_seconds <= 5
         for: 1m
@@ -86,10 +91,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Satellite {{ $labels.satellite }} has reported that a hazardous command did not start in time." }
       - alert: OrbitalCommandsUnknown
-        expr: orbital_commands_unread_centers > 0
+        # After its start, a server has no command metric until it has read the logs once.
+        expr: orbital_commands_unread_centers > 0 or (orbital_root_height unless orbital_commands_unread_centers)
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "The commands of {{ $value }} centers cannot be read, so alerts about them may be missing." }
+        annotations: { summary: "The commands of a center cannot be read, so alerts about them may be missing." }
       - alert: OrbitalPlannerDown
         # A standby takes over within 2 minutes after the lease has expired. The metric vanishes if governance voids the heartbeats.
         expr: >-
@@ -197,17 +203,32 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Few satellites vote beyond the quorum. Retire dead ones while a quorum remains." }
       - alert: OrbitalScrubError
-        expr: delta(orbital_validator_scrub_errors[1h]) > 0
+        # The count restarts at 0, and the first sample after a start can already show errors.
+        expr: >-
+          increase(orbital_validator_scrub_errors[1h]) > 0
+          or (orbital_validator_scrub_errors > 0 and orbital_validator_uptime_seconds < 3600)
+          or (max_over_time(orbital_validator_scrub_errors[1h]) > 0 unless last_over_time(orbital_validator_scrub_errors[10m] offset 1h))
         labels: { severity: warning }
         annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} found corrupt data on its disk." }
+      - alert: OrbitalArchiveFailing
+        # A validator has no series while it restarts or misses a poll. Without last_over_time, that would reset `for`.
+        expr: last_over_time(orbital_validator_archive_failing[5m]) == 1 unless last_over_time(orbital_validator_archive_unmarked[5m]) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} cannot use its archive. Its log has the cause." }
+      - alert: OrbitalArchiveUnmounted
+        expr: last_over_time(orbital_validator_archive_unmarked[5m]) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The archive of validator {{ $labels.validator }} of center {{ $labels.center }} is not mounted, or needs `orbital store init`." }
       - alert: OrbitalValidatorIncomplete
-        expr: orbital_validator_incomplete == 1
+        expr: last_over_time(orbital_validator_incomplete[5m]) == 1
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} lacks entries of an earlier epoch or a mirrored log." }
       - alert: OrbitalDiskLow
         # One day at 20,000 entries/s.
-        expr: orbital_validator_available_disk_bytes < 100e9
+        expr: last_over_time(orbital_validator_available_disk_bytes[5m]) < 100e9
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} has under 100 GB of disk left." }

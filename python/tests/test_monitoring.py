@@ -63,6 +63,12 @@ CASES = {
         "24x900",
     ),
     "OrbitalScrubError": ({"orbital_validator_scrub_errors": 3}, "3x770 4x130"),
+    "OrbitalArchiveFailing": ({"orbital_validator_archive_failing": 0}, "1x900"),
+    "OrbitalArchiveUnmounted": ({"orbital_validator_archive_unmarked": 0}, "1x900"),
+    "OrbitalEntriesUnknown": (
+        {"orbital_center_root_lag_seconds": 0, "orbital_center_unavailable_entries": 0, "orbital_center_accepting": 1},
+        "0 stale",
+    ),
     "OrbitalValidatorIncomplete": ({"orbital_validator_incomplete": 0}, "1x900"),
     "OrbitalDiskLow": ({"orbital_validator_available_disk_bytes": 10**12}, "1000000x900"),
 }
@@ -83,6 +89,20 @@ FURTHER_CASES = {
     "OrbitalQuorumMargin": (FLEET_OF_FOUR, "3x900"),
     "OrbitalValidatorDown": ({"orbital_center_answering_validators": 7, "orbital_center_validators": 7}, "4x900"),
 }
+# A node or the server restarts shortly before the evaluation at minute 780, or its series has gaps.
+RESTART_CASES = [
+    ("OrbitalScrubError", ({"orbital_validator_scrub_errors": 5}, "5x765 stale _x3 2x100")),
+    ("OrbitalScrubError", ({"orbital_validator_scrub_errors": 5}, "5x600 stale _x170 2x100")),
+    ("OrbitalScrubError", ({"orbital_validator_scrub_errors": 5}, "_x770 2x5 stale")),
+    ("OrbitalScrubError", ({"orbital_validator_uptime_seconds": 10**6, "orbital_validator_scrub_errors": 5}, "60x900")),
+    ("OrbitalServerDown", ({'up{job="orbital"}': 1}, "1 stale")),
+    ("OrbitalCommandsUnknown", ({"orbital_commands_unread_centers": 0, "orbital_root_height": 9}, "0 stale")),
+    ("OrbitalArchiveFailing", ({"orbital_validator_archive_failing": 0}, "1x3 stale " * 180)),
+    ("OrbitalValidatorIncomplete", ({"orbital_validator_incomplete": 0}, "1x3 stale " * 180)),
+    ("OrbitalDiskLow", ({"orbital_validator_available_disk_bytes": 10**12}, "1x3 stale " * 180)),
+]
+# Only a validator with an archive has these.
+ARCHIVE_METRICS = {"orbital_validator_archive_failing", "orbital_validator_archive_unmarked"}
 
 
 def read_metrics(deployment):
@@ -94,7 +114,18 @@ def test_export_every_metric_that_a_rule_reads(deployment, operator):
     entry = operator.wait_until_ruled(operator.submit_entries([create_operator_action("measured")]))
     wait_until(lambda: read_metrics(deployment)["orbital_center_root_final_entries"] > entry.position.entry_index)
     missing = set(re.findall(r"orbital_\w+", RULE_FILE.read_text())) - read_metrics(deployment).keys()
-    assert missing == MIRROR_METRICS | PLANNER_METRICS
+    assert missing == MIRROR_METRICS | PLANNER_METRICS | ARCHIVE_METRICS
+
+
+def test_export_the_state_of_an_archive(private_deployment: Deployment) -> None:
+    deployment = private_deployment
+    deployment.run_orbital("cluster", "down")
+    with (deployment.directory / "cluster/validator-1001-1/node.toml").open("a") as config:
+        config.write('\n[archive]\nlocation = "../../archive"\n')
+    deployment.run_orbital("cluster", "up")
+    wait_until(lambda: [read_metrics(deployment).get(name) for name in ARCHIVE_METRICS] == [1, 1])
+    deployment.run_orbital("store", "init", "archive")
+    wait_until(lambda: read_metrics(deployment).get("orbital_validator_archive_unmarked") == 0)
 
 
 @pytest.fixture
@@ -126,7 +157,7 @@ def test_export_planner_metrics_and_commands_at_risk(planned_deployment: Deploym
 def test_fire_each_alert_only_on_its_condition(tmp_path):
     assert CASES.keys() == {rule["alert"] for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]}
     tests = []
-    for alert, (healthy, faulty_values) in [*CASES.items(), *FURTHER_CASES.items()]:
+    for alert, (healthy, faulty_values) in [*CASES.items(), *FURTHER_CASES.items(), *RESTART_CASES]:
         for is_faulty in (False, True):
             series = [{"series": name, "values": f"{value}x900"} for name, value in healthy.items()]
             if is_faulty:

@@ -40,6 +40,7 @@ mod workload;
 
 // Shared by several subcommands.
 mod audit_history;
+mod backup_location;
 mod capture;
 mod center_copy;
 mod client_session;

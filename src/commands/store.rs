@@ -1,6 +1,7 @@
 //! `orbital store`: backs up and restores a validator's logs.
 
 use super::archived_branches::visit_branches;
+use super::backup_location::{BackupLocation, record_location};
 use super::center_copy::CenterCopy;
 use anyhow::{Context, bail, ensure};
 use orbital_audit::{Cause, LogCopy, LogReport};
@@ -9,7 +10,8 @@ use orbital_protocol::{Genesis, LogId, NodeId, RootSnapshot, RootVerifier, Stand
 use orbital_storage::archive::{LogArchive, ObjectStore, is_receipt_lost};
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
-use orbital_storage::object_stores::{OpenError, RetryPolicy, open_exclusive_store, open_with_retry_policy};
+use orbital_storage::marked_directory::initialize_directory;
+use orbital_storage::object_stores::open_object_store;
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
@@ -26,7 +28,7 @@ const STAGING_NAME: &str = "restoring";
 /// The file, in the staging directory, with the names that are being moved into the data directory.
 const INSTALLATION_LIST_NAME: &str = "installing";
 
-/// Back up or restore a validator's entries.
+/// Initialize an archive, or back up or restore a validator's entries.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -35,6 +37,11 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Mark a directory as the location of an archive or a backup. Run it while its file system is mounted.
+    Init {
+        /// A directory. It is created if its parent exists.
+        location: String,
+    },
     /// Copy what is not yet at LOCATION, audit the copy, and repair it. The validator may be running.
     Backup {
         /// The validator's node.toml.
@@ -85,6 +92,7 @@ impl KeyArguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
+        Action::Init { location } => initialize_location(&location),
         Action::Backup { config, to, allow_lost_entries, allow_unconditional_writes, keys } => back_up_logs(
             &ValidatorConfig::read_file(&config)?,
             &to,
@@ -98,16 +106,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn open_backup_location(location: &str, allows_unconditional_writes: bool) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    if allows_unconditional_writes && location.contains("://") {
-        return Ok(open_with_retry_policy(location, RetryPolicy::Extended)?);
+fn initialize_location(location: &str) -> anyhow::Result<()> {
+    if location.contains("://") {
+        open_object_store(location)?;
+        println!("{location} is a bucket, which needs no marker");
+    } else {
+        initialize_directory(location)?;
+        println!("{location} is ready for an archive or a backup");
     }
-    match open_exclusive_store(location) {
-        Err(error @ OpenError::UnconditionalWrites(_)) => bail!(
-            "{error}, so overlapping backups could undo each other; pass --allow-unconditional-writes if they cannot overlap"
-        ),
-        result => Ok(result?),
-    }
+    Ok(())
 }
 
 fn back_up_logs(
@@ -123,15 +130,15 @@ fn back_up_logs(
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
     let genesis = config.node.read_genesis()?;
-    let objects = open_backup_location(location, allows_unconditional_writes)?;
-    let mut upload_errors = upload_logs(&copy, &genesis, &objects, false)?;
+    let target = BackupLocation::open(location, &config.node.data_directory, allows_unconditional_writes)?;
+    let mut upload_errors = upload_logs(&copy, &genesis, &target.objects, false)?;
     let mut audit_result = audit_backup(&genesis, location);
     if let Err(error) = &audit_result {
         upload_errors.iter().for_each(|error| eprintln!("warning: {error:#}"));
         eprintln!("warning: repairing the backup: {error:#}");
         // An altered store must not replace what is left of the backup.
         require_unaltered(&copy, &genesis).context("the validator's own log is altered; back up another")?;
-        upload_errors = upload_logs(&copy, &genesis, &objects, true)?;
+        upload_errors = upload_logs(&copy, &genesis, &target.objects, true)?;
         audit_result = audit_backup(&genesis, location).context("the backup cannot be repaired from this validator");
     }
     upload_errors.into_iter().try_for_each(Err)?;
@@ -475,6 +482,7 @@ fn restore_logs(
         }
     }
     write_restored_operations(&Directory::open(&staging_directory)?, &copy.operations)?;
+    record_location(&staging_directory, location);
     // The trees do not cover the signatures of the losing branches.
     if has_branches {
         let staged = CenterCopy::open_location(&staging_directory.to_string_lossy(), own_archive.and(Some(location)))?;

@@ -1,8 +1,9 @@
 //! A center whose archive directories hang, fail or are unmounted.
 
-use super::{archives::run_store, audit::*, center::*, gateway::TestGateway, load::create_digests, maintenance::*};
+use super::archives::{initialize_archive, run_store};
+use super::{audit::*, center::*, gateway::TestGateway, load::create_digests, maintenance::*};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
-use orbital_net::ledger::{ClientMessage, EntryLocation, Refusal, Request, Response};
+use orbital_net::ledger::{ArchiveStatus, ClientMessage, EntryLocation, Refusal, Request, Response};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions};
 use std::os::unix::fs::FileExt;
@@ -25,6 +26,7 @@ impl ArchivedCenter {
     async fn start() -> Self {
         let mut center = TestCenter::create();
         let mount_path = center.cluster.get_directory().join("mount");
+        fs::create_dir(&mount_path).unwrap();
         for number in NUMBERS {
             let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
             let mut log =
@@ -32,7 +34,7 @@ impl ArchivedCenter {
             log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
             log.get_syncer().sync_log().unwrap();
             let archive = ArchiveConfig { location: mount_path.join(number.to_string()), retained_bytes: 0 };
-            fs::create_dir_all(&archive.location).unwrap();
+            initialize_archive(&archive.location);
             let config_path = center.cluster.get_config_path(get_process_id(number));
             ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
             center.start_process(number);
@@ -122,6 +124,14 @@ impl ArchivedCenter {
         assert_eq!((&report["finding"], &report["root_final_count"]), (&serde_json::Value::Null, &self.size.into()));
     }
 
+    async fn get_archive_status(&self, number: u8) -> Option<ArchiveStatus> {
+        let mut connection = self.center.connect_client(FleetSpec::AUDITOR, number).await;
+        match connection.send_request(Request::GetDiagnostics).await {
+            Ok(Response::Diagnostics(diagnostics)) => diagnostics.archive,
+            result => panic!("expected diagnostics, got {result:?}"),
+        }
+    }
+
     async fn check_start_writes_no_object(&mut self, number: u8) {
         let location = self.mount_path.join(number.to_string());
         self.center.start_process(number);
@@ -147,7 +157,10 @@ async fn start_submit_anchor_repair_and_stop_while_archive_hangs() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn start_submit_anchor_repair_and_stop_while_archive_fails() {
     let mut archived = ArchivedCenter::start().await;
+    let healthy = ArchiveStatus { is_failing: false, lacks_marker: false };
+    assert_eq!(archived.get_archive_status(1).await, Some(healthy));
     archived.check_outage(|location| fs::write(location, "not a directory").unwrap()).await;
+    assert!(archived.get_archive_status(1).await.unwrap().is_failing);
     archived.check_archive_catches_up().await;
 }
 
@@ -172,10 +185,6 @@ async fn mark_no_empty_mount_point_in_place_of_an_archive_without_a_marker() {
     let mut archived = ArchivedCenter::start().await;
     for number in NUMBERS {
         fs::remove_file(archived.mount_path.join(format!("{number}/orbital-archive"))).unwrap();
-        for copy_number in 0..3 {
-            fs::remove_file(get_data_path(&archived.center, number).join(format!("archive-path.{copy_number}")))
-                .unwrap();
-        }
     }
     archived.check_outage(|location| fs::create_dir(location).unwrap()).await;
     assert_eq!(fs::read_dir(archived.mount_path.with_extension("replacement").join("1")).unwrap().count(), 0);
@@ -222,17 +231,28 @@ async fn mark_no_empty_mount_point_at_the_first_start_on_a_new_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "validator 1 archives below the mount point")]
 async fn mark_no_empty_mount_point_before_the_first_anchor_of_a_key() {
     let mut center = TestCenter::create();
     let mount_path = center.cluster.get_directory().join("mount");
-    let archive = ArchiveConfig { location: mount_path.join("1"), retained_bytes: 0 };
-    fs::create_dir_all(&archive.location).unwrap();
-    let config_path = center.cluster.get_config_path(get_process_id(1));
-    ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
-    (2..=7).for_each(|number| center.start_process(number));
+    // The location is the mount point itself at validator 1, and a directory below it at validator 2.
+    fs::create_dir_all(mount_path.join("1")).unwrap();
+    for number in [1, 2] {
+        let archive = ArchiveConfig { location: mount_path.join(number.to_string()), retained_bytes: 0 };
+        let config_path = center.cluster.get_config_path(get_process_id(number));
+        ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
+    }
+    (3..=7).for_each(|number| center.start_process(number));
     let mut archived = ArchivedCenter { gateway: TestGateway::start(&center), center, mount_path, size: 0 };
-    archived.check_start_writes_no_object(1).await;
+    assert_eq!(archived.get_archive_status(3).await, None);
+    for number in [1, 2] {
+        archived.check_start_writes_no_object(number).await;
+        let expected = ArchiveStatus { is_failing: true, lacks_marker: true };
+        assert_eq!(archived.get_archive_status(number).await, Some(expected));
+        let location = archived.mount_path.join(number.to_string());
+        initialize_archive(&location);
+        wait_until("the validator archives", async || location.join("epoch-0/owner").exists()).await;
+        assert!(!archived.get_archive_status(number).await.unwrap().lacks_marker);
+    }
 }
 
 /// An earlier release has left no pinned pages.

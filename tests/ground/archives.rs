@@ -6,24 +6,21 @@ use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::*;
 use orbital_storage::{Directory, EntryLog, LogOptions, LogRecord};
 use serde_json::Value;
-use std::{fs, path::PathBuf};
+use std::fs;
+use std::path::{Path, PathBuf};
 
 fn create_location(center: &TestCenter) -> String {
     if let Ok(bucket) = std::env::var("ORBITAL_TEST_S3_BUCKET") {
         return format!("s3://{bucket}/{}", center.fleet.context.genesis_hash);
     }
     let path = center.cluster.get_directory().join("archive");
-    fs::create_dir(&path).unwrap();
+    initialize_archive(&path);
     path.to_str().unwrap().into()
 }
 
-/// Returns a new archive for a validator that starts on an empty disk after the first anchor.
-fn create_marked_location(center: &TestCenter) -> String {
-    let location = create_location(center);
-    if !location.contains("://") {
-        fs::write(format!("{location}/orbital-archive"), "").unwrap();
-    }
-    location
+pub fn initialize_archive(path: &Path) {
+    let output = run_orbital(&[&"store", &"init", &path]);
+    assert!(output.status.success(), "{output:?}");
 }
 
 fn get_config_path(center: &TestCenter, number: u8) -> PathBuf {
@@ -45,7 +42,7 @@ async fn serve_released_entries_and_restore_destroyed_center() {
     finalize_entries(&mut center, &mut gateway, 160_000).await;
 
     // Validator 1 gets an archive, and the same log in segments of 1 MiB.
-    let location = create_marked_location(&center);
+    let location = create_location(&center);
     let data_path = get_data_path(&center, 1);
     center.kill_process(1);
     center.cluster.wipe_data(get_process_id(1)).unwrap();
@@ -141,16 +138,10 @@ async fn back_up_running_validator_and_restore_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refuse_unusable_archive_location() {
     let center = TestCenter::create();
-    let missing_path = center.cluster.get_directory().join("missing");
-    for (location, expected) in
-        [(missing_path.clone(), "is not an existing directory"), ("ftp://archive".into(), "neither a directory")]
-    {
-        let archive = ArchiveConfig { location, retained_bytes: 0 };
-        ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();
-        let output = run_orbital(&[&"validator", &"--config", &get_config_path(&center, 1)]);
-        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
-    }
-    assert!(!missing_path.exists());
+    let archive = ArchiveConfig { location: "ftp://archive".into(), retained_bytes: 0 };
+    ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();
+    let output = run_orbital(&[&"validator", &"--config", &get_config_path(&center, 1)]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("neither a directory"), "{output:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -262,7 +253,7 @@ async fn fetch_log_that_exceeds_the_disk(is_end_lost: bool) {
     log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
     log.get_syncer().sync_log().unwrap();
     disk.set_free_bytes(Some(if is_end_lost { 90 << 20 } else { 70 << 20 }));
-    let archive = ArchiveConfig { location: create_marked_location(&center).into(), retained_bytes: 0 };
+    let archive = ArchiveConfig { location: create_location(&center).into(), retained_bytes: 0 };
     ValidatorConfig::update_file(&get_config_path(&center, 7), |config| config.archive = Some(archive)).unwrap();
     center.start_thread(7, &disk);
     center.wait_until_ready([7]).await;

@@ -276,6 +276,7 @@ async fn restore_everything_else_beside_a_damaged_object() {
 #[tokio::test(flavor = "multi_thread")]
 async fn refuse_a_backup_to_a_directory_that_another_backup_has_locked() {
     let stored = StoredCenter::create(2);
+    super::archives::initialize_archive(stored.backup.as_ref());
     let lock = orbital_storage::DirectoryLock::acquire(stored.backup.as_ref()).unwrap();
     stored.assert_failure(1, "backup", "locked by another process");
     drop(lock);

@@ -104,7 +104,7 @@ async fn keep_a_losing_branch_through_new_disks_and_damage() {
 async fn restore_a_losing_branch_from_an_archive_and_from_a_backup() {
     let mut center = TestCenter::create();
     let [archive_path, backup_path] = ["archive", "backup"].map(|name| center.cluster.get_directory().join(name));
-    fs::create_dir(&archive_path).unwrap();
+    super::archives::initialize_archive(&archive_path);
     let archive = ArchiveConfig { location: archive_path.clone(), retained_bytes: 0 };
     let config_path = center.cluster.get_config_path(get_process_id(2));
     ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();

@@ -89,7 +89,7 @@ async fn archive_governance_operations_of_the_mirrored_center() {
     let mut center = TestCenter::start_with_mirror_center().await;
     let _gateway = TestGateway::start(&center);
     let location = center.cluster.get_directory().join("archive");
-    fs::create_dir(&location).unwrap();
+    super::archives::initialize_archive(&location);
     let archive =
         LogArchive::new(orbital_storage::object_stores::open_object_store(location.to_str().unwrap()).unwrap(), 0);
     start_mirror(&mut center, |config| config.archive = Some(ArchiveConfig { location, retained_bytes: 1 << 20 }));

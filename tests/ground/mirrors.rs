@@ -144,7 +144,7 @@ async fn pause_on_low_disk_and_then_archive_release_and_repair_the_mirror() {
     assert_eq!(read_log_records(&path).unwrap().len(), 1);
 
     let location = center.cluster.get_directory().join("archive");
-    fs::create_dir(&location).unwrap();
+    super::archives::initialize_archive(&location);
     let archive = ArchiveConfig { location: location.clone(), retained_bytes: 1 << 20 };
     start_mirror(&mut center, |config| config.archive = Some(archive));
     let get_segment_path = |number: u32| path.join(format!("records-0-{number:06}"));

@@ -3,6 +3,7 @@
 mod archive_outages;
 mod archives;
 mod audit;
+mod backup_locations;
 mod backup_losses;
 mod backups;
 mod center;

@@ -79,7 +79,7 @@ fn repeat_a_conditional_write_after_a_connection_reset() {
         if headers.contains_key("if-match") || headers.contains_key("if-none-match") {
             *conditional_write_count += 1;
             // The probe's first write, and one of the backup itself.
-            if [1, 5].contains(conditional_write_count) {
+            if [1, 7].contains(conditional_write_count) {
                 drop(guard);
                 std::panic::resume_unwind(Box::new("drops the connection"));
             }
@@ -169,4 +169,55 @@ fn replace_no_head_of_another_backup_on_a_server_without_conditional_writes() {
 fn back_up_to_a_server_without_conditional_writes_with_consent() {
     let (output, _) = back_up_with_conflict(false, &["--allow-unconditional-writes"], |head| head);
     assert!(output.status.success(), "{output:?}");
+}
+
+/// `format_e_tag` gives the ETag of a digest in the answer to a method. `format_condition` gives the only `If-Match` that holds.
+fn back_up_with_e_tags(
+    format_e_tag: fn(&Method, String) -> String,
+    format_condition: fn(&Uri, String) -> String,
+) -> std::process::Output {
+    let objects = std::sync::Arc::new(Mutex::new(HashMap::<Uri, Bytes>::new()));
+    let handle_request = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+        let mut objects = objects.lock().unwrap();
+        let compute_digest = |object: &Bytes| orbital_protocol::Hash::compute(object).to_string();
+        if method != Method::PUT {
+            let Some(object) = objects.get(&uri) else { return StatusCode::NOT_FOUND.into_response() };
+            return ([("etag", format_e_tag(&method, compute_digest(object)))], object.clone()).into_response();
+        }
+        let condition = objects.get(&uri).map(|object| format_condition(&uri, compute_digest(object)));
+        if violates_condition(&headers, condition.as_deref()) {
+            return StatusCode::PRECONDITION_FAILED.into_response();
+        }
+        objects.insert(uri, body.clone());
+        [("etag", format_e_tag(&method, compute_digest(&body)))].into_response()
+    };
+    back_up_to_server(axum::Router::new().fallback(handle_request), &[])
+}
+
+#[test]
+fn back_up_to_servers_with_other_e_tag_formats() {
+    let weaken_reads =
+        |method: &Method, digest| format!("{}\"{digest}\"", if method == Method::GET { "W/" } else { "" });
+    for output in [
+        back_up_with_e_tags(|_, digest| format!("\"{digest}\""), |_, digest| digest),
+        back_up_with_e_tags(|_, digest| digest, |_, digest| format!("\"{digest}\"")),
+        back_up_with_e_tags(weaken_reads, |_, digest| format!("\"{digest}\"")),
+    ] {
+        assert!(
+            output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("repairing"),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
+fn name_the_remedy_for_a_server_that_refuses_true_conditions() {
+    let accept_only_probe = |uri: &Uri, digest| if uri.path().ends_with("probe") { digest } else { String::new() };
+    for output in [
+        back_up_with_e_tags(|_, digest| digest, |_, _| String::new()),
+        back_up_with_e_tags(|_, digest| digest, accept_only_probe),
+    ] {
+        let messages = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && messages.contains("--allow-unconditional-writes"), "{output:?}");
+    }
 }

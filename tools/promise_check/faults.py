@@ -168,7 +168,7 @@ def run_byzantine_validators(machine: Machine, center: int, numbers: list[int], 
 def enable_archives(machine: Machine, names: list[str]) -> None:
     archive = {"location": "archive", "retained_bytes": 0}
     for name in machine.select_local(names):
-        (machine.cluster / name / "archive").mkdir()
+        machine.run_orbital("store", "init", machine.cluster / name / "archive")
     machine.update_configs(names, lambda config: config.update(archive=archive))
     restart_in_turn(machine, names, 2 * len(names))
 

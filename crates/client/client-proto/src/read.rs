@@ -7,6 +7,8 @@ use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_protocol::ledger::{EntryBatch, EntryLocation, MAX_BATCH_ENTRY_COUNT, Refusal, Request, ValidatorStatus};
 use orbital_protocol::{CheckpointCertificate, Hash, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
+use orbital_protocol::{FleetFormat, ledger::ValidatorDiagnostics};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -238,6 +240,23 @@ impl Client {
             (slot.address.number, self.limit_request(center, timeout, fetch_status).await)
         });
         Ok(join_all(fetch_statuses).await)
+    }
+
+    /// Returns the reports of the validators of `center` that answer within `timeout`, and none in format 3.
+    pub async fn fetch_validator_diagnostics(
+        &self,
+        center: NodeId,
+        timeout: Duration,
+    ) -> BTreeMap<ValidatorId, ValidatorDiagnostics> {
+        if self.get_session().get_head().state.registry.get_format() < FleetFormat::V4 {
+            return BTreeMap::new();
+        }
+        let requests = self.get_session().get_slots(center).unwrap_or_default().iter().map(|slot| async move {
+            let request =
+                async { Ok(expect_response!(self.get_channel(slot).await?, Request::GetDiagnostics, Diagnostics)) };
+            Some((slot.address.number, self.limit_request(center, timeout, request).await.ok()?))
+        });
+        join_all(requests).await.into_iter().flatten().collect()
     }
 
     pub(crate) async fn limit_request<T>(

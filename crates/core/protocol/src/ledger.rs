@@ -138,6 +138,8 @@ pub enum Request {
     /// Answered by [`Response::Watermark`]: no block of `log` with an earlier time has the validator's vote and is
     /// uncommitted there, or can still get its vote.
     GetWatermark { log: LogId },
+    /// Answered by [`Response::Diagnostics`], also while the validator is not ready. It needs format 4.
+    GetDiagnostics,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -161,6 +163,7 @@ pub enum Response {
     BranchSubmissions(SubmissionRange),
     BranchOrders(OrderPage),
     Watermark(MissionTime),
+    Diagnostics(ValidatorDiagnostics),
 }
 
 /// The command entries of a tree from the requested index up to `end_index`. Nothing in it is proven.
@@ -231,6 +234,23 @@ impl ValidatorStatus {
         };
         self.mirrors.iter().any(|copy| !copy.is_full_copy() && is_stored(copy.log))
     }
+}
+
+/// What a validator reports for monitoring only. Nothing in it is proven.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ValidatorDiagnostics {
+    /// The wall time since the process started.
+    pub uptime_ms: u64,
+    /// `None` if no archive is configured.
+    pub archive: Option<ArchiveStatus>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ArchiveStatus {
+    /// Whether an upload or a check has failed in the last minute, or has been running for longer.
+    pub is_failing: bool,
+    /// Whether the location is a directory that is not mounted, or that `orbital store init` has not initialized.
+    pub lacks_marker: bool,
 }
 
 /// A validator's copy of another center's log.

@@ -21,6 +21,8 @@ mod item_file;
 mod lock;
 pub mod log;
 #[cfg(feature = "object-stores")]
+pub mod marked_directory;
+#[cfg(feature = "object-stores")]
 pub mod object_stores;
 mod revocation_store;
 mod state_store;

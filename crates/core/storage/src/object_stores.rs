@@ -1,6 +1,6 @@
 //! [`crate::archive::ObjectStore`] on an S3-compatible server or in a directory.
 
-use crate::{DirectoryLock, archive::ObjectStore};
+use crate::archive::ObjectStore;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
@@ -22,8 +22,8 @@ const REQUEST_TIMEOUT: &str = "600s";
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// S3 answers a stalled upload with status 400 and this code, and the library retries no status 400.
 const STALLED_UPLOAD_CODE: &str = "<Code>RequestTimeout</Code>";
-/// The answer of a server without conditional writes.
-const UNSUPPORTED_CODE: &str = "<Code>NotImplemented</Code>";
+/// The answers of a server that does not support a condition, or its syntax.
+const UNSUPPORTED_STATUSES: [&str; 3] = ["<Code>NotImplemented</Code>", "501 Not Implemented", "400 Bad Request"];
 /// An object whose writes show whether a server enforces conditions.
 const PROBE_NAME: &str = "conditional-write-probe";
 
@@ -46,10 +46,14 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("archive location {0} is neither a directory path nor s3://BUCKET/PREFIX")]
+    #[error(
+        "location {0} is neither a directory path nor s3://BUCKET/PREFIX; a directory of that name needs ./ before it"
+    )]
     UnsupportedScheme(String),
     #[error("{0} is not an existing directory")]
     MissingDirectory(String),
+    #[error("cannot create {location}: {} is not an existing directory; is its file system mounted?", parent.display())]
+    MissingParent { location: String, parent: std::path::PathBuf },
     #[error("cannot open the archive {location}: {reason}")]
     Unusable { location: String, reason: String },
     #[error("the server of {0} does not enforce conditional writes")]
@@ -66,25 +70,19 @@ pub fn open_with_retry_policy(location: &str, policy: RetryPolicy) -> Result<Arc
     Ok(Arc::new(open_blocking_store(location, policy)?))
 }
 
-/// Opens `location` with [`RetryPolicy::Extended`] for a writer that must not undo the writes of another such writer.
+/// Opens the bucket `location` with [`RetryPolicy::Extended`] for a writer that must not undo the writes of another such writer.
 ///
-/// A directory is created and locked. In a bucket, a write fails if another client has changed its object since the first read.
-/// A server that cannot ensure that is refused.
-pub fn open_exclusive_store(location: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
-    let create_error = |reason| OpenError::Unusable { location: location.into(), reason };
-    let lock = (!location.contains("://")).then(|| DirectoryLock::acquire(location.as_ref())).transpose();
-    let lock = lock.map_err(|error| create_error(error.to_string()))?;
-    let exclusion = lock.map_or(Exclusion::ConditionalWrites(Mutex::default()), |_lock| Exclusion::Lock { _lock });
-    let store = BlockingStore { exclusion, ..open_blocking_store(location, RetryPolicy::Extended)? };
-    if let Some(bucket) = &store.bucket {
-        let probe =
-            Upload { store: bucket.clone(), path: PROBE_NAME.into(), payload: PROBE_NAME.into(), policy: store.policy };
-        let result = store.run_request(async move { probe.are_conditions_enforced().await });
-        if !result.map_err(|error| create_error(error.to_string()))? {
-            return Err(OpenError::UnconditionalWrites(location.into()));
-        }
-    }
-    Ok(Arc::new(store))
+/// A write fails if another client has changed its object since the first read. A server that cannot ensure that is refused.
+pub fn open_exclusive_bucket(location: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let store = open_blocking_store(location, RetryPolicy::Extended)?;
+    let bucket = store.bucket.clone().ok_or_else(|| OpenError::UnsupportedScheme(location.into()))?;
+    let probe = Upload { store: bucket, path: PROBE_NAME.into(), payload: PROBE_NAME.into(), policy: store.policy };
+    let e_tag_format = store
+        .run_request(async move { probe.find_e_tag_format().await })
+        .map_err(|error| OpenError::Unusable { location: location.into(), reason: error.to_string() })?
+        .ok_or_else(|| OpenError::UnconditionalWrites(location.into()))?;
+    let conditions = Some(WriteConditions { e_tag_format, by_name: Mutex::default() });
+    Ok(Arc::new(BlockingStore { conditions, ..store }))
 }
 
 fn open_blocking_store(location: &str, policy: RetryPolicy) -> Result<BlockingStore, OpenError> {
@@ -139,16 +137,34 @@ struct BlockingStore {
     /// `None` for a directory.
     bucket: Option<Arc<dyn object_store::ObjectStore>>,
     policy: RetryPolicy,
-    exclusion: Exclusion,
+    /// `None` if writes are unconditional.
+    conditions: Option<WriteConditions>,
 }
 
-enum Exclusion {
-    None,
-    Lock {
-        _lock: DirectoryLock,
-    },
-    /// The condition for the next write of each object, by name.
-    ConditionalWrites(Mutex<HashMap<String, PutMode>>),
+struct WriteConditions {
+    e_tag_format: ETagFormat,
+    /// The condition for the next write of each object.
+    by_name: Mutex<HashMap<String, PutMode>>,
+}
+
+/// How a server expects an ETag in `If-Match`. RFC 9110 requires quotes, but Ceph and DigitalOcean Spaces can refuse them.
+#[derive(Clone, Copy)]
+enum ETagFormat {
+    Quoted,
+    Unquoted,
+}
+
+impl ETagFormat {
+    /// A compressing proxy marks the ETag of a read as weak, or appends the encoding.
+    fn create_condition(self, e_tag: Option<&str>) -> PutMode {
+        let Some(e_tag) = e_tag else { return PutMode::Overwrite };
+        let value = e_tag.trim_start_matches("W/").trim_matches('"').trim_end_matches("-gzip");
+        let e_tag = match self {
+            Self::Quoted => format!("\"{value}\""),
+            Self::Unquoted => value.into(),
+        };
+        PutMode::Update(UpdateVersion { e_tag: Some(e_tag), version: None })
+    }
 }
 
 impl BlockingStore {
@@ -157,7 +173,7 @@ impl BlockingStore {
             location: location.trim_end_matches('/').into(),
             bucket: None,
             policy: RetryPolicy::Brief,
-            exclusion: Exclusion::None,
+            conditions: None,
         }
     }
 
@@ -197,37 +213,39 @@ impl ObjectStore for BlockingStore {
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
         let store = self.open_store()?;
         let path = Path::from(name);
-        let (condition, bytes) = self.run_request(async move {
+        let object = self.run_request(async move {
             let (object, range) =
                 match (store.get_opts(&path, GetOptions::new().with_range(range.clone())).await, range) {
                     (Ok(object), _) => (object, None),
-                    (Err(Error::NotFound { .. }), _) => return Ok((PutMode::Create, None)),
+                    (Err(Error::NotFound { .. }), _) => return Ok(None),
                     // Neither a range after the end of a truncated object nor a server that ignores ranges has an error
                     // variant of its own.
                     (Err(_), range @ Some(_)) => (store.get(&path).await?, range),
                     (Err(error), None) => return Err(error),
                 };
-            let condition = create_condition(object.meta.e_tag.clone());
+            let e_tag = object.meta.e_tag.clone();
             let bytes = object.bytes().await?;
-            let Some(range) = range else { return Ok((condition, Some(bytes.into()))) };
+            let Some(range) = range else { return Ok(Some((e_tag, bytes.into()))) };
             let [start, end] = [range.start, range.end].map(|offset| bytes.len().min(offset as usize));
-            Ok((condition, Some(bytes[start..end].to_vec())))
+            Ok(Some((e_tag, bytes[start..end].to_vec())))
         })?;
-        if let Exclusion::ConditionalWrites(conditions) = &self.exclusion {
-            conditions.lock().entry(name.into()).or_insert(condition);
+        if let Some(WriteConditions { e_tag_format, by_name }) = &self.conditions {
+            let condition =
+                object.as_ref().map_or(PutMode::Create, |(e_tag, _)| e_tag_format.create_condition(e_tag.as_deref()));
+            by_name.lock().entry(name.into()).or_insert(condition);
         }
-        Ok(bytes)
+        Ok(object.map(|(_, bytes)| bytes))
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         let upload =
             Upload { store: self.open_store()?, path: name.into(), payload: bytes.into(), policy: self.policy };
-        let Exclusion::ConditionalWrites(conditions) = &self.exclusion else {
+        let Some(&WriteConditions { e_tag_format, ref by_name }) = self.conditions.as_ref() else {
             return self.run_request(async move { upload.put_object(PutMode::Overwrite).await }).map(drop);
         };
-        let condition = conditions.lock().get(name).cloned().unwrap_or_default();
-        let e_tag = self.run_request(async move { upload.put_conditionally(condition).await })?;
-        conditions.lock().insert(name.into(), create_condition(e_tag));
+        let condition = by_name.lock().get(name).cloned().unwrap_or_default();
+        let e_tag = self.run_request(async move { upload.put_conditionally(condition, e_tag_format).await })?;
+        by_name.lock().insert(name.into(), e_tag_format.create_condition(e_tag.as_deref()));
         Ok(())
     }
 }
@@ -259,42 +277,76 @@ impl Upload {
         }
     }
 
-    async fn put_conditionally(&self, condition: PutMode) -> Result<Option<String>, Error> {
-        match self.put_object(condition).await {
-            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
-                // The retry of a write whose answer was lost fails its condition too.
-                let object = self.store.get(&self.path).await?;
+    async fn put_conditionally(&self, condition: PutMode, format: ETagFormat) -> Result<Option<String>, Error> {
+        let result = self.put_object(condition.clone()).await;
+        if !matches!(result, Err(Error::AlreadyExists { .. } | Error::Precondition { .. })) {
+            return result;
+        }
+        let true_condition = match self.store.get(&self.path).await {
+            Err(Error::NotFound { .. }) => PutMode::Create,
+            result => {
+                let object = result?;
                 let e_tag = object.meta.e_tag.clone();
+                // The retry of a write whose answer was lost fails its condition too.
                 if object.bytes().await?.iter().eq(self.payload.iter().flatten()) {
                     return Ok(e_tag);
                 }
-                Err(Error::Generic { store: "S3", source: "another process is writing to this location".into() })
+                format.create_condition(e_tag.as_deref())
             }
-            result => result,
-        }
+        };
+        let reason = if condition == true_condition {
+            "the server refuses a write whose condition holds; pass --allow-unconditional-writes if no two backups can overlap"
+        } else {
+            "another process is writing to this location"
+        };
+        Err(Error::Generic { store: "S3", source: reason.into() })
     }
 
-    /// Creates the object, and returns whether it has an ETag and a false condition of each kind prevents its write.
-    async fn are_conditions_enforced(&self) -> Result<bool, Error> {
-        self.put_object(PutMode::Overwrite).await?;
-        for condition in [PutMode::Create, create_condition(Some(format!("\"{:032}\"", 0)))] {
-            match self.put_object(condition).await {
-                Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {}
-                Ok(_) | Err(Error::NotImplemented { .. }) => return Ok(false),
-                Err(error) if error.to_string().contains(UNSUPPORTED_CODE) => return Ok(false),
-                Err(error) => return Err(error),
-            }
+    /// Creates the object, and returns a format in which the server refuses each false condition and accepts the ETag of
+    /// both a read and a write.
+    async fn find_e_tag_format(&self) -> Result<Option<ETagFormat>, Error> {
+        let Some(mut written_e_tag) = self.put_object(PutMode::Overwrite).await? else { return Ok(None) };
+        if self.probe_condition(PutMode::Create).await? != ProbeResult::Refused {
+            return Ok(None);
         }
-        Ok(self.store.get(&self.path).await?.meta.e_tag.is_some())
+        for format in [ETagFormat::Quoted, ETagFormat::Unquoted] {
+            let probe_e_tag = |e_tag: &str| self.probe_condition(format.create_condition(Some(e_tag)));
+            if probe_e_tag(&written_e_tag).await? != ProbeResult::Written {
+                continue;
+            }
+            let Some(read_e_tag) = self.store.get(&self.path).await?.meta.e_tag else { return Ok(None) };
+            if probe_e_tag(&read_e_tag).await? == ProbeResult::Written
+                && probe_e_tag(&"0".repeat(32)).await? == ProbeResult::Refused
+            {
+                return Ok(Some(format));
+            }
+            written_e_tag = self.put_object(PutMode::Overwrite).await?.unwrap_or_default();
+        }
+        Ok(None)
     }
+
+    async fn probe_condition(&self, condition: PutMode) -> Result<ProbeResult, Error> {
+        match self.put_object(condition).await {
+            Ok(_) => Ok(ProbeResult::Written),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(ProbeResult::Refused),
+            Err(Error::NotImplemented { .. }) => Ok(ProbeResult::Unsupported),
+            Err(error) if UNSUPPORTED_STATUSES.iter().any(|status| error.to_string().contains(status)) => {
+                Ok(ProbeResult::Unsupported)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+enum ProbeResult {
+    Written,
+    Refused,
+    Unsupported,
 }
 
 fn is_interrupted_request(error: &Error) -> bool {
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
     let mut kinds = causes.filter_map(|cause| cause.downcast_ref().map(HttpError::kind));
     kinds.any(|kind| matches!(kind, HttpErrorKind::Interrupted | HttpErrorKind::Timeout))
-}
-
-fn create_condition(e_tag: Option<String>) -> PutMode {
-    if e_tag.is_some() { PutMode::Update(UpdateVersion { e_tag, version: None }) } else { PutMode::Overwrite }
 }

@@ -1,5 +1,6 @@
 //! Serves [`Service::Ledger`] and [`Service::Receipts`]. One task per connection reads requests and writes the answers.
 
+use crate::archive::Archive;
 use crate::disk_origin::DiskOrigin;
 use crate::node::{Node, run_blocking};
 use anyhow::Context;
@@ -220,6 +221,9 @@ impl ClientConnection {
                 status.available_disk_bytes = node.measure_available_disk_bytes();
                 status.is_ready &= !node.epochs.read().get(&status.log).is_some_and(|epoch| epoch.is_wal_blocked());
                 add_awaited_log(&node, status);
+            }
+            if let Ok(Response::Diagnostics(diagnostics)) = &mut result {
+                diagnostics.archive = node.archive.as_ref().map(Archive::get_status);
             }
             let frame = Frame::encode_message(&ServerMessage::Response { id, result });
             reply_address.send_answer(Answer::Response(frame, permits));

@@ -1,6 +1,6 @@
 //! Records whether a data directory is the first one of its validator's key.
 //!
-//! The first one takes over from the replaced validators. A later one may have an archive that it has no record of.
+//! The first one takes over from the replaced validators.
 
 use crate::epoch::decode_stored;
 use borsh::{BorshDeserialize, BorshSerialize};

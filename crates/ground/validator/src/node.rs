@@ -45,7 +45,7 @@ pub(crate) struct Identity {
 pub(crate) struct Node {
     pub config: ValidatorConfig,
     pub directory: Directory,
-    pub disk_origin: Arc<DiskOriginStore>,
+    pub disk_origin: DiskOriginStore,
     /// `node.key`, then `node.next_key` if there is one.
     pub identities: Vec<Identity>,
     pub clock: MissionClock,
@@ -100,10 +100,9 @@ impl Node {
         let key_paths = [&config.node.key].into_iter().chain(&config.node.next_key);
         let identities: Vec<_> = key_paths.map(read_identity).collect::<Result<_, _>>()?;
         let clock = config.node.read_clock()?;
-        let disk_origin = Arc::new(DiskOriginStore::open(&directory)?);
         Ok(Self {
-            archive: Archive::open(config.archive.as_ref(), &directory, &disk_origin)?,
-            disk_origin,
+            archive: config.archive.as_ref().map(|archive| Archive::open(archive, &directory)).transpose()?,
+            disk_origin: DiskOriginStore::open(&directory)?,
             operations: KnownOperations::open(&directory)?,
             revocations: RevocationStore::open(&directory, "revocations")?,
             client_limits: ClientLimits::new(),

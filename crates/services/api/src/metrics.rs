@@ -5,7 +5,7 @@ use crate::overview::{CenterOverview, Overview};
 use orbital_client::{FleetHealth, NodeHealth, NodeState, QuorumState, ValidatorStatus};
 use orbital_contact_plan::{InstanceReport, ServiceState, ServiceStatus};
 use orbital_net::gateway::GatewayStatus;
-use orbital_protocol::{ChainStatus, NodeId};
+use orbital_protocol::{ChainStatus, NodeId, ValidatorId, ledger::ValidatorDiagnostics};
 use prometheus_client::{
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
@@ -213,8 +213,20 @@ const VALIDATOR_METRICS: &[Metric<ValidatorStatus>] = &[
         |status| Some(status.has_incomplete_epoch().into()),
     ),
     ("validator_available_disk_bytes", "Free space for the validator's data", |status| status.available_disk_bytes),
-    ("validator_scrub_errors", "Corrupt ranges that the scrubber has found", |status| Some(status.scrub_error_count)),
+    ("validator_scrub_errors", "Corrupt ranges that the scrubber has found since the start", |status| {
+        Some(status.scrub_error_count)
+    }),
     ("validator_view", "Ground consensus view", |status| Some(status.view)),
+];
+
+const DIAGNOSTIC_METRICS: &[Metric<ValidatorDiagnostics>] = &[
+    ("validator_uptime_seconds", "Wall time since the process started", |report| Some(report.uptime_ms / 1000)),
+    ("validator_archive_failing", "1 if a request to its archive has failed in the last minute, or hangs", |report| {
+        Some(report.archive?.is_failing.into())
+    }),
+    ("validator_archive_unmarked", "1 if its archive directory is not mounted or not initialized", |report| {
+        Some(report.archive?.lacks_marker.into())
+    }),
 ];
 
 pub(crate) fn format_metrics(overview: &Overview) -> String {
@@ -223,10 +235,11 @@ pub(crate) fn format_metrics(overview: &Overview) -> String {
     let gateways: Vec<_> =
         centers.iter().filter_map(|(labels, center)| Some((labels.clone(), center.gateway.as_ref()?))).collect();
     let mut validators = Vec::new();
+    let mut diagnostics = Vec::new();
     for (labels, center) in &centers {
-        let label_validator =
-            |status: &ValidatorStatus| [&labels[..], &[("validator", status.validator.to_string())]].concat();
-        validators.extend(center.validators.iter().map(|status| (label_validator(status), status)));
+        let label_validator = |number: ValidatorId| [&labels[..], &[("validator", number.to_string())]].concat();
+        validators.extend(center.validators.iter().map(|status| (label_validator(status.validator), status)));
+        diagnostics.extend(center.diagnostics.iter().map(|(number, report)| (label_validator(*number), report)));
     }
     let mut chains = Vec::new();
     for (labels, gateway) in &gateways {
@@ -246,6 +259,7 @@ pub(crate) fn format_metrics(overview: &Overview) -> String {
     }
     register_metrics(&mut registry, CHAIN_METRICS, &chains);
     register_metrics(&mut registry, VALIDATOR_METRICS, &validators);
+    register_metrics(&mut registry, DIAGNOSTIC_METRICS, &diagnostics);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string does not fail");
     text

@@ -150,6 +150,8 @@ pub(crate) struct CenterOverview {
     pub ready_validator_count: Option<usize>,
     /// Those that answered.
     pub validators: Vec<ValidatorStatus>,
+    /// By validator. Empty in format 3.
+    pub diagnostics: BTreeMap<ValidatorId, ledger::ValidatorDiagnostics>,
     pub gateway: Option<GatewayStatus>,
 }
 
@@ -207,8 +209,9 @@ fn add_mirror_reports(head: &RootSnapshot, centers: Vec<CenterOverview>) -> Vec<
 
 async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOverview> {
     let client = &state.client;
-    let (statuses, gateway) = tokio::join!(
+    let (statuses, diagnostics, gateway) = tokio::join!(
         client.get_validator_statuses(center, STATUS_TIMEOUT),
+        client.fetch_validator_diagnostics(center, STATUS_TIMEOUT),
         timeout(STATUS_TIMEOUT, client.get_gateway_status(center)),
     );
     let validators: Vec<_> = statuses.ok()?.into_iter().filter_map(|(_, status)| status.ok()).collect();
@@ -256,6 +259,7 @@ async fn collect_center(state: &ServerState, center: NodeId) -> Option<CenterOve
         validator_count: validator_set.members.len(),
         ready_validator_count: (validators.len() >= validator_set.get_quorum_size()).then_some(sizes.len()),
         validators,
+        diagnostics,
         gateway: gateway.ok().and_then(Result::ok),
     })
 }

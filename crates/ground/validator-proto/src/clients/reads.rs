@@ -7,7 +7,7 @@ use super::*;
 use crate::{Branch, EpochView};
 use orbital_finality::ReadError;
 use orbital_merkle::{PrefixProof, hash_leaf};
-use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, MAX_WAIT_MS};
+use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, MAX_WAIT_MS, ValidatorDiagnostics};
 use orbital_protocol::{EntryProof, EntryStatus, Hash, LogView, PrincipalId, RootAnchor};
 use std::{ops::Range, sync::Arc};
 
@@ -26,6 +26,10 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
         };
         match *request {
             Request::GetStatus => Ok(Response::Status(status::get_status(view, self.clocks))),
+            Request::GetDiagnostics => Ok(Response::Diagnostics(ValidatorDiagnostics {
+                uptime_ms: self.clocks.monotonic_time.as_millis() as u64,
+                archive: None,
+            })),
             Request::GetRevocations => Ok(Response::Revocations(view.revocations.to_vec())),
             Request::GetHead { known_position, known_registry_hash } => {
                 let is_newer = view.snapshot.head.header.get_position() > known_position;

@@ -1,7 +1,7 @@
 //! Runs the archiver, if the configuration names an archive. Its thread holds no lock while it waits for the archive.
 
 use super::final_prefix::PrefixProver;
-use crate::{archive::Archive, epoch::Epoch, node::Node};
+use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::{Checkpoint, LogView, Receipt};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
@@ -88,23 +88,21 @@ struct RetentionTask {
 impl RetentionTask {
     /// Returns the delay until the next call. Neither job waits for the other's retry: an upload may need a repair.
     fn run_due_steps(&mut self, epoch: &EpochView<LogReader>) -> Duration {
-        if self.node.archive.as_ref().is_some_and(Archive::awaits_disk_origin) {
-            return super::MIN_SLEEP;
-        }
-        let stop_signal = self.node.stop_signal.clone();
+        let node = self.node.clone();
+        let archive = node.archive.as_ref().expect("only a validator with an archive runs an archiver");
         let compute_deadline = |result: anyhow::Result<Duration>| {
             if let Err(error) = &result
-                && !stop_signal.is_cancelled()
+                && !node.stop_signal.is_cancelled()
             {
                 tracing::error!(log = %epoch.log, %error, "cannot archive the log");
             }
             Instant::now() + result.unwrap_or(RETRY_DELAY)
         };
         if self.upload_at <= Instant::now() {
-            self.upload_at = compute_deadline(self.run_steps(epoch));
+            self.upload_at = compute_deadline(archive.monitor_step(epoch.log, || self.run_steps(epoch)));
         }
         if self.scrub_at <= Instant::now() {
-            self.scrub_at = compute_deadline(self.scrub_archive());
+            self.scrub_at = compute_deadline(archive.monitor_step(epoch.log, || self.scrub_archive()));
         }
         self.upload_at.min(self.scrub_at).saturating_duration_since(Instant::now())
     }

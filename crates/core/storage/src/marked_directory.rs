@@ -1,0 +1,127 @@
+//! A directory of objects that is told apart from the empty mount point that an unmounted file system leaves.
+//!
+//! No rule can tell such a mount point from a new directory, so only [`initialize_directory`] starts an archive.
+
+use crate::archive::{LogArchive, ObjectStore};
+use crate::object_stores::{OpenError, open_directory_store};
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// An empty object.
+const MARKER_NAME: &str = "orbital-archive";
+
+/// Every request fails while the directory lacks its marker.
+pub struct MarkedDirectory {
+    objects: Arc<dyn ObjectStore>,
+    /// The epochs whose objects stand for the marker, which release 59c83e23 and the backups of a96668e5 lack.
+    epochs: Vec<u32>,
+    /// Once it is set, objects no longer stand for the marker: a write during an unmount can leave one on the mount point.
+    has_seen_marker: AtomicBool,
+    lacks_marker: AtomicBool,
+}
+
+impl MarkedDirectory {
+    /// Performs no I/O. `epochs` are those of the logs that the directory can already hold.
+    pub fn new(location: &str, epochs: Vec<u32>) -> Self {
+        Self {
+            objects: open_directory_store(location),
+            epochs,
+            has_seen_marker: AtomicBool::new(false),
+            lacks_marker: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether the last check has found no marker. Performs no I/O.
+    pub fn lacks_marker(&self) -> bool {
+        self.lacks_marker.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the directory is an archive or a backup. One that an earlier release has filled gets its marker.
+    pub fn is_initialized(&self) -> io::Result<bool> {
+        let is_initialized = Path::new(self.get_location()).try_exists()? && self.find_marker()?;
+        self.lacks_marker.store(!is_initialized, Ordering::Relaxed);
+        Ok(is_initialized)
+    }
+
+    fn find_marker(&self) -> io::Result<bool> {
+        if self.objects.read_object(MARKER_NAME, None)?.is_some() {
+            self.has_seen_marker.store(true, Ordering::Relaxed);
+            return Ok(true);
+        }
+        if self.has_seen_marker.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        for &epoch in &self.epochs {
+            if LogArchive::new(self.objects.clone(), epoch).has_objects().map_err(io::Error::other)? {
+                // A write-protected directory still serves reads.
+                let _write_protected = self.objects.write_object(MARKER_NAME, Vec::new());
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn require_marker(&self) -> io::Result<()> {
+        if self.is_initialized()? {
+            return Ok(());
+        }
+        let location = self.get_location();
+        Err(io::Error::other(format!(
+            "{location}/{MARKER_NAME} is missing: mount its file system, or start an empty archive there with \
+             `orbital store init {location}`"
+        )))
+    }
+}
+
+impl ObjectStore for MarkedDirectory {
+    fn get_location(&self) -> &str {
+        self.objects.get_location()
+    }
+
+    /// Only a marked directory shows that an object is absent.
+    fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
+        let result = self.objects.read_object(name, range);
+        if !matches!(result, Ok(Some(_))) {
+            self.require_marker()?;
+        }
+        result
+    }
+
+    /// The second check fails a write during which the directory was unmounted.
+    fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.require_marker()?;
+        self.objects.write_object(name, bytes)?;
+        self.require_marker()
+    }
+}
+
+/// Writes the marker, and creates the directory `location` but none of its parents.
+pub fn initialize_directory(location: &str) -> Result<(), OpenError> {
+    if resembles_remote_location(location) {
+        return Err(OpenError::UnsupportedScheme(location.into()));
+    }
+    let create_error = |error: io::Error| OpenError::Unusable { location: location.into(), reason: error.to_string() };
+    let path = std::path::absolute(location).map_err(create_error)?;
+    if !path.is_dir() {
+        let parent = path.parent().unwrap_or(&path);
+        if !parent.is_dir() {
+            return Err(OpenError::MissingParent { location: location.into(), parent: parent.into() });
+        }
+        std::fs::create_dir(&path).map_err(create_error)?;
+        // A drop directory can be writable without being readable.
+        if let Ok(parent) = std::fs::File::open(parent) {
+            parent.sync_all().map_err(create_error)?;
+        }
+    }
+    open_directory_store(location).write_object(MARKER_NAME, Vec::new()).map_err(create_error)
+}
+
+/// Matches `s3:/bucket`, `host:path`, `user@host`, `//server/share`, `\\server\share` and what a shell has not expanded.
+/// A relative path with such a name can start with `./`.
+fn resembles_remote_location(location: &str) -> bool {
+    let first_component = location.split('/').next().unwrap_or(location);
+    location.starts_with("//") || location.starts_with(['~', '$']) || first_component.contains([':', '@', '\\'])
+}

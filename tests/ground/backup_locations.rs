@@ -1,0 +1,81 @@
+//! A backup goes to no local directory in place of an unmounted file system or a mistyped remote location.
+
+use super::{archives::*, backups::StoredCenter, center::get_process_id};
+use std::{fs, path::Path, process::Command};
+
+/// Runs a backup of validator 1 in the directory `work`, and returns its success and its standard error.
+fn back_up_to(stored: &StoredCenter, location: &str) -> (bool, String) {
+    let directory = stored.center.cluster.get_directory().join("work");
+    fs::create_dir_all(&directory).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+    command.args(["store", "backup", "--to", location, "--config"]);
+    let output = command.arg(stored.center.cluster.get_config_path(get_process_id(1))).current_dir(directory).output();
+    let output = output.unwrap();
+    (output.status.success(), String::from_utf8(output.stderr).unwrap())
+}
+
+fn is_empty(path: &Path) -> bool {
+    fs::read_dir(path).unwrap().next().is_none()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_backup_to_an_unmounted_location() {
+    for (location, other_spelling) in [("nas", "./nas/"), ("nas/one", "../work/nas/one"), ("nas/a/b", "nas/a//b")] {
+        let stored = StoredCenter::create(2);
+        let directory = stored.center.cluster.get_directory().join("work");
+        fs::create_dir_all(directory.join(location)).unwrap();
+        let (has_succeeded, messages) = back_up_to(&stored, location);
+        assert!(has_succeeded && messages.contains("held no backup"), "{messages}");
+        assert_eq!(back_up_to(&stored, location), (true, String::new()));
+
+        fs::rename(directory.join("nas"), directory.join("unmounted")).unwrap();
+        fs::create_dir(directory.join("nas")).unwrap();
+        let (has_succeeded, messages) = back_up_to(&stored, other_spelling);
+        assert!(!has_succeeded && messages.contains("mount its file system"), "{location}: {messages}");
+        assert!(is_empty(&directory.join("nas")));
+
+        fs::create_dir_all(directory.join(location).parent().unwrap()).unwrap();
+        initialize_archive(&directory.join(location));
+        assert_eq!(back_up_to(&stored, location), (true, String::new()));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_backup_to_the_unmounted_source_of_a_restore() {
+    let stored = StoredCenter::create(2);
+    stored.run_store(1, "backup").unwrap();
+    stored.run_store(2, "restore").unwrap();
+    fs::remove_dir_all(&stored.backup).unwrap();
+    assert!(stored.run_store(2, "backup").unwrap_err().contains("mount its file system"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn create_no_directory_for_a_mistyped_location() {
+    let stored = StoredCenter::create(2);
+    let locations = [
+        "s3:/bucket/one",
+        "s3:bucket",
+        "s3//bucket",
+        "nas:backups",
+        "me@nas",
+        r"\\nas\share",
+        "~",
+        "$BACKUP",
+        "a/b",
+        "",
+    ];
+    for location in locations {
+        let (has_succeeded, messages) = back_up_to(&stored, location);
+        assert!(!has_succeeded, "{location}: {messages}");
+        assert!(is_empty(&stored.center.cluster.get_directory().join("work")), "{location}");
+    }
+    assert!(back_up_to(&stored, "./daily-12:00").0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn extend_a_backup_without_a_marker() {
+    let stored = StoredCenter::create(2);
+    stored.run_store(1, "backup").unwrap();
+    fs::remove_file(format!("{}/orbital-archive", stored.backup)).unwrap();
+    assert_eq!(back_up_to(&stored, &stored.backup), (true, String::new()));
+}
