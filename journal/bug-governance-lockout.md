@@ -12,7 +12,12 @@ in effect, because the root can refuse a registration and still take the revocat
 
 **Cost.** While no operator exists, a read-only key can log governance entries; the root ignores those without the signatures. No format changes.
 
-**What remains.** Two operations that together revoke every principal of every role, or close every epoch, pass if neither submitter can see the other's:
-they are logged in the same instant, or each submitter reaches no gateway that holds the other.
+**What remained.** Two operations that together revoke every principal, or close every epoch, passed if neither submitter could see the other's.
 
-**Tests.** `register_operator_after_revocation_of_the_last_one`, `keep_an_open_epoch_and_a_principal_under_overlapping_drafts`.
+**Fix in [format 4](format-4.md).** The root refuses an operation that closes the last open epoch. Refusing the last revocation has the flaw named above, so an operation
+that would leave no principal removes only the roles of those it revokes. Their keys then sign nothing, and can still read and log the operation that registers new ones. Validators
+apply a pending revocation the same way, since they would otherwise lock everyone out hours before the root does. The check is in the root's step and not in
+`compute_next_state`, because a draft may close an epoch in its first action and open one in its second.
+
+**Tests.** `register_operator_after_revocation_of_the_last_one`, `keep_an_open_epoch_and_a_principal_under_overlapping_drafts`,
+`keep_an_open_epoch_after_concurrent_closings`, `keep_a_submitter_of_operations_after_concurrent_revocations`.

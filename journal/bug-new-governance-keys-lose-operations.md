@@ -11,8 +11,11 @@
 **Rejected.** Refusing an operation at a center with an older head: a revocation would wait for a pass before it is even logged. Keeping the unverified operations themselves: any operator can log them.
 
 **Cost.** Eight bytes of memory per such entry. A replacement must be drafted and signed again, or wait, after a later revocation. Until its center has the new keys, a revocation is not enforced, which `submit` says.
-An operation that no reachable gateway or log shows can still be voided.
+
+**Two later finds.** An operation in an unread log could still be voided. `submit` now reads every active log for a replacement, and refuses while one is unread. That had been rejected
+because one unreachable center would block the replacement of leaked keys; `--skip-center` is the explicit way past it. Clients also applied pending operations
+in order of drafting, so new keys hid a later draft that proposers take first. Clients now try each operation under every pending key set.
 
 **Tests.** `take_an_operation_that_is_logged_before_the_head_with_its_governance_keys`, `keep_an_operation_that_only_the_keys_between_two_replacements_have_not_signed`,
 `refuse_new_governance_keys_that_would_void_a_pending_operation`.
-`refuse_new_governance_keys_that_would_void_a_revocation_in_an_unread_log` is an expected failure. Refusing whenever a log is unread would let one unreachable center block the replacement of leaked keys.
+`refuse_new_governance_keys_that_would_void_a_revocation_in_an_unread_log`, `see_later_draft_beside_pending_governance_keys`.

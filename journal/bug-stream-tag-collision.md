@@ -1,6 +1,6 @@
 # Equal entries of two processes became one if their stream tags collided
 
-**Found by** a review of the documented limits. **A part of it is open.**
+**Found by** a review of the documented limits. Fixed by [format 4](format-4.md).
 
 **Symptom.** Two processes with one key sign equal entries under one sequence number, and their [24-bit tags](shared-keys.md) are equal: once in 16.8 million such races. Both get a receipt for one entry.
 
@@ -42,13 +42,17 @@ and the outbox stores the first two. The recovery reads the logged submission, c
 
 It costs two round trips per submission that a recovery finds, at most eight, and a new kind of record in the outbox.
 
-**What remains,** each in one of 16.8 million races of equal entries:
+**What remained,** each in one of 16.8 million races of equal entries:
 
 - A durable submitter recovers while it cannot read the stream.
 - A faulty HTTP server confirms it. Python has no fix: both submissions give the same leaves and so the same proofs, and its only server knows both signatures. A wider tag would change every leaf, which satellites on 10e8ad4 decode.
 - A faulty validator confirms it, and the other process is of 59c83e23, which does not avoid the previous tag.
 
-**Cost.** One round trip and seven small requests for a stream's first receipt. That is every `orbital submit` and every submission over HTTP, except commands.
+**Last fix.** In format 4 a leaf holds all 64 bits, so a proof alone shows whose it is, and the requests for signatures and streams serve only format 3.
+The submission asks for it with a flag, because leaves must follow from stored submissions alone. Python takes the format from genesis, or for an upgraded fleet from its server,
+so there a faulty server can still claim format 3.
+
+**Cost in format 3.** One round trip and seven small requests for a stream's first receipt. That is every `orbital submit` and every submission over HTTP, except commands.
 Against a center of 59c83e23, with development builds on a loaded machine, alternately, the median of ten `orbital submit` runs was:
 
 | Validators | Client of 59c83e23, ms | This client, ms |
@@ -58,4 +62,3 @@ Against a center of 59c83e23, with development builds on a loaded machine, alter
 | Two dead | 106 | 108 |
 
 **Tests.** `crates/client/client/tests/client/stream_tags.rs`, `test_return_no_entry_of_other_process_whose_stream_tag_collides` and `test_start_no_stream_with_tag_of_previous_submission`.
-`reject_receipt_for_equal_entry_of_earlier_release_whose_stream_tag_collides` is expected to fail.
