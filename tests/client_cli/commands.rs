@@ -47,8 +47,11 @@ fn issue_approve_cancel_and_list_commands() {
 #[test]
 fn warn_when_the_forecast_misses_the_window() {
     let cluster = TestCluster::start_cluster("validator,gateway");
-    let output = get_stdout(cluster.run_client("command issue --satellite 3 --apid 0x100 --data 01 --valid-for 5s"));
+    let arguments = "command issue --satellite 3 --apid 0x100 --data 01 --valid-for 5s";
+    let output = get_stdout(cluster.run_client(&format!("{arguments} --dry-run")));
     assert!(output.contains("expected to arrive after its validity window"), "{output}");
+    let output = cluster.run_client(arguments);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("after its last start time"), "{output:?}");
 }
 
 #[test]

@@ -75,8 +75,9 @@ fn count_possible_run_in_pass_that_was_cancelled_while_its_gateway_was_silent() 
     cluster.write_file("lost.ionrc", String::from_iter(lost_passes));
     cluster.run_json("plan update --cancel lost.ionrc --as planner");
     let id = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --valid-for 10d")["id"].take();
-    let status = cluster.wait_for_status(id.as_str().unwrap(), |status| status["explanation"]["awaited"] == "uplink");
+    let status = cluster.wait_for_status(id.as_str().unwrap(), |status| status["stage"] == "awaiting-uplink");
     assert_eq!(status["explanation"]["is_run_unknown"], true, "{status:#}");
+    assert_eq!(status["explanation"]["awaited"], "outcome", "{status:#}");
     get_stdout(cluster.run_orbital("cluster down"));
     get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
     cluster.wait_for_status(id.as_str().unwrap(), |status| status["explanation"]["is_run_unknown"] == false);

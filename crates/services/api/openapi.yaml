@@ -440,7 +440,7 @@ paths:
       summary: The newest 1,000 campaigns of all centers.
       responses:
         "200":
-          description: Each with its id, name, command_count, stage_counts, cancellation_request_count, authorized_cancellation_count, center, signers and issued_at_ms.
+          description: Each with its id, name, command_count, stage_counts, status_counts (an open command counts under its decisive obstacle), cancellation_request_count, authorized_cancellation_count, center, signers and issued_at_ms.
           content:
             application/json:
               schema: { type: object, required: [items, total_count, is_complete, unread_logs] }
@@ -457,7 +457,7 @@ paths:
           description: The campaign.
           content:
             application/json:
-              schema: { type: object, required: [id, name, stage_counts, cancellation_request_count, authorized_cancellation_count, actions, commands],
+              schema: { type: object, required: [id, name, stage_counts, status_counts, cancellation_request_count, authorized_cancellation_count, actions, commands],
                         properties: { actions: { $ref: "#/components/schemas/Actions" },
                                       commands: { type: array, items: { $ref: "#/components/schemas/Command", required: [order_hex] } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -683,6 +683,7 @@ components:
         command: { type: object, required: [order, signatures] }
         location: { type: object, required: [log, index] }
         status: { $ref: "#/components/schemas/Status" }
+        leaf_hash: { $ref: "#/components/schemas/Hash", description: Of the entry at `location`. It selects the branch of a proof. }
         deliveries: { type: array, items: { type: object, required: [command, event, time] } }
         outcomes: { type: array, items: { type: object, required: [command, center, satellite, kind, time] } }
         replaced_key_outcomes:
@@ -693,11 +694,24 @@ components:
         explanation:
           description: What is known about the command, what it waits for and until when.
           type: object
-          required: [awaited, expected_ms, is_run_unknown, text]
+          required: [awaited, expected_ms, is_run_unknown, obstacles, forecast_state, warnings, text]
           properties:
             awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, capacity, image-upload, start, confirmation, cancellation, outcome] }
             expected_ms: { type: [integer, "null"] }
             is_run_unknown: { type: boolean, description: "It may have taken effect, and its target has not signed that it has." }
+            obstacles:
+              type: array
+              description: Why it is not expected to start, with the decisive cause first.
+              items:
+                type: object
+                required: [kind, text]
+                properties:
+                  kind:
+                    enum: [cancelled, contested, fork-lost, epoch-closed, unapprovable, deadline-passed, wrong-incarnation, voided, voiding-pending,
+                           cancellation-pending, cancellation-uncertain, cancellation-voided, predecessor-stopped, image-missing, stalled]
+                  text: { type: string }
+            forecast_state: { enum: [available, none, unknown], description: "`unknown`: it could have a forecast, but an input was not read." }
+            warnings: { type: array, description: The sentences of `text` that apply even beside a forecast., items: { type: string } }
             text: { type: string }
         cancellation_request: { type: [object, "null"], description: The item of `cancellations` that may still stop the command. }
         author: { type: [string, "null"], description: The name of the order's owner. Null if the owner has not signed. }
@@ -705,7 +719,7 @@ components:
         image_sent_bytes: { type: [integer, "null"], description: What gateways have sent of the image of a load that is under way. }
         miss_probability: { type: [number, "null"], description: The share of missed passes that the forecast assumes. }
         forecast:
-          description: For a command that is under way and waits for more than a pass; from the plan and gateways' unproven reports. Null once it may have run.
+          description: For a command that is under way and waits for more than a pass; from the plan and gateways' unproven reports. Null once it may have run, and while it has an obstacle.
           type: [object, "null"]
           required: [root_final, uplinked, executed, on_time_probability, warning, awaited]
           properties:
@@ -797,7 +811,7 @@ components:
               type: array
               items:
                 type: object
-                required: [id, satellite, kind, on_time_probability]
+                required: [id, satellite, kind, on_time_probability, stage, obstacle]
                 properties: { kind: { enum: [held, at-risk, cancellation-at-risk, cancellation-requested, overdue, missed] } }
         health: { $ref: "#/components/schemas/FleetHealth" }
         time_ms: { $ref: "#/components/schemas/Count" }

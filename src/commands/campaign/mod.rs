@@ -8,7 +8,7 @@ use super::history_file::format_signers;
 use super::input::{parse_hash, read_image};
 use super::progress::start_spinner;
 use anyhow::{Context, ensure};
-use orbital_client::{CampaignRefusals, CommandReport};
+use orbital_client::{CampaignRefusals, CommandReport, UnreadLog};
 use orbital_orders::CampaignFile;
 use orbital_protocol::{CommandId, OutcomeKind, Role, quote_text};
 use review::print_campaign;
@@ -114,7 +114,13 @@ async fn read_reports(session: &ClientSession, id: CommandId) -> anyhow::Result<
 async fn report_campaign(session: &ClientSession, TrackArguments { id, wait }: TrackArguments) -> anyhow::Result<()> {
     let spinner = start_spinner(format!("campaign {id:.16}"));
     let mut reports = read_reports(session, id).await?;
-    while wait && !reports.iter().all(CommandReport::is_settled) {
+    let are_settled = |reports: &[CommandReport]| {
+        let now = session.get_time()?;
+        anyhow::Ok(
+            reports.iter().all(|report| session.client.derive_status(report, &Default::default(), now).is_settled),
+        )
+    };
+    while wait && !are_settled(&reports)? {
         spinner.set_message(format!("campaign {id:.16}: {}", review::format_stage_counts(&reports)));
         tokio::time::sleep(POLL_INTERVAL * (1 + reports.len() as u32 / 20)).await;
         match read_reports(session, id).await {
@@ -136,14 +142,16 @@ async fn report_campaign(session: &ClientSession, TrackArguments { id, wait }: T
 async fn list_campaigns(session: &ClientSession, arguments: &ClientArguments) -> anyhow::Result<()> {
     let follower = session.client.follow_commands();
     let unread_logs = follower.read_logs(Duration::MAX).await;
-    let mut campaigns = follower.lock_catalog().await.list_campaigns(session.get_time()?);
+    let head = session.client.get_session().get_head();
+    let unread_centers = UnreadLog::list_centers(&unread_logs);
+    let mut campaigns = follower.lock_catalog().await.list_campaigns(&head.state, &unread_centers, session.get_time()?);
     let selected_center = arguments.get_selected_center()?;
     campaigns.retain(|campaign| selected_center.is_none_or(|center| center == campaign.center));
     let format_line = |campaign: &orbital_history::CampaignSummary| {
         let time = session.utc.format_time(campaign.issued_at);
         let name = quote_text(&campaign.name);
         let signers = format_signers(&campaign.signers, campaign.issued_at, session.utc);
-        format!("{}  {time}  {name}  {}  {signers}", campaign.id, campaign.stage_counts)
+        format!("{}  {time}  {name}  {}  {signers}", campaign.id, campaign.status_counts)
     };
     let lines = Vec::from_iter(campaigns.iter().map(format_line));
     session.print_result(&campaigns, if lines.is_empty() { "no campaigns".into() } else { lines.join("\n") })?;

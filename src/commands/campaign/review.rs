@@ -29,9 +29,9 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
     let reports = Vec::from_iter(views.iter().filter_map(|view| view.report));
     let numbers: HashMap<_, _> = views.iter().map(|view| view.order.compute_id()).zip(1..).collect();
     let satellite_count = views.iter().map(|view| view.order.satellite).collect::<BTreeSet<_>>().len();
-    let mut text = last.report.map_or("dry run: nothing was logged".into(), |report| {
-        format!("{}\n  campaign   {}", format_stage_counts(reports.iter().copied()), report.id)
-    });
+    let status_counts: StageCounts = views.iter().filter_map(|view| view.status.as_ref()).collect();
+    let mut text = (last.report)
+        .map_or("dry run: nothing was logged".into(), |report| format!("{status_counts}\n  campaign   {}", report.id));
     write!(
         text,
         "\n  name       {}\n  size       {} commands for {satellite_count} satellites",
@@ -75,7 +75,7 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
     let commands = Vec::from_iter(views.iter().map(CommandView::to_json));
     let stage_counts: StageCounts = reports.iter().map(|report| report.stage).collect();
     session.print_result(
-        &serde_json::json!({"id": id, "name": name, "stage_counts": stage_counts, "commands": commands}),
+        &serde_json::json!({"id": id, "name": name, "stage_counts": stage_counts, "status_counts": status_counts, "commands": commands}),
         text,
     )
 }
@@ -126,8 +126,11 @@ fn write_row(
     if let Some(forecast) = view.progress.forecast {
         write!(text, "  runs {}", format.format_forecast_time(forecast.executed.expected))?;
         text.extend(forecast.warning.map(|warning| format!("  WARNING: {}", format_variant(warning))));
-    } else if let Some(explanation) = view.explanation.as_ref().filter(|explanation| explanation.awaited.is_some()) {
-        write!(text, "\n           {}", explanation.text)?;
     }
-    Ok(())
+    let Some((status, explanation)) = view.status.as_ref().zip(view.explanation.as_ref()) else { return Ok(()) };
+    let needs_text = status.is_run_unknown || !status.obstacles.is_empty() || status.awaited.is_some();
+    if needs_text && view.progress.forecast.is_none() {
+        return write!(text, "\n           {}", explanation.text);
+    }
+    explanation.warnings.iter().try_for_each(|warning| write!(text, "\n           {warning}"))
 }

@@ -4,7 +4,9 @@ use super::CommandView;
 use crate::commands::client_session::ClientSession;
 use crate::commands::entry_text::format_delivery_event;
 use crate::commands::history_file::{format_signers, format_variant};
-use orbital_client::{AwaitedEvent, CommandProgress, CommandReport, CommandStage, Estimate, WindowWarning};
+use orbital_client::{
+    AwaitedEvent, CommandProgress, CommandReport, CommandStage, Estimate, ForecastState, WindowWarning,
+};
 use orbital_config::UtcScale;
 use orbital_history::CommandRequest;
 use orbital_orders::Decoding;
@@ -134,6 +136,9 @@ impl OrderFormat {
             .map_or(CommandStage::AwaitingApproval, |report| report.stage);
         text.extend(self.format_forecast(view.progress, view.class, stage).map(|forecast| format!("\n{forecast}")));
         if let Some((report, explanation)) = view.report.zip(view.explanation.as_ref()) {
+            if explanation.forecast_state == ForecastState::Unknown {
+                text += "\n  forecast   unknown";
+            }
             write!(text, "\n{}", explanation.text)?;
             write_instructions(&mut text, report, explanation.awaited)?;
         }

@@ -101,7 +101,7 @@ async fn follow_request(
     approval_instruction: &str,
 ) -> anyhow::Result<CommandStage> {
     let reports = [session.client.get_command_report(session.center, request).await?];
-    if CommandView::from_reports(session, &reports).await?[0].progress.is_voiding_pending {
+    if CommandView::from_reports(session, &reports).await?[0].progress.evidence.is_voiding_pending {
         eprintln!(
             "warning: a pending governance operation voids order {request}, unless it arrives before that takes effect; \
              another operator should sign one too"

@@ -17,8 +17,9 @@ pub async fn wait_for_outcome(session: &ClientSession, id: CommandId) -> anyhow:
     loop {
         match session.client.get_command_report(session.center, id).await {
             Ok(mut report) => {
-                report.apply_time(session.get_time()?);
-                if report.is_settled() {
+                let now = session.get_time()?;
+                report.apply_time(now);
+                if session.client.derive_status(&report, &Default::default(), now).is_settled {
                     return Ok(report);
                 }
                 if report.stage == CommandStage::Reported(OutcomeKind::Held) && previous_stage != Some(report.stage) {
@@ -62,22 +63,18 @@ pub async fn report_command(
         }
         report = wait_for_outcome(session, id).await?;
     }
-    // After a window that ended before approval, the forecast shows how long a new command's window must be.
-    let logged_report = [report.clone()];
-    let view = CommandView::from_reports(session, &logged_report).await?.swap_remove(0);
     report.apply_time(session.get_time()?);
-    let view = CommandView { report: Some(&report), class: report.class, ..view };
+    let view = CommandView::from_reports(session, std::slice::from_ref(&report)).await?.swap_remove(0);
     // A script that captures the result would hide a warning on standard output.
-    if !wait
-        && !std::io::stdout().is_terminal()
-        && view.progress.forecast.is_some_and(|forecast| forecast.warning.is_some())
-    {
+    let is_too_late = report.stage == CommandStage::WindowEnded && !report.was_approved();
+    let may_be_late = view.progress.forecast.is_some_and(|forecast| forecast.warning.is_some());
+    if !wait && !std::io::stdout().is_terminal() && (is_too_late || may_be_late) {
         let deadline = session.utc.format_time(view.order.get_start_deadline());
         eprintln!("warning: command {id} may arrive after its last start time, {deadline}, and then does not run");
     }
     warn_of_missing_image(&view);
     session.print_result(&view.to_json(), OrderFormat::new(session)?.format_view(&view)?)?;
-    let caveat = if report.may_have_run(session.get_time()?) { ", and may have run" } else { "" };
+    let caveat = if view.status.is_some_and(|status| status.may_have_run) { ", and may have run" } else { "" };
     ensure!(
         !wait || report.get_terminal_outcome().is_some_and(OutcomeKind::is_success),
         "command {id} ended as {}{caveat}",

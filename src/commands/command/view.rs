@@ -2,10 +2,10 @@
 
 use crate::commands::client_session::ClientSession;
 use anyhow::Context;
-use orbital_client::{AwaitedEvent, ClientError, CommandProgress, CommandReport, Explanation};
+use orbital_client::{AwaitedEvent, ClientError, CommandProgress, CommandReport, CommandStatus, Explanation};
 use orbital_contact_plan::ContactPlan;
 use orbital_orders::Decoding;
-use orbital_protocol::{CommandAction, CommandClass, CommandOrder};
+use orbital_protocol::{CommandAction, CommandClass, CommandOrder, MissionTime};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -20,11 +20,16 @@ pub struct CommandView<'a> {
     pub decoded: Option<Decoding>,
     pub progress: CommandProgress,
     /// `None` in a dry run.
+    pub status: Option<CommandStatus>,
+    /// `None` in a dry run.
     pub explanation: Option<Explanation>,
 }
 
 impl<'a> CommandView<'a> {
     pub async fn from_drafts(session: &ClientSession, orders: &'a [CommandOrder]) -> anyhow::Result<Vec<Self>> {
+        for order in orders {
+            session.client.check_new_order(session.center, order).await?;
+        }
         let orders = Vec::from_iter(orders);
         let now = session.get_time()?;
         let mut views = Self::decode_orders(session, &orders).await;
@@ -51,9 +56,16 @@ impl<'a> CommandView<'a> {
             views.iter_mut().zip(results).for_each(|(view, progress)| view.progress = progress);
         }
         for (view, report) in views.iter_mut().zip(reports) {
-            view.explanation = Some(session.client.explain_command(report, view.progress, now));
+            view.explain_report(session, report, now);
         }
         Ok(views)
+    }
+
+    fn explain_report(&mut self, session: &ClientSession, report: &CommandReport, now: MissionTime) {
+        let status = session.client.derive_status(report, &self.progress, now);
+        self.progress.restrict_forecast(&status);
+        self.status = Some(status);
+        self.explanation = Some(session.client.explain_command(report, self.progress, now));
     }
 
     /// Does what [`Self::from_reports`] does, without forecasts.
@@ -64,7 +76,7 @@ impl<'a> CommandView<'a> {
         for (view, report) in views.iter_mut().zip(reports) {
             view.class = report.class;
             view.report = Some(report);
-            view.explanation = Some(session.client.explain_command(report, view.progress, now));
+            view.explain_report(session, report, now);
         }
         Ok(views)
     }
@@ -78,6 +90,7 @@ impl<'a> CommandView<'a> {
             report: None,
             decoded: dictionaries.decode_order(&head.state.registry, order),
             progress: CommandProgress::default(),
+            status: None,
             explanation: None,
         };
         orders.iter().map(create_view).collect()

@@ -47,7 +47,9 @@ pub use branch::{BranchBatch, CertifiedTrees, LogBranch};
 pub use branch_signatures::SignedBranchBatch;
 pub use channel::Connection;
 pub use client::Client;
-pub use command::{AwaitedEvent, CommandFollower, CommandReport, CommandStage, Explanation, OrderOptions, UnreadLog};
+pub use command::{
+    CommandFollower, CommandReport, CommandStage, Explanation, ForecastState, ObstacleText, OrderOptions, UnreadLog,
+};
 pub use error::ClientError;
 pub use forecast::CommandProgress;
 pub use gateway::GatewayCall;
@@ -60,7 +62,8 @@ pub use orbital_forecast::{
     WindowWarning,
 };
 pub use orbital_history::{
-    CampaignRefusals, CommandRefusal, Permission, RunEvidence, SignatureEffect, SignerContext, StartObstacle,
+    AwaitedEvent, CampaignRefusals, CommandRefusal, CommandStatus, Obstacle, Permission, SignatureEffect,
+    SignerContext, StatusEvidence,
 };
 pub use orbital_protocol::ledger::{EntryLocation, MirrorStatus, Refusal, ValidatorStatus};
 pub use plan::LoggedPlanChanges;

@@ -1,25 +1,29 @@
-//! What gateways and the contact plan add to the logs about whether a command may have run.
+//! Derives the [`StatusEvidence`] of commands from the gateways, the contact plan and their predecessors.
 
-use crate::{Client, CommandProgress, CommandReport, CommandStage, RunEvidence};
+use crate::{Client, CommandProgress, CommandReport, CommandStage};
 use futures::future::join_all;
-use orbital_contact_plan::{Contact, ContactPlan};
-use orbital_forecast::LinkReports;
+use orbital_contact_plan::{Contact, ContactPlan, Topology};
+use orbital_forecast::{FleetHealth, LinkReports, QuorumState};
+use orbital_history::{CommandStatus, StateChange, StatusEvidence};
 use orbital_protocol::{gateway::GatewayStatus, *};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A gateway that has just sent its link report delays a forecast by no more than this.
+/// A gateway that has just sent its link report delays a status by no more than this.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a silent gateway or log that may hold a pending operation.
+const PENDING_STATE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The unproven state of the gateways at `now`.
 pub(crate) struct GatewayView<'a> {
     plan: &'a ContactPlan,
     now: MissionTime,
-    link_reports: &'a LinkReports,
-    /// Of the gateways that have answered.
+    pub link_reports: LinkReports,
+    pub health: FleetHealth,
+    /// Of the gateways that have answered, if a command depends on them.
     statuses: BTreeMap<NodeId, GatewayStatus>,
-    /// Whether the gateway of an active center has sent no link report.
-    has_silent_gateway: bool,
+    /// The state after the pending operations.
+    pending_state: RootState,
 }
 
 impl Client {
@@ -30,49 +34,106 @@ impl Client {
         plan: &ContactPlan,
         now: MissionTime,
     ) -> Vec<CommandProgress> {
-        let (link_reports, pending_state) = futures::join!(self.fetch_link_reports(), self.fetch_pending_change());
-        let gateways = self.fetch_gateway_view(reports, plan, &link_reports, now).await;
-        let state = &self.get_session().get_head().state;
-        let create_progress = |report: &&CommandReport| CommandProgress {
-            evidence: RunEvidence {
-                may_lack_uplink_entry: gateways.may_lack_uplink_entry(report),
-                may_have_unplanned_delivery: gateways.may_have_unplanned_uplink(report),
-                ..RunEvidence::default()
-            },
-            stall_cause: gateways.find_stall_cause(report.id, &report.command.order, report.stage, state),
-            ..CommandProgress::default()
-        };
-        let mut results = Vec::from_iter(reports.iter().map(create_progress));
-        self.add_pending_voidings(reports, &mut results, pending_state, now);
-        results
+        let (gateways, (sorted, _)) =
+            futures::join!(self.fetch_gateway_view(reports, plan, now), self.sort_with_predecessors(reports, &[]));
+        let results = gateways.derive_statuses(self, &Vec::from_iter(sorted.iter().map(AsRef::as_ref)));
+        reports.iter().map(|report| CommandProgress::from_evidence(results[&report.id].0, now)).collect()
     }
 
-    /// Asks the gateways for their statuses only if one of `reports` depends on them.
     pub(crate) async fn fetch_gateway_view<'a>(
         &self,
         reports: &[&CommandReport],
         plan: &'a ContactPlan,
-        link_reports: &'a LinkReports,
         now: MissionTime,
     ) -> GatewayView<'a> {
-        let needs_statuses = reports
-            .iter()
-            .any(|report| get_image(&report.command.order).is_some() || report.needs_uplink_evidence(now));
-        let gateways = link_reports.iter().filter(|(_, report)| needs_statuses && report.is_some());
-        let fetch_status = |(&center, _)| async move {
-            Some((center, self.limit_time(STATUS_TIMEOUT, self.get_gateway_status(center)).await?.ok()?))
+        let needs_statuses = reports.iter().any(|report| {
+            let order = &report.command.order;
+            get_image(order).is_some() || order.predecessor.is_some() || is_unsent(report)
+        });
+        let fetch_reports = async {
+            let link_reports = self.fetch_link_reports().await;
+            let gateways = link_reports.iter().filter(|(_, report)| needs_statuses && report.is_some());
+            let fetch_status = |(&center, _)| async move {
+                Some((center, self.limit_time(STATUS_TIMEOUT, self.get_gateway_status(center)).await?.ok()?))
+            };
+            let statuses = join_all(gateways.map(fetch_status)).await.into_iter().flatten().collect();
+            (link_reports, statuses)
         };
-        let statuses = join_all(gateways.map(fetch_status)).await.into_iter().flatten().collect();
-        let registry = &self.get_session().get_head().state.registry;
-        let has_silent_gateway =
-            registry.list_active_centers().any(|center| !matches!(link_reports.get(&center), Some(Some(_))));
-        GatewayView { plan, now, link_reports, statuses, has_silent_gateway }
+        let ((link_reports, statuses), pending_state) =
+            futures::join!(fetch_reports, self.fetch_pending_state(None, PENDING_STATE_TIMEOUT));
+        let health = FleetHealth::from_reports(now, &self.get_session().get_head().state.registry, plan, &link_reports);
+        GatewayView { plan, now, link_reports, health, statuses, pending_state }
     }
 }
 
 impl GatewayView<'_> {
+    /// In `reports`, each command must precede its successors.
+    pub fn derive_statuses(
+        &self,
+        client: &Client,
+        reports: &[&CommandReport],
+    ) -> BTreeMap<CommandId, (StatusEvidence, CommandStatus)> {
+        let session = client.get_session();
+        let state = &session.get_head().state;
+        let change = StateChange { context: session.get_context(), before: state, after: &self.pending_state };
+        let has_change = self.pending_state.registry != state.registry;
+        let voided = change.list_voided_commands(reports.iter().copied().filter(|_| has_change), self.now);
+        let voided_ids = BTreeSet::from_iter(
+            voided.iter().filter(|(_, cause)| !cause.releases_command()).map(|(report, _)| report.id),
+        );
+        let has_all_gateways = state.registry.list_active_centers().all(|center| self.statuses.contains_key(&center));
+        let change_times = self.find_next_changes(reports);
+        let mut sweep_ends = BTreeMap::new();
+        let mut results = BTreeMap::<_, (_, CommandStatus)>::new();
+        for report in reports {
+            let order = &report.command.order;
+            let mut evidence = StatusEvidence {
+                stall_cause: self.find_stall_cause(report.id, order, report.stage, state),
+                is_image_missing: self.is_image_missing(order),
+                is_voiding_pending: voided_ids.contains(&report.id),
+                is_cancellation_voiding_pending: has_change
+                    && !voided_ids.contains(&report.id)
+                    && change.voids_cancellations(report),
+                lacks_quorum: matches!(self.health.quorum.state, QuorumState::AtRisk | QuorumState::Lost),
+                ..StatusEvidence::default()
+            };
+            if !report.was_deliverable() && !report.unread_centers.is_empty() {
+                let created_at = report.get_creation_time();
+                evidence.earliest_root_final = *sweep_ends
+                    .entry(created_at)
+                    .or_insert_with(|| self.compute_sweep_end(&state.registry, created_at));
+            }
+            // A silent gateway can have another plan, and uses every contact that occurs.
+            let next_change_time = change_times.get(&order.satellite).copied().unwrap_or(MissionTime::MAX);
+            if has_all_gateways && is_unsent(report) && self.are_contacts_accounted_for(report) {
+                evidence.earliest_arrival = next_change_time;
+            }
+            if has_all_gateways && self.is_image_incomplete(order) {
+                evidence.earliest_prerequisite = next_change_time;
+            }
+            if let Some((_, predecessor)) = order.predecessor.and_then(|id| results.get(&id)) {
+                evidence.add_predecessor(predecessor, next_change_time);
+            }
+            results.insert(report.id, (evidence, report.derive_status(state, &evidence, self.now)));
+        }
+        results
+    }
+
+    /// Returns a lower bound on the root finality of an order from `created_at`: when a quorum of satellites can have
+    /// received it from any center. Finality takes a second sweep, which is the margin for passes that the plan lacks.
+    /// Witness votes leave no such margin.
+    fn compute_sweep_end(&self, registry: &Registry, created_at: MissionTime) -> MissionTime {
+        let committee = &registry.committee;
+        let satellites = committee.members.iter().map(|member| member.id);
+        let topology = Topology::new(self.plan, satellites, registry.centers.keys().copied(), true);
+        let origin = registry.centers.keys().next().filter(|_| !committee.has_witness_votes());
+        let end =
+            origin.and_then(|center| topology.compute_reach_time(*center, created_at, committee.get_quorum_size()));
+        end.unwrap_or_default()
+    }
+
     /// Returns what a gateway has seen stall `command`, unless its `stage` shows that it has passed.
-    pub fn find_stall_cause(
+    fn find_stall_cause(
         &self,
         command: CommandId,
         order: &CommandOrder,
@@ -92,7 +153,7 @@ impl GatewayView<'_> {
     }
 
     /// A recovery command and a cancellation apply in any incarnation.
-    fn is_voided_by_pending_rejoin(&self, order: &CommandOrder, state: &RootState) -> bool {
+    pub fn is_voided_by_pending_rejoin(&self, order: &CommandOrder, state: &RootState) -> bool {
         let mut requests = self.link_reports.values().flatten().flat_map(|report| &report.pending_rejoins);
         let voids_order = |request: &RejoinRequest| {
             request.satellite == order.satellite
@@ -103,7 +164,7 @@ impl GatewayView<'_> {
     }
 
     /// Returns whether every gateway that has answered needs the image of `order` and lacks it.
-    pub fn is_image_missing(&self, order: &CommandOrder) -> bool {
+    fn is_image_missing(&self, order: &CommandOrder) -> bool {
         get_image(order).is_some_and(|image| {
             !self.statuses.is_empty() && self.statuses.values().all(|status| status.missing_blobs.contains(&image))
         })
@@ -111,7 +172,7 @@ impl GatewayView<'_> {
 
     /// Returns whether the planned contacts since a gateway last heard the target are too short for the rest of the
     /// image of `order`. A gateway learns what the target lacks only in a two-way pass.
-    pub fn is_image_incomplete(&self, order: &CommandOrder) -> bool {
+    fn is_image_incomplete(&self, order: &CommandOrder) -> bool {
         let Some(image) = get_image(order) else { return false };
         let target = order.satellite;
         let transfers = self.link_reports.values().flatten().filter_map(|report| {
@@ -129,42 +190,45 @@ impl GatewayView<'_> {
         })
     }
 
-    /// Returns whether a gateway that is silent, or has entries that no ledger has confirmed, has had a planned pass in
-    /// which it may have sent the command to its target or to a carrier.
-    pub fn may_lack_uplink_entry(&self, report: &CommandReport) -> bool {
-        if !report.needs_uplink_evidence(self.now) {
-            return false;
-        }
+    /// Returns whether the gateways vouch for every contact in which the command can have left since it was logged: each
+    /// has run throughout its passes, has logged all their uplinks, and is not transmitting. One that has lost its disk
+    /// or has restarted in a pass has no such record.
+    fn are_contacts_accounted_for(&self, report: &CommandReport) -> bool {
+        let target = report.command.order.satellite;
         let contacts = Vec::from_iter(self.list_contacts_since(report.logged_at));
-        let into_target = contacts.iter().filter(|contact| contact.receiver == report.command.order.satellite);
-        let has_crosslink = into_target.clone().any(|contact| contact.sender.is_satellite());
-        let may_lag = |contact: &&Contact| {
-            contact.sender.is_center()
-                && self.statuses.get(&contact.sender).is_none_or(|status| status.unlogged_entry_count > 0)
-        };
-        if has_crosslink { contacts.iter().any(may_lag) } else { into_target.into_iter().any(may_lag) }
+        let has_crosslink = contacts.iter().any(|contact| contact.receiver == target && contact.sender.is_satellite());
+        let is_route = |satellite: NodeId| has_crosslink || satellite == target;
+        self.statuses.iter().all(|(center, status)| {
+            let Some(Some(links)) = self.link_reports.get(center) else { return false };
+            let is_observed = |contact: &&&Contact| {
+                links.passes.iter().any(|pass| {
+                    let is_same_pass =
+                        pass.satellite == contact.receiver && pass.start < contact.end && contact.start < pass.end;
+                    is_same_pass && pass.result != PassResult::GatewayDown
+                })
+            };
+            let uplinks = contacts.iter().filter(|contact| contact.sender == *center && is_route(contact.receiver));
+            let has_had_contact = uplinks.clone().next().is_some()
+                || links
+                    .last_heard_at
+                    .iter()
+                    .any(|(satellite, time)| is_route(*satellite) && *time >= report.logged_at);
+            uplinks.filter(|contact| contact.end <= self.now).all(|contact| is_observed(&contact))
+                && !status.satellites_in_contact.iter().copied().any(is_route)
+                && !(has_had_contact && status.unlogged_entry_count > 0)
+        }) && contacts
+            .iter()
+            .all(|contact| contact.sender.is_satellite() || self.statuses.contains_key(&contact.sender))
     }
 
-    /// Returns whether a gateway is silent, or has heard the target and has unlogged entries. Such a gateway can have an
-    /// older plan, and uses every contact that occurs.
-    pub fn may_have_unplanned_uplink(&self, report: &CommandReport) -> bool {
-        let has_unlogged_pass = |(center, link_report): (&NodeId, &Option<LinkReport>)| {
-            let heard_at =
-                link_report.as_ref().and_then(|links| links.last_heard_at.get(&report.command.order.satellite));
-            heard_at >= Some(&report.logged_at)
-                && self.statuses.get(center).is_some_and(|status| status.unlogged_entry_count > 0)
-        };
-        self.has_silent_gateway
-            || (report.needs_uplink_evidence(self.now) && self.link_reports.iter().any(has_unlogged_pass))
-    }
-
-    /// Returns, by satellite, the first time from `now` on at which it can receive data or one of `reports` becomes due.
-    pub fn find_next_changes(&self, reports: &[&CommandReport]) -> BTreeMap<NodeId, MissionTime> {
+    /// Returns, by satellite, the first time after `now` at which it can receive data or one of `reports` becomes due.
+    fn find_next_changes(&self, reports: &[&CommandReport]) -> BTreeMap<NodeId, MissionTime> {
         let contacts = self.plan.get_contacts().iter().filter(|contact| contact.end > self.now);
+        let arrivals = contacts.map(|contact| (contact.receiver, contact.start.max(self.now.add_ms(1))));
         let orders = reports.iter().map(|report| &report.command.order);
         let starts = orders.map(|order| (order.satellite, order.get_start_time())).filter(|(_, time)| *time > self.now);
         let mut times = BTreeMap::new();
-        for (satellite, time) in contacts.map(|contact| (contact.receiver, contact.start.max(self.now))).chain(starts) {
+        for (satellite, time) in arrivals.chain(starts) {
             let first_time = times.entry(satellite).or_insert(time);
             *first_time = time.min(*first_time);
         }
@@ -175,6 +239,11 @@ impl GatewayView<'_> {
         let started = self.plan.get_contacts().iter().take_while(|contact| contact.start <= self.now);
         started.filter(move |contact| contact.end > time)
     }
+}
+
+/// Returns whether the command can be sent, and no entry shows that it was.
+fn is_unsent(report: &CommandReport) -> bool {
+    report.was_deliverable() && report.deliveries.is_empty() && report.outcomes.is_empty()
 }
 
 fn get_image(order: &CommandOrder) -> Option<BlobId> {

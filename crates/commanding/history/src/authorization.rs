@@ -153,9 +153,21 @@ impl FleetKeys<'_> {
         }
     }
 
-    /// Returns whether `signed` is a cancellation with the signature of a replaced key that still counts.
-    pub(crate) fn has_replaced_key(&self, signed: &SignedCommand) -> bool {
-        matches!(self.resolve_head_registry(signed), Cow::Owned(_))
+    /// Returns whether `order` is routine under a registry that was the newest between `start_time` and `end_time`.
+    pub(crate) fn was_routine(&self, order: &CommandOrder, start_time: MissionTime, end_time: MissionTime) -> bool {
+        let versions = self.registries.get_versions().iter();
+        let later_versions =
+            versions.filter(|version| start_time < version.earliest_time && version.earliest_time <= end_time);
+        std::iter::once(self.registries.get_registry_at(start_time))
+            .chain(later_versions.map(|version| &version.registry))
+            .any(|registry| registry.hazard_table.classify_action(&order.action) == CommandClass::Routine)
+    }
+
+    /// Returns whether an approver's signature would authorize one of `copies` under the newest registry.
+    pub(crate) fn lacks_only_approver(&self, copies: &[LoggedCopy<'_>]) -> bool {
+        let registry = self.registries.get_head_registry();
+        let authorize_copy = |copy: &LoggedCopy<'_>| copy.command.authorize(self.verifier.get_context(), registry);
+        copies.iter().any(|copy| authorize_copy(copy) == Err(CommandError::MissingApprover))
     }
 
     fn resolve_head_registry(&self, signed: &SignedCommand) -> Cow<'_, Registry> {

@@ -1,8 +1,11 @@
 //! Finds campaigns among the reports of a catalog.
 
-use crate::{CommandCatalog, CommandRefusal, CommandReport, CommandSigner, CommandStage};
+use crate::{
+    CommandCatalog, CommandRefusal, CommandReport, CommandSigner, CommandStage, CommandStatus, StatusEvidence,
+};
 use orbital_protocol::*;
 use serde::Serialize;
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -12,6 +15,8 @@ pub struct CampaignSummary {
     pub name: String,
     pub command_count: usize,
     pub stage_counts: StageCounts,
+    /// Like `stage_counts`, but an open command with an obstacle counts under that obstacle.
+    pub status_counts: StageCounts,
     pub cancellation_request_count: usize,
     /// How many of those cancellations have all their signatures.
     pub authorized_cancellation_count: usize,
@@ -22,7 +27,7 @@ pub struct CampaignSummary {
     pub issued_at: MissionTime,
 }
 
-/// The number of commands by the name of their stage.
+/// The number of commands by the name of their stage, or by [`CommandStatus::get_label`].
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct StageCounts(BTreeMap<String, usize>);
 
@@ -30,6 +35,14 @@ impl FromIterator<CommandStage> for StageCounts {
     fn from_iter<T: IntoIterator<Item = CommandStage>>(stages: T) -> Self {
         let mut counts = Self::default();
         stages.into_iter().for_each(|stage| *counts.0.entry(stage.to_string()).or_default() += 1);
+        counts
+    }
+}
+
+impl<'a> FromIterator<&'a CommandStatus> for StageCounts {
+    fn from_iter<T: IntoIterator<Item = &'a CommandStatus>>(statuses: T) -> Self {
+        let mut counts = Self::default();
+        statuses.into_iter().for_each(|status| *counts.0.entry(status.get_label()).or_default() += 1);
         counts
     }
 }
@@ -80,8 +93,9 @@ impl CommandCatalog {
     pub fn find_campaign_refusals(&self, state: &RootState, now: MissionTime) -> CampaignRefusals {
         let mut refusals = CampaignRefusals::default();
         let mut approvable_ids = BTreeSet::new();
-        let is_unapproved_end =
-            |last: &&CommandReport| !last.was_approved && last.command.order.get_final_campaign_link().is_some();
+        let is_unapproved_end = |last: &&CommandReport| {
+            !last.release.was_approved && last.command.order.get_final_campaign_link().is_some()
+        };
         for last in self.list_reports().filter(is_unapproved_end) {
             let get_previous =
                 |report: &&CommandReport| self.get_report(report.command.order.extensions.campaign.as_ref()?.previous?);
@@ -117,17 +131,24 @@ impl CommandCatalog {
         dependents
     }
 
-    /// Lists the complete campaigns, oldest first.
-    pub fn list_campaigns(&self, now: MissionTime) -> Vec<CampaignSummary> {
+    /// Lists the complete campaigns, oldest first. Their statuses rest on the entries alone.
+    pub fn list_campaigns(
+        &self,
+        state: &RootState,
+        unread_centers: &[NodeId],
+        now: MissionTime,
+    ) -> Vec<CampaignSummary> {
         let summarize_campaign = |last: &CommandReport| {
             let name = last.command.order.get_final_campaign_link()?.name.clone();
             let reports = self.get_campaign(last.id).ok()?;
+            let statuses = derive_campaign_statuses(&reports, state, unread_centers, now);
             let open_reports = reports.iter().copied().filter(|report| !report.get_stage_at(now).1);
             Some(CampaignSummary {
                 id: last.id,
                 name,
                 command_count: reports.len(),
-                stage_counts: reports.iter().map(|report| report.get_stage_at(now).0).collect(),
+                stage_counts: statuses.values().map(|status| status.stage).collect(),
+                status_counts: statuses.values().collect(),
                 cancellation_request_count: CommandReport::count_cancellation_requests(open_reports.clone()),
                 authorized_cancellation_count: CommandReport::count_authorized_cancellations(open_reports),
                 center: last.location.log.center,
@@ -141,8 +162,32 @@ impl CommandCatalog {
     }
 }
 
+/// `reports` are those of one campaign in a catalog, in order.
+fn derive_campaign_statuses(
+    reports: &[&CommandReport],
+    state: &RootState,
+    unread_centers: &[NodeId],
+    now: MissionTime,
+) -> BTreeMap<CommandId, CommandStatus> {
+    let refusals = CampaignRefusals::from_campaign(reports.iter().copied(), state, now);
+    let mut statuses = BTreeMap::new();
+    for &report in reports {
+        let mut report = Cow::Borrowed(report);
+        if report.get_terminal_outcome().is_none() {
+            report.to_mut().set_unread_centers(unread_centers);
+            report.to_mut().apply_campaign_refusals(&refusals);
+        }
+        let mut evidence = StatusEvidence::default();
+        if let Some(predecessor) = report.command.order.predecessor.and_then(|id| statuses.get(&id)) {
+            evidence.add_predecessor(predecessor, now.add_ms(1));
+        }
+        statuses.insert(report.id, report.derive_status(state, &evidence, now));
+    }
+    statuses
+}
+
 impl CommandReport {
-    /// Makes [`Self::find_start_obstacle`] account for the other commands of its campaign.
+    /// Makes [`Self::derive_status`] account for the other commands of its campaign.
     pub fn apply_campaign_refusals(&mut self, refusals: &CampaignRefusals) {
         self.campaign_refusal = refusals.0.get(&self.id).cloned();
     }

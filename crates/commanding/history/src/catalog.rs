@@ -1,6 +1,6 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
-use crate::report::{ANY_COPY_SOFTWARE_VERSION, ChainQueries};
+use crate::report::{ChainQueries, LogCoverage};
 use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares};
 use orbital_protocol::*;
 use std::borrow::Cow;
@@ -25,7 +25,9 @@ pub struct CommandCatalog {
     shares: PrincipalShares,
     /// The time and the principal of each command's earliest order.
     authors: HashMap<CommandId, (MissionTime, PrincipalId)>,
-    evicted_principals: BTreeMap<LogId, BTreeSet<PrincipalId>>,
+    evictions: BTreeMap<LogId, Evictions>,
+    /// Whether `evictions` differ from those in `reports`.
+    have_evictions_changed: bool,
     versions: SatelliteVersions,
     links: LinkIndex,
     /// By target, the commands whose reports a later statement of that target may change.
@@ -33,6 +35,20 @@ pub struct CommandCatalog {
     /// `None` if no log can grow.
     watermark: Option<MissionTime>,
     lost_logs: Vec<LogId>,
+    /// For each log but a center's first, the earliest known time of an entry.
+    start_times: BTreeMap<LogId, MissionTime>,
+}
+
+/// The entries of one log that a catalog has evicted.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Evictions {
+    pub principals: BTreeSet<PrincipalId>,
+    /// The time of the newest entry. None of them names an order that was created later.
+    pub newest_time: MissionTime,
+    /// The latest time until which one of them could be approved.
+    pub last_approval_time: MissionTime,
+    /// The latest end of a window among their commands that had two signatures or an event.
+    pub last_window_end: Option<MissionTime>,
 }
 
 impl CommandCatalog {
@@ -43,9 +59,17 @@ impl CommandCatalog {
         Self { shares: PrincipalShares::new(max_share_bytes), ..Self::default() }
     }
 
-    /// Returns, for each log, the principals whose entries have been evicted. Reports lack what those entries say.
-    pub fn get_evicted_principals(&self) -> &BTreeMap<LogId, BTreeSet<PrincipalId>> {
-        &self.evicted_principals
+    /// Returns what each log has lost to the share limit. A report that may lack such an entry names its center as unread.
+    pub fn get_evictions(&self) -> &BTreeMap<LogId, Evictions> {
+        &self.evictions
+    }
+
+    /// States that `log` has an entry of `time`, so that the earlier epochs of its center had ended by then.
+    pub fn record_entry_time(&mut self, log: LogId, time: MissionTime) {
+        if log.epoch > 0 && self.start_times.get(&log).is_none_or(|known| time < *known) {
+            self.start_times.insert(log, time);
+            self.stale_commands.extend(self.reports.keys());
+        }
     }
 
     /// States that the catalog has every entry with a time below `watermark`, and that the logs may yet commit later ones.
@@ -72,6 +96,7 @@ impl CommandCatalog {
     pub fn add_entry(&mut self, entry: LoggedEntry) {
         self.remove_entry(entry.location);
         self.versions.add_leaf(&entry.leaf);
+        self.record_entry_time(entry.location.log, entry.leaf.time);
         if let Some(operation) = LoggedOperation::from_leaf(&entry.leaf) {
             self.operations.insert(entry.location, operation);
             self.have_operations_changed = true;
@@ -194,24 +219,13 @@ impl CommandCatalog {
     /// Derives the report of one command. Returns `None` if no entry holds its order.
     pub fn create_report(&self, keys: FleetKeys<'_>, command: CommandId) -> Option<CommandReport> {
         let is_chained = |link: &ChainLink| self.links.is_chained(keys, &self.entries, &self.versions, link);
-        let find_software_version = |satellite| Some(self.versions.find_version(keys.verifier, satellite)?.version);
-        let chains = ChainQueries {
-            is_chained: &is_chained,
-            find_software_version: &find_software_version,
-            operations: &self.operations,
-        };
+        let chains = ChainQueries { is_chained: &is_chained, operations: &self.operations };
         let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect(), chains);
         let mut report = derive_report(command)?;
-        if !report.was_approved
+        if !report.release.was_approved
             && let Some(target) = report.command.order.compute_target_id().and_then(derive_report)
         {
             report.apply_target(&target);
-        }
-        let satellite = report.command.order.satellite;
-        if report.needs_software_version
-            && find_software_version(satellite).is_some_and(|version| version < ANY_COPY_SOFTWARE_VERSION)
-        {
-            report.other_copies.clear();
         }
         let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), chains);
         let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_request).collect();
@@ -220,17 +234,15 @@ impl CommandCatalog {
             report.add_request(keys, request);
         }
         report.restore_unapproved_end();
-        for logs in self.lost_logs.chunk_by(|left, right| left.center == right.center) {
-            if logs.iter().all(|log| report.is_newer_than_log(keys.registries, *log)) {
-                report.closed_centers.push(logs[0].center);
-            }
-        }
+        report.coverage =
+            LogCoverage::new(keys.registries, &self.start_times, &self.lost_logs, report.get_creation_time());
+        apply_evictions(&self.evictions, &mut report);
         if let Some(watermark) = self.watermark {
             report.apply_watermark(watermark);
         }
-        let sufficient_version = ANY_COPY_SOFTWARE_VERSION.max(LASTING_CANCELLATION_SOFTWARE_VERSION);
-        if report.needs_software_version && find_software_version(satellite) >= Some(sufficient_version) {
-            report.needs_software_version = false;
+        if report.find_effective_cancellation().is_some() {
+            let version = self.versions.find_version(keys.verifier, report.command.order.satellite);
+            report.software_version = version.map(|signed| signed.version);
         }
         Some(report)
     }
@@ -242,15 +254,18 @@ impl CommandCatalog {
             self.stale_commands.extend(self.locations_by_command.keys().chain(self.branch_orders.keys()));
         }
         if std::mem::take(&mut self.have_operations_changed) {
-            let dependent = self.reports.values().filter(|report| report.needs_pending_operations);
+            let dependent = self.reports.values().filter(|report| report.release.needs_pending_operations);
             self.stale_commands.extend(dependent.map(|report| report.id));
+        }
+        if std::mem::take(&mut self.have_evictions_changed) {
+            self.reports.values_mut().for_each(|report| apply_evictions(&self.evictions, report));
         }
         for id in std::mem::take(&mut self.stale_commands) {
             let Some(report) = self.create_report(keys, id) else {
                 self.reports.remove(&id);
                 continue;
             };
-            if !report.replaced_key_outcomes.is_empty() || report.needs_software_version {
+            if !report.replaced_key_outcomes.is_empty() || report.find_effective_cancellation().is_some() {
                 self.unproven_commands.entry(report.command.order.satellite).or_default().insert(id);
             }
             self.reports.insert(id, report);
@@ -299,9 +314,20 @@ impl CommandCatalog {
     fn evict_entry(&mut self, location: EntryLocation) {
         let is_order = |entry: &LoggedEntry| matches!(entry.leaf.entry, Entry::Command(_));
         let entry = &self.entries[&location];
-        let principal = entry.leaf.client;
-        let command = if is_order(entry) { Self::get_command_id(&entry.leaf.entry) } else { None };
-        self.evicted_principals.entry(location.log).or_default().insert(principal);
+        let Leaf { client, time, entry: content, .. } = &entry.leaf;
+        let named_id = Self::get_command_id(content);
+        let window_end = named_id.and_then(|id| self.find_order(id)).map_or(*time, |(_, order)| order.not_after);
+        let command = named_id.filter(|_| is_order(entry));
+        let evictions = self.evictions.entry(location.log).or_default();
+        evictions.principals.insert(*client);
+        evictions.newest_time = evictions.newest_time.max(*time);
+        match content {
+            Entry::Command(signed) if signed.signatures.len() < 2 => {
+                evictions.last_approval_time = evictions.last_approval_time.max(signed.order.get_start_deadline());
+            }
+            _ => evictions.last_window_end = evictions.last_window_end.max(Some(window_end)),
+        }
+        self.have_evictions_changed = true;
         self.remove_entry(location);
         let command = command.filter(|command| !self.list_entries(command).any(is_order));
         for location in command.and_then(|command| self.locations_by_command.get(&command).cloned()).unwrap_or_default()
@@ -349,6 +375,12 @@ impl CommandCatalog {
         }));
         self.stale_commands.extend(self.requests_by_target.get(&command).into_iter().flatten());
     }
+}
+
+fn apply_evictions(evictions: &BTreeMap<LogId, Evictions>, report: &mut CommandReport) {
+    let created_at = report.get_creation_time();
+    let logs = evictions.iter().filter(|(_, evicted)| evicted.newest_time >= created_at);
+    report.coverage.evicted_centers = logs.map(|(log, _)| log.center).collect();
 }
 
 fn is_same_entry(left: &LoggedEntry, right: &LoggedEntry) -> bool {

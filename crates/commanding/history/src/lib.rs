@@ -1,6 +1,7 @@
 //! Derives what became of commands from logged entries, without I/O.
 //!
-//! A [`CommandCatalog`] takes verified entries of any center and yields one [`CommandReport`] per command. A
+//! A [`CommandCatalog`] takes verified entries of any center and yields one [`CommandReport`] per command, and
+//! [`CommandReport::derive_status`] is the one rule for its stage, a possible run and its obstacles. A
 //! [`HistoryProof`] shows offline what one satellite ran in a period, and that nothing is left out.
 //! `docs/command-history.md` specifies both. A [`SignerContext`] decides who may approve, cancel or confirm a command.
 
@@ -11,25 +12,24 @@ mod links;
 mod outcomes;
 mod pending_tables;
 mod proof;
-mod prospect;
 mod report;
 mod rules;
 mod shares;
 mod stage;
 mod statement;
-mod unread_centers;
+mod status;
 mod versions;
 mod voiding;
 
 pub use authorization::CommandSigner;
 pub use campaigns::{CampaignRefusals, CampaignSummary, StageCounts};
-pub use catalog::CommandCatalog;
+pub use catalog::{CommandCatalog, Evictions};
 pub use proof::*;
-pub use prospect::{RunEvidence, StartObstacle, StoppedPredecessor};
-pub use report::{CommandReport, CommandRequest};
+pub use report::{CommandReport, CommandRequest, may_have_lost_tail};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;
 pub use statement::{hash_statement, is_execution};
+pub use status::{AwaitedEvent, CommandStatus, Obstacle, StatusEvidence, StoppedPredecessor};
 pub use versions::{SatelliteVersion, SatelliteVersions};
 pub use voiding::{StateChange, VoidingCause};
 

@@ -116,11 +116,6 @@ impl<'a> OutcomeSequence<'a> {
         self.0.iter().enumerate().filter(is_open).filter_map(|(_, boot)| boot.boot).collect()
     }
 
-    /// Returns the software version of the newest boot.
-    pub fn find_software_version(&self) -> Option<u8> {
-        Some(self.0.last()?.boot?.get_software_version())
-    }
-
     /// Returns the newest copy of the command that the gate has admitted.
     pub fn find_admitted_copy(&self) -> Option<&'a SignedCommand> {
         let mut entries = self.0.iter().flat_map(|boot| &boot.entries);

@@ -95,7 +95,7 @@ impl StateChange<'_> {
 
     fn find_cause(&self, report: &CommandReport) -> Option<VoidingCause> {
         let [before, after] = [self.before, self.after].map(|state| {
-            match self.authorize_order(&report.command, report.key_history.as_deref(), state) {
+            match self.authorize_order(&report.command, report.authority.key_history.as_deref(), state) {
                 // A packet that its owner can still sign is as open as one that awaits its approver.
                 Err(CommandError::MissingOperator) if report.find_awaited_owner(&state.registry).is_some() => {
                     Err(CommandError::MissingApprover)

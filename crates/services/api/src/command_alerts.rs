@@ -1,13 +1,18 @@
 //! The hazardous commands that need an operator, for the metrics and the console.
 
 use crate::{
-    routes::{add_evicted_logs, apply_campaign_refusals, forecast_reports},
+    routes::{apply_campaign_refusals, forecast_reports},
     state::ServerState,
 };
-use orbital_client::{CommandProgress, CommandReport, CommandStage, StartObstacle, UnreadLog};
-use orbital_protocol::{CommandClass, CommandId, MissionTime, NodeId, OutcomeKind, RootState};
+use orbital_client::{CommandProgress, CommandReport, CommandStage, CommandStatus, Obstacle, UnreadLog};
+use orbital_history::Evictions;
+use orbital_protocol::{CommandClass, CommandId, Hash, MissionTime, NodeId, OutcomeKind};
 use serde::Serialize;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// In mission time.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
@@ -27,7 +32,7 @@ const MAX_FORECAST_COUNT: usize = 256;
 pub(crate) enum AlertKind {
     /// It waits on board for a confirmation.
     Held,
-    /// It is not likely enough to start in time.
+    /// It has an obstacle, or is not likely enough to start in time.
     AtRisk,
     /// Its cancellation is not expected on board before it starts, or has failed.
     CancellationAtRisk,
@@ -35,7 +40,7 @@ pub(crate) enum AlertKind {
     CancellationRequested,
     /// Its last start time has passed, and its target has reported neither that it has it nor an outcome.
     Overdue,
-    /// Its target has reported that it did not start in time.
+    /// Its target has reported that it does not start, and nobody has cancelled it.
     Missed,
 }
 
@@ -45,6 +50,16 @@ pub(crate) struct CommandAlert {
     pub satellite: NodeId,
     pub kind: AlertKind,
     pub on_time_probability: Option<f64>,
+    pub stage: CommandStage,
+    /// The kind of its decisive obstacle.
+    pub obstacle: Option<&'static str>,
+}
+
+/// The facts under which a forecast has raised an alert. A later forecast ends that alert only if they have changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct RiskFacts {
+    stage: CommandStage,
+    plan: Hash,
 }
 
 #[derive(Debug, Serialize)]
@@ -58,49 +73,76 @@ pub(crate) struct CommandAlerts {
 }
 
 pub(crate) async fn refresh_command_alerts(state: Arc<ServerState>) {
+    let mut risks = BTreeMap::new();
     loop {
-        let alerts = collect_alerts(&state).await;
+        let alerts = collect_alerts(&state, &mut risks).await;
         *state.command_alerts.lock() = Some(Arc::new(alerts));
         tokio::time::sleep(state.clock.convert_to_wall_duration(REFRESH_INTERVAL).max(MIN_REFRESH_INTERVAL)).await;
     }
 }
 
-async fn collect_alerts(state: &ServerState) -> CommandAlerts {
+/// `risks` has the commands for which an earlier call has found an unlikely start.
+async fn collect_alerts(state: &ServerState, risks: &mut BTreeMap<CommandId, RiskFacts>) -> CommandAlerts {
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
     let catalog = state.commands.lock_catalog().await;
-    add_evicted_logs(&mut unread_logs, &catalog);
     let now = state.clock.get_time();
     let mut reports = Vec::from_iter(catalog.list_reports().filter(|report| is_watched(report, now)).cloned());
     apply_campaign_refusals(state, &catalog, &mut reports, now);
+    let evictions = catalog.get_evictions().iter().filter(|(_, evictions)| may_hide_alert(evictions, now));
+    let evicted_centers = Vec::from_iter(evictions.map(|(log, _)| log.center));
     drop(catalog);
     let unread_centers = UnreadLog::list_centers(&unread_logs);
     reports.iter_mut().for_each(|report| report.set_unread_centers(&unread_centers));
     reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));
     let due_count = reports.partition_point(|report| report.command.order.get_start_deadline() < now);
     let get_author = |report: &CommandReport| report.signers.first().map(|signer| signer.principal);
-    let results =
-        forecast_reports(state, &select_round_robin(&reports[due_count..], get_author, MAX_FORECAST_COUNT)).await;
+    let selected = select_round_robin(&reports[due_count..], get_author, MAX_FORECAST_COUNT);
+    let results = forecast_reports(state, &selected, now).await;
     let head = state.client.get_session().get_head();
     let may_lack_commands =
         |unread: &UnreadLog| !unread.is_remainder_read || state.client.get_session().is_log_open(unread.log);
     unread_logs.retain(|unread| may_lack_commands(unread) && unread.has_active_holder(&head.state.registry));
-    let unread_centers = UnreadLog::list_centers(&unread_logs);
-    let mut alerts = CommandAlerts { items: Vec::new(), unread_centers, probabilities: Vec::new() };
+    let unread_centers = BTreeSet::from_iter(UnreadLog::list_centers(&unread_logs).into_iter().chain(evicted_centers));
+    let mut alerts =
+        CommandAlerts { items: Vec::new(), unread_centers: Vec::from_iter(unread_centers), probabilities: Vec::new() };
+    let earlier_risks = std::mem::take(risks);
+    let plan = state.compute_plan_version();
     for report in &reports {
         let progress = results.get(&report.id).copied().unwrap_or_default();
+        let status = report.derive_status(&head.state, &progress.evidence, now);
         let satellite = report.command.order.satellite;
         let on_time_probability = progress.forecast.map(|forecast| forecast.on_time_probability);
         if report.is_authorized {
             alerts.probabilities.extend(on_time_probability.map(|probability| (satellite, probability)));
         }
+        let risk =
+            update_risk(earlier_risks.get(&report.id).copied(), RiskFacts { stage: status.stage, plan }, &progress);
+        risks.extend(risk.map(|facts| (report.id, facts)));
         let is_requested = report.find_open_cancellation().is_some_and(|request| !request.is_authorized)
             && now <= report.command.order.get_start_deadline();
         let request_kind = is_requested.then_some(AlertKind::CancellationRequested);
-        for kind in classify_command(report, &progress, &head.state, now).into_iter().chain(request_kind) {
-            alerts.items.push(CommandAlert { id: report.id, satellite, kind, on_time_probability });
+        let obstacle = status.obstacles.first().map(Obstacle::get_kind);
+        for kind in classify_command(report, &status, &progress, risk.is_some(), now).into_iter().chain(request_kind) {
+            let stage = status.stage;
+            alerts.items.push(CommandAlert { id: report.id, satellite, kind, on_time_probability, stage, obstacle });
         }
     }
     alerts
+}
+
+/// Returns whether an evicted command can still be approved, or would still be watched.
+fn may_hide_alert(evictions: &Evictions, now: MissionTime) -> bool {
+    now <= evictions.last_approval_time
+        || evictions.last_window_end.is_some_and(|time| now.get_ms_since(time) < REPORTED_PERIOD_MS)
+}
+
+/// A bad forecast records a risk. It ends only with a good one under a new stage or plan, and never with a failed read.
+fn update_risk(earlier: Option<RiskFacts>, facts: RiskFacts, progress: &CommandProgress) -> Option<RiskFacts> {
+    match progress.hypothetical_forecast {
+        Some(forecast) if forecast.on_time_probability < MIN_ON_TIME_PROBABILITY => Some(facts),
+        Some(_) => earlier.filter(|earlier| *earlier == facts),
+        None => earlier,
+    }
 }
 
 /// Returns up to `max_count` of `items`, in their order: the first of each key, then the second of each, and so on.
@@ -123,8 +165,7 @@ fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
     let order = &report.command.order;
     let last_time =
         report.outcomes.iter().map(|outcome| outcome.time).fold(order.get_start_deadline(), MissionTime::max);
-    let needs_operator =
-        matches!(report.stage, CommandStage::Reported(OutcomeKind::Held | OutcomeKind::Missed | OutcomeKind::Expired));
+    let needs_operator = report.stage == CommandStage::Reported(OutcomeKind::Held) || is_refused(report.stage);
     let is_on_forked_log = matches!(report.stage, CommandStage::Contested | CommandStage::Orphaned);
     let has_expired_unanswered = report.stage == CommandStage::WindowEnded && report.is_authorized;
     report.get_class_at(now) == CommandClass::Hazardous
@@ -133,15 +174,24 @@ fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
         && order.compute_target_id().is_none()
 }
 
+/// Returns whether the target has refused the command for another reason than its cancellation.
+fn is_refused(stage: CommandStage) -> bool {
+    use OutcomeKind::*;
+    matches!(stage, CommandStage::Reported(Missed | Expired | Unauthorized | WrongIncarnation | PredecessorFailed))
+}
+
+/// `is_unlikely` is the result of [`update_risk`].
 fn classify_command(
     report: &CommandReport,
+    status: &CommandStatus,
     progress: &CommandProgress,
-    state: &RootState,
+    is_unlikely: bool,
     now: MissionTime,
 ) -> Option<AlertKind> {
     let order = &report.command.order;
     let deadline = order.get_start_deadline();
-    if progress.is_cancellation_voiding_pending && report.is_authorized {
+    let is_near = deadline.get_ms_since(now) < WARNING_PERIOD_MS;
+    if progress.evidence.is_cancellation_voiding_pending && report.is_authorized {
         return Some(AlertKind::CancellationAtRisk);
     }
     if let Some(cancellation) = report.find_effective_cancellation() {
@@ -157,35 +207,23 @@ fn classify_command(
         let is_open = report.is_authorized && !report.is_terminal && now <= deadline;
         return is_open.then_some(AlertKind::CancellationAtRisk);
     }
-    let is_near = deadline.get_ms_since(now) < WARNING_PERIOD_MS;
-    let is_blocked = match report.find_start_obstacle_given(progress.evidence, state, now) {
-        Some(StartObstacle::Voided | StartObstacle::WrongIncarnation) => true,
-        Some(StartObstacle::Predecessor(_)) => report.is_authorized,
-        Some(_) => false,
-        None => report.is_authorized && progress.stall_cause.is_some_and(|cause| !cause.is_capacity_limit()),
+    let is_blocking = |obstacle: &Obstacle| match obstacle {
+        Obstacle::DeadlinePassed => false,
+        Obstacle::ImageMissing => is_near,
+        Obstacle::Stalled(cause) if cause.is_capacity_limit() => is_near,
+        _ => true,
     };
-    let may_have_run = report.may_have_run_given(progress.evidence, now);
-    // The forecast is removed if an uplink may be unlogged, for example at an unread center.
-    let is_unlikely_unless_sent = report.deliveries.is_empty()
-        && progress.hypothetical_probability.is_some_and(|probability| probability < MIN_ON_TIME_PROBABILITY);
+    let is_accepted = matches!(report.stage, CommandStage::Reported(_));
     match report.stage {
         CommandStage::Reported(OutcomeKind::Held) => Some(AlertKind::Held),
-        CommandStage::Reported(OutcomeKind::Missed | OutcomeKind::Expired) => Some(AlertKind::Missed),
-        _ if is_blocked => Some(AlertKind::AtRisk),
-        CommandStage::Reported(_) if progress.forecast.is_none() => {
-            (progress.is_image_missing && is_near).then_some(AlertKind::AtRisk)
-        }
-        CommandStage::AwaitingApproval if !is_near || deadline < now => None,
-        _ if deadline < now => Some(AlertKind::Overdue),
-        _ if progress.is_late_unless_received || is_unlikely_unless_sent => Some(AlertKind::AtRisk),
-        // If it has not run yet, it is expected to start in time.
-        _ if may_have_run && progress.hypothetical_start.is_some_and(|start| start <= deadline) => None,
-        _ if may_have_run && progress.hypothetical_start.is_some() => Some(AlertKind::AtRisk),
+        stage if is_refused(stage) => Some(AlertKind::Missed),
+        _ if !report.was_approved() && (!is_near || deadline < now) => None,
+        _ if deadline < now && !is_accepted => Some(AlertKind::Overdue),
+        _ if status.obstacles.iter().any(is_blocking) => Some(AlertKind::AtRisk),
+        _ if deadline < now => None,
         _ => {
-            let probability = progress.forecast.map(|forecast| forecast.on_time_probability);
-            probability
-                .map_or(is_near, |probability| probability < MIN_ON_TIME_PROBABILITY)
-                .then_some(AlertKind::AtRisk)
+            let is_unknown = progress.hypothetical_forecast.is_none() && !is_accepted;
+            (is_unlikely || (is_unknown && is_near)).then_some(AlertKind::AtRisk)
         }
     }
 }
@@ -195,7 +233,7 @@ mod tests {
     use super::*;
     use orbital_fixtures::TestFleet;
     use orbital_forecast::{Estimate, Forecast};
-    use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
+    use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry, StatusEvidence};
     use orbital_protocol::*;
 
     /// Returns the alert of an accepted burn whose cancellation has the outcome `kind`.
@@ -224,7 +262,9 @@ mod tests {
         now: MissionTime,
     ) -> Option<AlertKind> {
         let report = create_report(fleet, entries, id);
-        let kind = classify_command(&report, &progress, &fleet.genesis.create_snapshot().state, now);
+        let status = report.derive_status(&fleet.genesis.create_snapshot().state, &progress.evidence, now);
+        let risk = update_risk(None, RiskFacts { stage: status.stage, plan: Hash::default() }, &progress);
+        let kind = classify_command(&report, &status, &progress, risk.is_some(), now);
         if is_watched(&report, now) { kind } else { None }
     }
 
@@ -270,9 +310,11 @@ mod tests {
         let outcome = Outcome { command, center: TestFleet::LOG.center, satellite, kind: OutcomeKind::Accepted, time };
         let acceptance = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
         let uplink = Delivery { command, event: DeliveryEvent::Uplinked { satellite }, time };
-        let lacks_image = CommandProgress { is_image_missing: true, ..Default::default() };
-        let lacks_pass = CommandProgress { is_late_unless_received: true, ..Default::default() };
-        let is_voided = CommandProgress { stall_cause: Some(StallCause::RejoinPending), ..Default::default() };
+        let create_progress = |evidence| CommandProgress { evidence, ..Default::default() };
+        let lacks_image = create_progress(StatusEvidence { is_image_missing: true, ..Default::default() });
+        let lacks_pass = create_forecast(0.0);
+        let is_voided =
+            create_progress(StatusEvidence { stall_cause: Some(StallCause::RejoinPending), ..Default::default() });
         for (entry, progress, now) in [
             (Entry::Outcome(Box::new(acceptance.clone())), is_voided, time),
             (Entry::Outcome(Box::new(acceptance)), lacks_image, MissionTime(WARNING_PERIOD_MS + 1)),
@@ -284,37 +326,58 @@ mod tests {
         }
     }
 
+    fn create_forecast(on_time_probability: f64) -> CommandProgress {
+        let estimate = Estimate { expected: Some(MissionTime::ZERO), late: None };
+        let [root_final, uplinked, executed] = [estimate; 3];
+        let forecast = Forecast { root_final, uplinked, executed, on_time_probability, warning: None, awaited: None };
+        CommandProgress { hypothetical_forecast: Some(forecast), ..Default::default() }
+    }
+
+    fn create_approved_burn(fleet: &TestFleet) -> (CommandId, Entry) {
+        let burn = TestFleet::create_order(NodeId(1), BURN_APID, 0);
+        let signed = fleet.sign_command(burn, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+        (signed.order.compute_id(), Entry::Command(Box::new(signed)))
+    }
+
     #[test]
     fn keep_alert_of_unlikely_burn_that_may_have_unlogged_uplink() {
         let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
-        let burn = TestFleet::create_order(NodeId(1), BURN_APID, 0);
-        let now = burn.not_before;
-        let signed = fleet.sign_command(burn.clone(), &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
-        let mut report = create_report(&fleet, vec![Entry::Command(Box::new(signed))], burn.compute_id());
-        let state = fleet.genesis.create_snapshot().state;
-        let estimate = Estimate { expected: Some(burn.not_after), late: None };
-        for unread_centers in [vec![], vec![NodeId(1002)]] {
-            report.unread_centers = unread_centers;
-            for (on_time_probability, expected) in [(0.7, Some(AlertKind::AtRisk)), (0.95, None)] {
-                let forecast = Forecast {
-                    root_final: estimate,
-                    uplinked: estimate,
-                    executed: estimate,
-                    on_time_probability,
-                    warning: None,
-                    awaited: None,
-                };
-                let mut progress = CommandProgress { forecast: Some(forecast), ..Default::default() };
-                progress.evidence.may_lack_uplink_entry = false;
-                progress.restrict_forecast(&report, &state, now);
-                assert_eq!(
-                    classify_command(&report, &progress, &state, now),
-                    expected,
-                    "unread_centers {:?}",
-                    report.unread_centers
-                );
-            }
+        let (id, entry) = create_approved_burn(&fleet);
+        for (probability, expected) in [(0.7, Some(AlertKind::AtRisk)), (0.95, None)] {
+            let progress = create_forecast(probability);
+            assert_eq!(classify_entries(&fleet, vec![entry.clone()], id, progress, MissionTime::ZERO), expected);
         }
+    }
+
+    #[test]
+    fn end_risk_only_with_good_forecast_under_new_facts() {
+        let facts = RiskFacts { stage: CommandStage::AwaitingRoot, plan: Hash::default() };
+        let risk = update_risk(None, facts, &create_forecast(0.5));
+        assert_eq!(risk, Some(facts));
+        assert_eq!(update_risk(risk, facts, &create_forecast(1.0)), risk);
+        for new_facts in
+            [RiskFacts { stage: CommandStage::Uplinked, ..facts }, RiskFacts { plan: Hash::compute(b"plan"), ..facts }]
+        {
+            assert_eq!(update_risk(risk, new_facts, &CommandProgress::default()), risk);
+            assert_eq!(update_risk(risk, new_facts, &create_forecast(1.0)), None);
+        }
+    }
+
+    #[test]
+    fn raise_alert_for_burn_that_a_pending_operation_voids_and_after_its_refusal() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let (command, entry) = create_approved_burn(&fleet);
+        let time = MissionTime::ZERO;
+        let evidence = StatusEvidence { is_voiding_pending: true, ..Default::default() };
+        let progress = CommandProgress { evidence, ..create_forecast(1.0) };
+        assert_eq!(classify_entries(&fleet, vec![entry.clone()], command, progress, time), Some(AlertKind::AtRisk));
+
+        let satellite = NodeId(1);
+        let outcome =
+            Outcome { command, center: TestFleet::LOG.center, satellite, kind: OutcomeKind::Unauthorized, time };
+        let refusal = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
+        let entries = vec![entry, Entry::Outcome(Box::new(refusal))];
+        assert_eq!(classify_entries(&fleet, entries, command, Default::default(), time), Some(AlertKind::Missed));
     }
 
     #[test]

@@ -201,15 +201,12 @@ impl Operator {
             Ok(report) => {
                 self.answer_hold(&report);
                 let outcome = report.get_terminal_outcome();
-                let may_have_run = match outcome {
-                    Some(kind) => kind.is_success() || kind.is_effect_unknown(),
-                    None => report.may_have_run(self.recorder.clock.get_time()),
-                };
-                let has_ended = report.is_terminal || (report.stage == CommandStage::Orphaned && report.is_settled());
-                write_report(Some(report.stage), has_ended && !may_have_run);
+                let status = report.derive_status(&head.state, &Default::default(), self.recorder.clock.get_time());
+                let has_ended = report.is_terminal || (report.stage == CommandStage::Orphaned && status.is_settled);
+                write_report(Some(report.stage), has_ended && !status.may_have_run);
                 let is_retired = head.state.registry.committee.get_index(report.command.order.satellite).is_none();
                 // A retired satellite can return with its last key, so the report is not terminal before its window ends.
-                let has_obstacle = report.find_start_obstacle(&head.state, self.recorder.clock.get_time()).is_some();
+                let has_obstacle = status.is_terminal || !status.obstacles.is_empty();
                 if is_retired && has_obstacle && report.stage != CommandStage::AwaitingApproval {
                     self.recorder.write_event(Event::EndedByRetirement(command));
                 }

@@ -2,7 +2,7 @@
 
 use super::Observer;
 use crate::Promise;
-use orbital_history::{CommandReport, CommandStage, HistoryProof, HistorySummary};
+use orbital_history::{CommandReport, CommandStage, CommandStatus, HistoryProof, HistorySummary};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
@@ -28,12 +28,18 @@ impl Observer {
     }
 
     /// Checks a report whose lookup began at `start_time`, and which claims to cover `read_logs`.
-    pub fn observe_command_report(&mut self, start_time: MissionTime, read_logs: &[LogId], report: &CommandReport) {
+    pub fn observe_command_report(
+        &mut self,
+        start_time: MissionTime,
+        read_logs: &[LogId],
+        report: &CommandReport,
+        status: &CommandStatus,
+    ) {
         // A compromised satellite can sign any outcome.
         if !self.scenario.is_node_honest(report.command.order.satellite) {
             return;
         }
-        if denies_execution(report) {
+        if denies_execution(report, status) {
             self.reports.denials.entry(report.id).or_insert((start_time, report.stage));
         }
         if let Err(fact) = self.check_command_report(start_time, read_logs, report) {
@@ -145,10 +151,10 @@ impl Observer {
 }
 
 /// Returns whether an operator who reads `report` may safely issue the command again.
-fn denies_execution(report: &CommandReport) -> bool {
+fn denies_execution(report: &CommandReport, status: &CommandStatus) -> bool {
     match report.stage {
         CommandStage::Reported(kind) => kind.is_terminal() && !kind.is_success() && !kind.is_effect_unknown(),
-        CommandStage::Orphaned => report.is_settled(),
+        CommandStage::Orphaned => status.is_settled,
         CommandStage::WindowEnded | CommandStage::Withdrawn => report.is_terminal,
         _ => false,
     }

@@ -6,7 +6,7 @@ use super::client::ClientId;
 use super::read_audit::AuditedRead;
 use super::{Branch, Ground, GroundEvent, Item, Origin};
 use crate::context::Context;
-use orbital_client_proto::{Client, ClientError, CommandReport, CommandStage};
+use orbital_client_proto::{Client, ClientError, CommandReport, CommandStage, CommandStatus};
 use orbital_history::{HistoryProof, HistoryQuery};
 use orbital_protocol::*;
 use orbital_scenario::Promise;
@@ -40,6 +40,7 @@ pub(super) enum ReviewResult {
         start_time: MissionTime,
         read_logs: Vec<LogId>,
         report: Box<CommandReport>,
+        status: CommandStatus,
     },
     /// Every center has answered that it lacks the command.
     AbsentCommand {
@@ -74,14 +75,15 @@ impl Review {
                 let head = client.get_session().get_head();
                 let is_target_retired =
                     head.state.registry.committee.get_keys(report.command.order.satellite).is_none();
-                if is_target_retired && report.find_start_obstacle(&head.state, start_time).is_none() {
+                let status = report.derive_status(&head.state, &Default::default(), start_time);
+                if is_target_retired && !status.is_terminal && status.obstacles.is_empty() {
                     return Some(ReviewResult::CommandOfRetiredSatellite(id));
                 }
                 let logs = head.state.chain.logs.iter().filter(|(log, state)| {
                     state.status == EpochStatus::Open && !report.unread_centers.contains(&log.center)
                 });
                 let read_logs = logs.map(|(log, _)| *log).collect();
-                Some(ReviewResult::Report { start_time, read_logs, report: Box::new(report) })
+                Some(ReviewResult::Report { start_time, read_logs, report: Box::new(report), status })
             }
             Self::History(query) => {
                 let (proof, _) = client.prove_history(query).await.ok()?;
@@ -104,9 +106,9 @@ impl ReviewResult {
     pub fn notify_observer(self, ground: &Ground, context: &mut Context) {
         let now = context.now;
         match self {
-            Self::Report { start_time, read_logs, report } => {
+            Self::Report { start_time, read_logs, report, status } => {
                 tracing::debug!(%now, stage = %report.stage, "an auditor has read a report");
-                context.observer.observe_command_report(start_time, &read_logs, &report)
+                context.observer.observe_command_report(start_time, &read_logs, &report, &status)
             }
             Self::AbsentCommand { start_time, id } => context.observer.observe_absent_command(start_time, now, id),
             Self::CommandOfRetiredSatellite(id) => {

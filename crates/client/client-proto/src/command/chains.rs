@@ -5,36 +5,7 @@ use futures::future::join_all;
 use orbital_history::{CommandCatalog, FleetKeys};
 use orbital_protocol::*;
 
-/// A satellite signs a statement in its passes, of which it has several in this period.
-const VERSION_SEARCH_PERIOD_MS: u64 = 86_400_000;
-/// The search for a software version delays a cancellation by no more than this.
-const VERSION_SEARCH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
-
 impl Client {
-    /// For each of `ids` whose report needs the software version of its target, adds that target's statements to `catalog`.
-    pub(super) async fn add_version_statements(
-        &self,
-        catalog: &mut CommandCatalog,
-        keys: FleetKeys<'_>,
-        centers: &[NodeId],
-        ids: &[CommandId],
-    ) {
-        let read = async {
-            for &id in ids {
-                let Some(report) = catalog.get_report(id).filter(|report| report.needs_software_version) else {
-                    continue;
-                };
-                let satellite = report.command.order.satellite;
-                let start_time = MissionTime(report.logged_at.0.saturating_sub(VERSION_SEARCH_PERIOD_MS));
-                let needs_more = |catalog: &CommandCatalog| {
-                    catalog.get_report(id).is_some_and(|report| report.needs_software_version)
-                };
-                self.add_statements(catalog, keys, centers, satellite, start_time, needs_more).await;
-            }
-        };
-        self.limit_time(VERSION_SEARCH_TIMEOUT, Box::pin(read)).await;
-    }
-
     /// If command `id` has an outcome under a replaced key, adds its target's later statements to `catalog`: until the
     /// hash chain confirms that outcome, the logs of `centers` end, or one request timeout has passed.
     pub(super) async fn add_later_statements(

@@ -40,9 +40,10 @@ impl Client {
         Ok(signer.check_approval(&report, target.as_ref())?.effect)
     }
 
-    /// Applies [`crate::CommandReport::check_successor`], if the predecessor of `order` is found in time. That of a
-    /// campaign's command is issued with it.
-    pub async fn check_predecessor(&self, center: NodeId, order: &CommandOrder) -> Result<(), ClientError> {
+    /// Checks an order before it is signed, for an issue and for a dry run alike: its limits, and its predecessor if that is
+    /// found in time. That of a campaign's command is issued with it.
+    pub async fn check_new_order(&self, center: NodeId, order: &CommandOrder) -> Result<(), ClientError> {
+        SignedCommand::create_unsigned(order.clone()).check_limits(&self.get_session().get_head().state.registry)?;
         if let (Some(id), None) = (order.predecessor, &order.extensions.campaign)
             && let Ok(predecessor) = self.limit_optional_read(center, self.get_command_report(center, id)).await
         {

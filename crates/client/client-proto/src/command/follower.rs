@@ -59,6 +59,8 @@ struct LogProgress {
     ruling: Option<(LogState, bool)>,
     /// The trees of a forked log whose orders are in the catalog, with their status under `ruling`.
     branch_trees: Option<Vec<Checkpoint>>,
+    /// Whether the catalog has the time of the log's first entry.
+    has_start_time: bool,
 }
 
 impl Client {
@@ -233,7 +235,19 @@ impl CommandFollower {
             }
             start = end;
         }
+        self.read_start_time(log).await;
         self.read_branch_orders(log).await
+    }
+
+    /// The first entry of a log need not be a control entry.
+    async fn read_start_time(&self, log: LogId) {
+        if self.logs.lock().entry(log).or_default().has_start_time {
+            return;
+        }
+        for (log, time) in self.client.fetch_start_times(|other| other == log).await {
+            self.catalog.lock().await.record_entry_time(log, time);
+            self.logs.lock().entry(log).or_default().has_start_time = true;
+        }
     }
 
     async fn read_branch_orders(&self, log: LogId) -> Result<(), ClientError> {

@@ -39,7 +39,7 @@ impl Client {
 impl Submitter {
     /// Signs `order` as its operator and logs it. A hazardous command then needs [`Self::approve_command`].
     pub async fn issue_command(&self, order: CommandOrder) -> Result<Acknowledgement, ClientError> {
-        self.get_client().check_predecessor(self.get_center(), &order).await?;
+        self.get_client().check_new_order(self.get_center(), &order).await?;
         self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
     }
 

@@ -10,7 +10,7 @@ mod issue;
 mod report;
 mod watermark;
 
-pub use explanation::{AwaitedEvent, Explanation};
+pub use explanation::{Explanation, ForecastState, ObstacleText};
 pub use follower::{CommandFollower, UnreadLog};
 pub use issue::OrderOptions;
 pub use orbital_history::{CommandReport, CommandStage};

@@ -168,6 +168,17 @@ impl Client {
         result
     }
 
+    /// Returns the time of the first entry of each selected log that follows a closed one. It dates that closing.
+    pub(super) async fn fetch_start_times(&self, is_selected: impl Fn(LogId) -> bool) -> Vec<(LogId, MissionTime)> {
+        let head = self.get_session().get_head();
+        let logs = head.state.chain.logs.keys().copied().filter(|log| log.epoch > 0 && is_selected(*log));
+        let fetch_time = |log: LogId| async move {
+            let read = Box::pin(self.get_entry(EntryLocation { log, index: 0 }, None));
+            Some((log, self.limit_optional_read(log.center, read).await.ok()?.entry.leaf.time))
+        };
+        join_all(Vec::from_iter(logs).into_iter().map(fetch_time)).await.into_iter().flatten().collect()
+    }
+
     /// Returns whether the validators of its center agree that they lack entries of the closed `log` below `anchor_size`.
     async fn has_lost_end(&self, log: LogId, anchor_size: u64) -> bool {
         let request = &Request::ListControlEntries { log, start_index: anchor_size, max_count: 1 };
@@ -267,27 +278,30 @@ impl<'a> Lookup<'a> {
         let mut related_ids = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
         related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
         self.add_commands(&related_ids).await?;
-        if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(|report| report.needs_pending_operations) {
+        if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(CommandReport::needs_pending_operations) {
             self.add_operations().await;
         }
         self.catalog.update_reports(keys);
         for id in ids.iter().chain(&related_ids) {
             self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
         }
-        self.client.add_version_statements(&mut self.catalog, keys, &self.centers, ids).await;
-        self.check_closed_logs(ids, &registries).await;
+        if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(lacks_outcome) {
+            for (log, time) in self.client.fetch_start_times(|log| self.centers.contains(&log.center)).await {
+                self.catalog.record_entry_time(log, time);
+            }
+            self.catalog.update_reports(keys);
+        }
+        self.check_closed_logs(ids).await;
         Ok(())
     }
 
     /// Marks the centers that have lost a part of a closed log that can name one of `ids`. `FindCommand` lists what remains.
-    async fn check_closed_logs(&mut self, ids: &[CommandId], registries: &RegistryHistory) {
+    async fn check_closed_logs(&mut self, ids: &[CommandId]) {
         let client = self.client;
         let state = &client.get_session().get_head().state;
         let may_name_command = |log: LogId, id: &CommandId| {
             let report = self.catalog.get_report(*id);
-            report.is_none_or(|report| {
-                report.get_terminal_outcome().is_none() && !report.is_newer_than_log(registries, log)
-            })
+            report.is_none_or(|report| report.get_terminal_outcome().is_none() && !report.is_newer_than_log(log))
         };
         let mut logs = Vec::from_iter(state.chain.logs.keys().copied());
         logs.retain(|log| state.get_active_validators(*log).is_none() && state.get_log_size(*log) > 0);
@@ -302,7 +316,10 @@ impl<'a> Lookup<'a> {
     /// Returns a watermark that can end one of the commands `ids`. An unread center keeps a command open anyway.
     async fn fetch_awaited_watermark(&self, ids: &[CommandId]) -> Option<MissionTime> {
         let reports = Vec::from_iter(ids.iter().filter_map(|id| self.get_report(*id).ok()));
-        let complete_reports = reports.iter().filter(|report| report.unread_centers.is_empty() || report.is_settled());
+        let state = &self.client.get_session().get_head().state;
+        let is_settled =
+            |report: &CommandReport| report.derive_status(state, &Default::default(), report.logged_at).is_settled;
+        let complete_reports = reports.iter().filter(|report| report.unread_centers.is_empty() || is_settled(report));
         let deadline = self.client.find_unconfirmed_deadline(complete_reports)?;
         self.client.fetch_watermark_above(deadline).await
     }

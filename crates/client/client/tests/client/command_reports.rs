@@ -119,18 +119,22 @@ async fn find_approval_that_commits_between_a_read_and_the_watermark() {
 }
 
 #[tokio::test]
-async fn count_lost_epoch_as_unread_only_for_orders_that_precede_its_closing() {
+async fn count_lost_epoch_as_unread_only_for_orders_that_precede_the_next_epoch() {
     let fleet = MockFleet::start_fleet();
     let log_entry = |time_ms, entry| {
         let leaf = TestFleet::create_leaf(MissionTime(time_ms), entry);
         fleet.lock_world().logs.entry((OTHER_LOG, 0)).or_default().append_leaf(leaf);
     };
     let burns =
-        [0, 1].map(|nonce| FLEET.sign_command(TestFleet::create_order(NodeId(3), BURN_APID, nonce), &[OPERATOR]));
+        [0, 1, 2].map(|nonce| FLEET.sign_command(TestFleet::create_order(NodeId(3), BURN_APID, nonce), &[OPERATOR]));
     let actions = vec![GovernanceAction::CloseEpoch { log: LOG }, create_replacement()];
     log_entry(1, Entry::Command(Box::new(burns[0].clone())));
     log_entry(2, Entry::Governance(Box::new(FLEET.sign_governance(0, actions.clone()))));
+    // The operation is pending until the next epoch starts.
     log_entry(3, Entry::Command(Box::new(burns[1].clone())));
+    let first_leaf = TestFleet::create_leaf(MissionTime(4), create_entries([9]).remove(0));
+    fleet.lock_world().logs.entry((LogId { epoch: 1, ..LOG }, 0)).or_default().append_leaf(first_leaf);
+    log_entry(5, Entry::Command(Box::new(burns[2].clone())));
     fleet.append_entries(LOG, 1, create_entries(0..3));
     let head = finalize_governance(&fleet.finalize_branch(1), actions);
     for center in [CENTER, OTHER_CENTER] {
@@ -152,7 +156,7 @@ async fn count_lost_epoch_as_unread_only_for_orders_that_precede_its_closing() {
         reports.push(client.get_command_report(OTHER_CENTER, burn.order.compute_id()).await.unwrap());
     }
     let unread_centers = Vec::from_iter(reports.into_iter().map(|report| report.unread_centers));
-    assert_eq!(unread_centers, [vec![CENTER], vec![], vec![CENTER], vec![]]);
+    assert_eq!(unread_centers, [vec![CENTER], vec![CENTER], vec![], vec![CENTER], vec![CENTER], vec![]]);
 }
 
 #[tokio::test]
@@ -275,7 +279,8 @@ async fn await_outcome_of_stalled_command_that_may_have_run() {
     fleet.set_head(CENTER, &fleet.finalize_branch(0));
     let client = fleet.create_client(OPERATOR);
     let report = client.get_command_report(CENTER, command).await.unwrap();
-    let progress = CommandProgress { stall_cause: Some(StallCause::NotAdmitted), ..CommandProgress::default() };
+    let mut progress = CommandProgress::default();
+    progress.evidence.stall_cause = Some(StallCause::NotAdmitted);
     let explanation = client.explain_command(&report, progress, MissionTime(2));
     assert_eq!((explanation.awaited, explanation.is_run_unknown), (Some(AwaitedEvent::Outcome), true));
     assert!(explanation.text.contains("too many waiting") && explanation.text.contains("may have run"));

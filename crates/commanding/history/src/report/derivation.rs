@@ -1,9 +1,8 @@
 //! Derives a report from the copies, deliveries and outcomes of its command.
 
-use super::{ANY_COPY_SOFTWARE_VERSION, ChainQueries};
+use super::{CancellationAuthority, ChainQueries, LogCoverage, OutcomeLog, Release};
 use crate::authorization::{Authorization, LoggedCopy, RegistryScope};
 use crate::outcomes::{OutcomeSequence, SatelliteStatements};
-use crate::unread_centers::list_closed_centers;
 use crate::{CommandReport, CommandStage, FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -34,16 +33,14 @@ impl CommandReport {
         let last_kind = outcomes.last().map(|outcome| outcome.kind);
         let has_ended = last_kind.is_some_and(OutcomeKind::is_terminal);
         let is_open_cancellation = !has_ended && matches!(order.action, CommandAction::Cancel { .. });
-        let accepts_replaced_keys = is_open_cancellation
-            && (chains.find_software_version)(order.satellite)
-                .is_none_or(|version| version >= LASTING_CANCELLATION_SOFTWARE_VERSION);
-        let head_scope = if accepts_replaced_keys { RegistryScope::HeadWithReplacedKeys } else { RegistryScope::Head };
+        let head_scope = if is_open_cancellation { RegistryScope::HeadWithReplacedKeys } else { RegistryScope::Head };
         let has_only_refusals = outcomes
             .iter()
             .all(|outcome| matches!(outcome.kind, OutcomeKind::Cancelled | OutcomeKind::Expired | OutcomeKind::Missed));
         // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
-        let former_scope = if has_uplink { RegistryScope::Closest } else { RegistryScope::Logging };
         let end_time = order.get_start_deadline().max(issued_at);
+        let may_be_sent = has_uplink || keys.was_routine(order, issued_at, end_time);
+        let former_scope = if may_be_sent { RegistryScope::Closest } else { RegistryScope::Logging };
         let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
         let was_unsent =
             has_only_refusals && deliveries.iter().all(|delivery| delivery.time > order.get_start_deadline());
@@ -74,20 +71,25 @@ impl CommandReport {
         let Authorization { class, is_authorized, registry_sequence } = authorization;
         let status = copy.entry.status;
         let has_finality = |class| class == CommandClass::Routine || status == EntryStatus::RootFinal;
+        let release = former_authorization.unwrap_or(authorization);
+        // A later hazard table does not recall a command that gateways could send on its receipt.
+        let was_routine = release.class == CommandClass::Routine || keys.was_routine(order, copy.logged_at, end_time);
+        let was_released = release.is_authorized && (was_routine || status == EntryStatus::RootFinal);
+        // Only an approval that is needed again, and that no uplink has used, returns a command to an earlier stage.
+        let needs_approval =
+            !is_authorized && (former_authorization.is_none() || (!has_uplink && keys.lacks_only_approver(&copies)));
         let stage = match (last_kind, status) {
             (Some(kind), _) => CommandStage::Reported(kind),
             (None, EntryStatus::Orphaned) => CommandStage::Orphaned,
             (None, EntryStatus::Contested) => CommandStage::Contested,
-            _ if !is_authorized => CommandStage::AwaitingApproval,
+            _ if needs_approval => CommandStage::AwaitingApproval,
             _ if deliveries.iter().any(|delivery| delivery.event == DeliveryEvent::Expired) => {
                 CommandStage::WindowEnded
             }
-            _ if !has_finality(class) => CommandStage::AwaitingRoot,
-            _ if deliveries.is_empty() => CommandStage::AwaitingUplink,
-            _ => CommandStage::Uplinked,
+            _ if has_uplink && was_released => CommandStage::Uplinked,
+            _ if !has_finality(release.class) => CommandStage::AwaitingRoot,
+            _ => CommandStage::AwaitingUplink,
         };
-        let release = former_authorization.unwrap_or(authorization);
-        let was_released = release.is_authorized && has_finality(release.class);
         // A command on board outlives its entry, and the entry of its uplink can be late, or lost with the same center.
         let is_abandoned = stage == CommandStage::Orphaned && !was_released;
         let is_unreleased = !release.is_authorized || (status == EntryStatus::Orphaned && !was_released);
@@ -97,20 +99,15 @@ impl CommandReport {
         // A gateway can hold a root proof or a hazard table that this reader's head lacks.
         let was_uplinked = (release.is_authorized || has_pending_release) && has_uplink;
         let mut other_copies = Vec::<(SignedCommand, _)>::new();
-        if outcomes.is_empty() || sequence.find_software_version() >= Some(ANY_COPY_SOFTWARE_VERSION) {
-            for other in copies.iter().filter(|other| !is_orphaned(other) && other.command != copy.command) {
-                let is_new = other_copies.iter().all(|(known, _)| known != other.command);
-                if is_new
-                    && other.command.authorize(keys.verifier.get_context(), keys.registries.get_head_registry()).is_ok()
-                {
-                    other_copies.push((other.command.clone(), keys.list_signers(other)));
-                }
+        for other in copies.iter().filter(|other| !is_orphaned(other) && other.command != copy.command) {
+            let is_new = other_copies.iter().all(|(known, _)| known != other.command);
+            if is_new
+                && other.command.authorize(keys.verifier.get_context(), keys.registries.get_head_registry()).is_ok()
+            {
+                other_copies.push((other.command.clone(), keys.list_signers(other)));
             }
         }
-        let unapproved_outcome_time = match is_unreleased && has_only_refusals {
-            true => statements.authentic.first().map(|entry| entry.leaf.time),
-            false => None,
-        };
+        let first_outcome_time = statements.authentic.first().map(|entry| entry.leaf.time);
         let may_have_unseen_approval = !release.is_authorized && last_kind.is_none() && !order.action.is_control();
         let holding_boots = if has_ended { Vec::new() } else { sequence.list_holding_boots() };
         Some(Self {
@@ -125,6 +122,7 @@ impl CommandReport {
             signers: keys.list_signers(&copy),
             location: copy.entry.location,
             status,
+            leaf_hash: copy.entry.leaf.compute_hash(),
             claimed_location: copy.claimed_location,
             issued_at,
             logged_at: copy.logged_at,
@@ -135,32 +133,33 @@ impl CommandReport {
             replaced_key_outcomes,
             held_boot: holding_boots.last().copied(),
             unread_centers: Vec::new(),
-            closed_centers: list_closed_centers(
-                keys.registries,
-                order.extensions.issued_at.unwrap_or_default().min(issued_at),
-            ),
-            was_deliverable: !is_abandoned && (was_released || was_uplinked || last_kind.is_some()),
-            was_approved: release.is_authorized || last_kind.is_some(),
-            has_valid_copy,
-            earliest_run_time: if is_recovery { MissionTime::ZERO } else { order.get_start_time() },
-            holding_boots,
-            finished_target: None,
+            software_version: None,
             campaign_refusal: None,
-            needs_software_version: (last_kind.is_none() && !other_copies.is_empty())
-                || (is_open_cancellation && keys.has_replaced_key(copy.command)),
-            key_history: accepts_replaced_keys.then(|| keys.registries.get_key_history().clone()),
-            other_copies,
-            former_authorization,
-            unapproved_outcome_time,
-            terminal_outcome_logged_at: (statements.authentic.iter())
-                .find(|entry| entry.leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind.is_terminal()))
-                .map(|entry| entry.leaf.time),
-            may_have_unseen_approval,
-            is_unseen_approval_unlikely: !has_uplink && keys.registries.get_head_registry().parameters.has_wan,
-            is_abandoned,
-            needs_pending_operations,
-            has_pending_release,
-            awaits_watermark: false,
+            release: Release {
+                was_approved: release.is_authorized || last_kind.is_some(),
+                was_deliverable: !is_abandoned && (was_released || was_uplinked || last_kind.is_some()),
+                was_routine: was_routine || has_pending_release,
+                is_abandoned,
+                has_valid_copy,
+                former_authorization,
+                may_have_unseen_approval,
+                needs_pending_operations,
+                has_pending_table: has_pending_release,
+                earliest_run_time: if is_recovery { MissionTime::ZERO } else { order.get_start_time() },
+            },
+            coverage: LogCoverage::default(),
+            authority: CancellationAuthority {
+                other_copies,
+                key_history: is_open_cancellation.then(|| keys.registries.get_key_history().clone()),
+            },
+            outcome_log: OutcomeLog {
+                holding_boots,
+                unapproved_outcome_time: first_outcome_time.filter(|_| is_unreleased && has_only_refusals),
+                terminal_outcome_logged_at: (statements.authentic.iter())
+                    .find(|entry| entry.leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind.is_terminal()))
+                    .map(|entry| entry.leaf.time),
+                finished_target: None,
+            },
         })
     }
 }

@@ -1,9 +1,11 @@
 //! The report of one command, derived from the entries of all centers.
 
-mod deadlines;
+mod coverage;
 mod derivation;
 mod requests;
 
+pub(crate) use coverage::LogCoverage;
+pub use coverage::may_have_lost_tail;
 pub use requests::CommandRequest;
 
 use crate::authorization::Authorization;
@@ -13,22 +15,19 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The first satellite software that judges a cancellation against every authorized copy of its command.
-pub(crate) const ANY_COPY_SOFTWARE_VERSION: u8 = 4;
-
 /// What a report needs of the entries that do not name its command.
 #[derive(Clone, Copy)]
 pub(crate) struct ChainQueries<'a> {
     /// Returns whether the hash chain connects a link to a statement under a valid key.
     pub is_chained: &'a dyn Fn(&ChainLink) -> bool,
-    pub find_software_version: &'a dyn Fn(NodeId) -> Option<u8>,
     pub operations: &'a BTreeMap<EntryLocation, LoggedOperation>,
 }
 
-/// Everything that the centers have logged about a command.
+/// Everything that the centers have logged about a command. [`Self::derive_status`] says what follows from it.
 #[derive(Clone, Debug, Serialize)]
 pub struct CommandReport {
     pub id: CommandId,
+    /// The stage that the entries show, until [`Self::apply_time`] adds the deadlines.
     pub stage: CommandStage,
     /// Whether nothing further is expected. An outcome that arrives late can still replace `outcome-unknown`.
     pub is_terminal: bool,
@@ -45,6 +44,8 @@ pub struct CommandReport {
     pub signers: Vec<CommandSigner>,
     pub location: EntryLocation,
     pub status: EntryStatus,
+    /// The hash of the leaf at `location`. In a forked log it selects the branch of a proof.
+    pub leaf_hash: Hash,
     /// Set if the entry at `location` is the target's copy: where the command should have been logged, but was not found.
     pub claimed_location: Option<EntryLocation>,
     /// When the first copy was logged.
@@ -65,66 +66,66 @@ pub struct CommandReport {
     pub held_boot: Option<BootId>,
     /// The centers that were not read to the end. They may have logged more about the command.
     pub unread_centers: Vec<NodeId>,
-    /// The centers whose logs were closed before its order was created.
+    /// While a cancellation is open: the software version in the target's newest statement that was read.
     #[serde(skip)]
-    pub(crate) closed_centers: Vec<NodeId>,
-    /// Whether a gate may have admitted it.
-    #[serde(skip)]
-    was_deliverable: bool,
-    /// Whether it has had every signature that it needed, so that gateways may yet send it and its target answer.
-    #[serde(skip)]
-    pub(crate) was_approved: bool,
-    /// Whether the newest registry authorizes one of its copies.
-    #[serde(skip)]
-    pub(crate) has_valid_copy: bool,
-    /// Its first start time, or 0 for a recovery command, which a gate without a confirmed time starts at once.
-    #[serde(skip)]
-    pub(crate) earliest_run_time: MissionTime,
-    /// The candidates for `held_boot`, with the likeliest last.
-    #[serde(skip)]
-    holding_boots: Vec<BootId>,
-    /// Set for a cancellation or confirmation that lacks its approval: the command that it names, and how that has ended.
-    #[serde(skip)]
-    pub(crate) finished_target: Option<(CommandId, OutcomeKind)>,
+    pub software_version: Option<u8>,
     /// Why its campaign can no longer be approved. See [`Self::apply_campaign_refusals`].
     #[serde(skip)]
     pub(crate) campaign_refusal: Option<CommandRefusal>,
-    /// The other authorized copies, whose signers may cancel it too. Empty if its target's software is known to disagree.
     #[serde(skip)]
-    pub(crate) other_copies: Vec<(SignedCommand, Vec<CommandSigner>)>,
-    /// Whether no statement shows that its target's software accepts the cancellations that matter: those by the signers of
-    /// its other authorized copies, while it has no outcome, and those with a replaced key.
+    pub(crate) release: Release,
     #[serde(skip)]
-    pub needs_software_version: bool,
-    /// Set for an open cancellation, unless its target's software is known to reject replaced keys.
+    pub(crate) coverage: LogCoverage,
     #[serde(skip)]
-    pub(crate) key_history: Option<Arc<PrincipalKeyHistory>>,
-    /// Set if it was authorized when it was logged, and is not under the newest registry.
+    pub(crate) authority: CancellationAuthority,
     #[serde(skip)]
-    former_authorization: Option<Authorization>,
-    /// Set if its approval is absent or orphaned, and its target has only signed that it did not run: when that was first logged.
-    #[serde(skip)]
-    unapproved_outcome_time: Option<MissionTime>,
-    #[serde(skip)]
-    terminal_outcome_logged_at: Option<MissionTime>,
-    /// Whether no center that was read has an approval that can release it, so that an unread center may hide one.
-    #[serde(skip)]
-    pub(crate) may_have_unseen_approval: bool,
-    /// Whether such an approval needs a second fault: no uplink is logged, and mirrors copy an approval before its anchor.
-    #[serde(skip)]
-    pub(crate) is_unseen_approval_unlikely: bool,
+    pub(crate) outcome_log: OutcomeLog,
+}
+
+/// What the entries show about the signatures and the finality that a gate demands.
+#[derive(Clone, Debug)]
+pub(crate) struct Release {
+    /// Whether it has had every signature that it needed, so that gateways may yet send it and its target answer.
+    pub was_approved: bool,
+    /// Whether a gate may have admitted it.
+    pub was_deliverable: bool,
+    /// Whether it has been routine since it was logged, so that it can have been sent without a root proof.
+    pub was_routine: bool,
     /// Whether its entry was orphaned before it could be sent.
-    #[serde(skip)]
-    pub(crate) is_abandoned: bool,
+    pub is_abandoned: bool,
+    /// Whether the newest registry authorizes one of its copies.
+    pub has_valid_copy: bool,
+    /// Set if it was authorized when it was logged, and is not under the newest registry.
+    pub former_authorization: Option<Authorization>,
+    /// Whether no center that was read has an approval that can release it, so that an unread center may hide one.
+    pub may_have_unseen_approval: bool,
     /// Whether only its class keeps it from being sent, so that its report depends on the pending governance operations.
-    #[serde(skip)]
     pub needs_pending_operations: bool,
     /// Whether one of those was logged by its last start time, and makes it routine.
-    #[serde(skip)]
-    pub has_pending_release: bool,
-    /// Whether it would end at its last start time, and a center may yet commit an entry that is dated by then.
-    #[serde(skip)]
-    pub(crate) awaits_watermark: bool,
+    pub has_pending_table: bool,
+    /// Its first start time, or 0 for a recovery command, which a gate without a confirmed time starts at once.
+    pub earliest_run_time: MissionTime,
+}
+
+/// The signatures that decide whether a cancellation counts.
+#[derive(Clone, Debug)]
+pub(crate) struct CancellationAuthority {
+    /// The command's other authorized copies, whose signers may cancel it too.
+    pub other_copies: Vec<(SignedCommand, Vec<CommandSigner>)>,
+    /// Set for an open cancellation, on which replaced keys still count.
+    pub key_history: Option<Arc<PrincipalKeyHistory>>,
+}
+
+/// When and in which boot the outcomes were signed and logged.
+#[derive(Clone, Debug)]
+pub(crate) struct OutcomeLog {
+    /// The candidates for `held_boot`, with the likeliest last.
+    pub holding_boots: Vec<BootId>,
+    /// Set if its approval is absent or orphaned, and its target has only signed that it did not run: when that was first logged.
+    pub unapproved_outcome_time: Option<MissionTime>,
+    pub terminal_outcome_logged_at: Option<MissionTime>,
+    /// Set for a cancellation or confirmation that lacks its approval: the command that it names, and how that has ended.
+    pub finished_target: Option<(CommandId, OutcomeKind)>,
 }
 
 impl CommandReport {
@@ -136,9 +137,24 @@ impl CommandReport {
         }
     }
 
+    /// Returns whether it has had every signature that it needed.
+    pub fn was_approved(&self) -> bool {
+        self.release.was_approved
+    }
+
     /// Returns whether it has had all that a gate needs to admit it.
     pub fn was_deliverable(&self) -> bool {
-        self.was_deliverable
+        self.release.was_deliverable
+    }
+
+    /// Returns whether a pending hazard table can release it, so that a reader must add the governance entries.
+    pub fn needs_pending_operations(&self) -> bool {
+        self.release.needs_pending_operations
+    }
+
+    /// Returns whether a pending hazard table makes it routine, and it has no terminal outcome.
+    pub fn has_pending_release(&self) -> bool {
+        self.release.has_pending_table && self.get_terminal_outcome().is_none()
     }
 
     /// Returns whether the target refuses the order because it has lost its disk since. A recovery command is exempt.
@@ -155,10 +171,11 @@ impl CommandReport {
         self.stage.is_under_way() && (self.class == CommandClass::Hazardous || has_condition)
     }
 
-    /// Returns whether gateways may know more than its entries show: an uplink, a limit that keeps it from its gate, or
-    /// a pending operation that voids it.
+    /// Returns whether a [`crate::StatusEvidence`] other than the default can change its status.
     pub fn depends_on_gateways(&self, now: MissionTime) -> bool {
-        self.is_waiting(now) || self.needs_uplink_evidence(now)
+        let has_no_event = self.deliveries.is_empty() && self.outcomes.is_empty();
+        let is_open = !self.get_stage_at(now).1;
+        self.is_waiting(now) || (is_open && (has_no_event || self.command.order.predecessor.is_some()))
     }
 
     /// Returns whether it is under way or held, and its last start time has not passed.
@@ -182,6 +199,18 @@ impl CommandReport {
     /// Returns the first cancellation that has authority over the command. Such a command must not be approved.
     pub fn find_authorized_cancellation(&self) -> Option<&CommandRequest> {
         self.cancellations.iter().find(|cancellation| cancellation.is_authorized)
+    }
+
+    /// Returns the authorized cancellation that is on its way to the target, or that the target has applied.
+    pub fn find_effective_cancellation(&self) -> Option<&CommandRequest> {
+        self.find_open_cancellation().filter(|request| request.is_authorized)
+    }
+
+    /// Lists the confirmations that name `held_boot`.
+    pub fn list_current_confirmations(&self) -> impl Iterator<Item = &CommandRequest> {
+        self.confirmations.iter().filter(|request| {
+            matches!(request.command.order.action, CommandAction::Confirm { boot, .. } if Some(boot) == self.held_boot)
+        })
     }
 
     /// Returns the cancellation that may still stop the command: one with authority, or else one that awaits approval.

@@ -24,6 +24,9 @@ pub struct CommandRequest {
     /// Whether it is a cancellation that had authority, and has lost it to a governance operation before its outcome.
     #[serde(skip)]
     pub is_voided: bool,
+    /// Whether a gateway has logged an uplink to the target itself, and not only to a carrier.
+    #[serde(skip)]
+    pub is_sent_to_target: bool,
     #[serde(skip)]
     pub(crate) key_history: Option<Arc<PrincipalKeyHistory>>,
 }
@@ -66,13 +69,14 @@ impl CommandReport {
     /// Ends this cancellation or confirmation if it lacks its approval, and `target`, which it names, has ended.
     pub(crate) fn apply_target(&mut self, target: &Self) {
         if let Some(kind) = target.get_terminal_outcome()
-            && !self.was_approved
+            && !self.release.was_approved
             && !self.is_terminal
         {
-            let has_expired_first = target.terminal_outcome_logged_at > Some(self.command.order.get_start_deadline());
+            let has_expired_first =
+                target.outcome_log.terminal_outcome_logged_at > Some(self.command.order.get_start_deadline());
             self.stage = if has_expired_first { CommandStage::WindowEnded } else { CommandStage::Withdrawn };
             self.is_terminal = true;
-            self.finished_target = Some((target.id, kind));
+            self.outcome_log.finished_target = Some((target.id, kind));
         }
     }
 
@@ -83,7 +87,7 @@ impl CommandReport {
         let mut registries = keys.registries.list_registries_around(logged_at);
         let signed_registry = registries.find(|registry| request.authorize(context, registry).is_ok());
         let registry = signed_registry.unwrap_or(keys.registries.get_registry_at(logged_at));
-        let mut copies = std::iter::once(&self.command).chain(self.other_copies.iter().map(|(copy, _)| copy));
+        let mut copies = std::iter::once(&self.command).chain(self.authority.other_copies.iter().map(|(copy, _)| copy));
         request.order.compute_cancelled_id().is_some() && copies.any(|copy| request.may_cancel(copy, context, registry))
     }
 
@@ -91,12 +95,12 @@ impl CommandReport {
     pub(crate) fn add_request(&mut self, keys: FleetKeys<'_>, report: Self) {
         let is_signed_under =
             |registry: &Hashed<Registry>| report.command.authorize(keys.verifier.get_context(), registry).is_ok();
-        let has_lost_signature = !report.has_valid_copy
+        let has_lost_signature = !report.release.has_valid_copy
             && report.get_terminal_outcome().is_none()
             && keys.registries.list_registries_until(report.logged_at).any(is_signed_under);
-        self.needs_software_version |= !self.is_terminal && keys.has_replaced_key(&report.command);
-        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, key_history, .. } =
-            report;
+        let target_uplink = DeliveryEvent::Uplinked { satellite: self.command.order.satellite };
+        let is_sent_to_target = report.deliveries.iter().any(|delivery| delivery.event == target_uplink);
+        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, authority, .. } = report;
         if signers.is_empty() {
             return;
         }
@@ -109,13 +113,14 @@ impl CommandReport {
             command,
             location,
             is_voided: false,
-            key_history,
+            is_sent_to_target,
+            key_history: authority.key_history,
         };
         if let CommandAction::Confirm { boot, .. } = request.command.order.action {
             // The target has refuted that boot, which a clock that was behind may have put in the last position.
-            if stage == CommandStage::Reported(OutcomeKind::WrongBoot) && self.holding_boots.len() > 1 {
-                self.holding_boots.retain(|other| *other != boot);
-                self.held_boot = self.holding_boots.last().copied();
+            if stage == CommandStage::Reported(OutcomeKind::WrongBoot) && self.outcome_log.holding_boots.len() > 1 {
+                self.outcome_log.holding_boots.retain(|other| *other != boot);
+                self.held_boot = self.outcome_log.holding_boots.last().copied();
             }
             return self.confirmations.push(request);
         }
@@ -123,7 +128,7 @@ impl CommandReport {
         let had_authority = self.is_cancellable_by(keys, &request.command, logged_at);
         request.is_authorized &= had_authority;
         request.is_voided = had_authority && has_lost_signature;
-        if self.stage == CommandStage::AwaitingApproval && request.is_authorized && self.is_withdrawn_by(&request) {
+        if self.stage == CommandStage::AwaitingApproval && self.is_withdrawn_by(&request) {
             self.stage = CommandStage::Withdrawn;
         }
         self.cancellations.push(request);
@@ -131,13 +136,13 @@ impl CommandReport {
 
     /// A command without an approval has ended at its last start time, so a later cancellation does not change its stage.
     fn is_withdrawn_by(&self, cancellation: &CommandRequest) -> bool {
-        let is_voided = self.former_authorization.is_some();
+        let is_voided = self.release.former_authorization.is_some();
         (cancellation.is_authorized || cancellation.is_voided)
             && (is_voided || cancellation.issued_at <= self.command.order.get_start_deadline())
     }
 
     /// A voided cancellation counts, because no entry shows whether its operation took effect before the command ended.
-    pub(super) fn was_withdrawn(&self) -> bool {
+    pub(crate) fn was_withdrawn(&self) -> bool {
         self.cancellations.iter().any(|request| self.is_withdrawn_by(request))
     }
 
@@ -149,10 +154,12 @@ impl CommandReport {
             true => (CommandStage::Withdrawn, self.get_outcome_deadline()),
             false => (CommandStage::WindowEnded, self.command.order.get_start_deadline()),
         };
-        if self.unapproved_outcome_time.is_some_and(|time| time > end_time) && !self.has_pending_release {
+        if self.outcome_log.unapproved_outcome_time.is_some_and(|time| time > end_time)
+            && !self.release.has_pending_table
+        {
             self.stage = stage;
-            self.was_approved = false;
-            self.was_deliverable = false;
+            self.release.was_approved = false;
+            self.release.was_deliverable = false;
         }
     }
 }

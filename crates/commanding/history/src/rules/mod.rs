@@ -63,7 +63,7 @@ impl SignerContext {
         let has_authority = !order.needs_two_signers(&self.state.registry)
             || order.extensions.owner == Some(self.principal)
             || self.is_signer(&report.signers)
-            || report.other_copies.iter().any(|(_, signers)| self.is_signer(signers));
+            || report.authority.other_copies.iter().any(|(_, signers)| self.is_signer(signers));
         if has_authority && self.has_role(Role::Operator) {
             return Ok(Permission { effect: SignatureEffect::Cancel, report, request: None });
         }
@@ -253,7 +253,7 @@ impl CommandReport {
         }
         check_not_cancelled(self)?;
         check_not_finished(self)?;
-        if let Some((command, kind)) = self.finished_target {
+        if let Some((command, kind)) = self.outcome_log.finished_target {
             return Err(CommandRefusal::Finished { command, kind });
         }
         if now > order.get_start_deadline() {

@@ -53,7 +53,7 @@ impl fmt::Display for Permission<'_> {
         }
         let is_cancellation = matches!(self.effect, SignatureEffect::Cancel | SignatureEffect::RequestCancellation);
         if is_cancellation
-            && !self.report.was_approved
+            && !self.report.release.was_approved
             && let Some(link) = command.order.extensions.campaign.as_deref().filter(|link| link.command_count > 1)
         {
             let other_count = link.command_count - 1;

@@ -160,6 +160,15 @@ impl Ledger {
         catalog.list_reports().find(|report| report.id == order.compute_id()).unwrap().clone()
     }
 
+    /// Derives the status without evidence from gateways.
+    pub fn derive_status(&self, report: &CommandReport, now: MissionTime) -> CommandStatus {
+        report.derive_status(&self.head.state, &StatusEvidence::default(), now)
+    }
+
+    pub fn find_obstacle(&self, order: &CommandOrder, now: MissionTime) -> Option<Obstacle> {
+        self.derive_status(&self.create_report(order), now).obstacles.first().cloned()
+    }
+
     /// Builds the proof that an author who holds only `entries` would.
     pub fn prove_history(&self, query: HistoryQuery, entries: &[LoggedEntry]) -> HistoryProof {
         let verifier = self.create_verifier();

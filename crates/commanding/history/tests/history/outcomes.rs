@@ -176,39 +176,19 @@ fn accept_cancellation_under_key_whose_rotation_was_pending() {
 }
 
 #[test]
-fn let_signer_of_second_copy_cancel_alone_only_on_software_that_agrees() {
-    for (version, expected) in [(3, SignatureEffect::RequestCancellation), (4, SignatureEffect::Cancel)] {
-        let mut ledger = Ledger::new();
-        ledger.chain.boot = BootId::derive(&[0; 32]);
-        ledger.chain.boot.0[15] = version;
-        add_deputy(&mut ledger);
-        let burn = ledger.log_burn(HOME);
-        ledger.log_order(HOME, &burn, &[OPERATOR, DEPUTY]);
-        ledger.log_outcome(&burn, Accepted);
-        let signer = SignerContext { principal: DEPUTY, state: ledger.head.state.clone(), now: ledger.now };
-        assert_eq!(signer.check_cancellation(&ledger.create_report(&burn)).unwrap().effect, expected);
-        ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[DEPUTY]);
-        assert_eq!(ledger.create_report(&burn).cancellations[0].is_authorized, version == 4);
-    }
-}
-
-#[test]
-fn take_software_version_from_chain_head_while_burn_has_no_outcome() {
-    for (version, is_authorized) in [(Some(3), false), (Some(4), true), (None, true)] {
+fn let_signer_of_second_copy_cancel_alone() {
+    for is_accepted in [false, true] {
         let mut ledger = Ledger::new();
         add_deputy(&mut ledger);
         let burn = ledger.log_burn(HOME);
         ledger.log_order(HOME, &burn, &[OPERATOR, DEPUTY]);
-        ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[DEPUTY]);
-        if let Some(version) = version {
-            ledger.chain.boot = BootId::derive(&[0; 32]);
-            ledger.chain.boot.0[15] = version;
-            ledger.log_chain_head();
+        if is_accepted {
+            ledger.log_outcome(&burn, Accepted);
         }
-        let report = ledger.create_report(&burn);
         let signer = SignerContext { principal: DEPUTY, state: ledger.head.state.clone(), now: ledger.now };
-        assert_eq!(signer.check_cancellation(&report).unwrap().effect.needs_approver(), !is_authorized, "{version:?}");
-        assert_eq!(report.cancellations[0].is_authorized, is_authorized, "{version:?}");
+        assert_eq!(signer.check_cancellation(&ledger.create_report(&burn)).unwrap().effect, SignatureEffect::Cancel);
+        ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[DEPUTY]);
+        assert!(ledger.create_report(&burn).cancellations[0].is_authorized);
     }
 }
 

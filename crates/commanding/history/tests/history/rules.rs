@@ -145,7 +145,7 @@ fn keep_orphaned_command_open_only_if_its_receipt_sufficed() {
         ledger.entries.last_mut().unwrap().status = EntryStatus::Orphaned;
         assert!(check_cancellation(&ledger, OPERATOR, &order).is_ok(), "apid {apid}");
         let report = ledger.create_report(&order);
-        assert_eq!(report.is_settled(), is_terminal, "apid {apid}");
+        assert_eq!(ledger.derive_status(&report, ledger.now).is_settled, is_terminal, "apid {apid}");
         assert_eq!(report.get_stage_at(order.not_after.add_ms(1)).1, is_terminal, "apid {apid}");
     }
 }

@@ -23,7 +23,7 @@ fn evict_only_oldest_orders_of_flooder() {
     let burn = TestFleet::create_order(NodeId(1), BURN_APID, 0);
     // Reading an entry again takes no further part of the share.
     (0..100).for_each(|_| add_order(&mut catalog, 0, other_operator, burn.clone()));
-    assert!(catalog.get_evicted_principals().is_empty());
+    assert!(catalog.get_evictions().is_empty());
     for nonce in 1..=200 {
         add_order(&mut catalog, nonce.into(), flooder, burn.create_cancellation([nonce; 16]));
     }
@@ -31,7 +31,7 @@ fn evict_only_oldest_orders_of_flooder() {
     assert_eq!(count_entries(&burn), 1);
     assert_eq!([1, 200].map(|nonce| count_entries(&burn.create_cancellation([nonce; 16]))), [0, 1]);
     assert!((5..=10).contains(&catalog.list_requests(&burn.compute_id()).count()));
-    assert_eq!(*catalog.get_evicted_principals(), [(log, [flooder].into())].into());
+    assert_eq!(catalog.get_evictions()[&log].principals, [flooder].into());
 }
 
 const GATEWAY: PrincipalId = PrincipalId(900);
@@ -75,5 +75,5 @@ fn bound_outcomes_that_a_gateway_invents() {
     ledger.entries.into_iter().for_each(|entry| catalog.add_entry(entry));
     assert_eq!(catalog.list_entries(&command).count(), 3);
     assert!(catalog.list_entries(&invented.compute_id()).count() < 100);
-    assert!(catalog.get_evicted_principals()[&HOME].contains(&GATEWAY));
+    assert!(catalog.get_evictions()[&HOME].principals.contains(&GATEWAY));
 }

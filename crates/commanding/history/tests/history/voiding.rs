@@ -1,7 +1,7 @@
 //! The open commands that each kind of governance action voids.
 
 use crate::ledger::*;
-use orbital_history::{StartObstacle, StateChange, VoidingCause, VoidingCause::*};
+use orbital_history::{Obstacle, StateChange, VoidingCause, VoidingCause::*};
 use orbital_protocol::*;
 
 /// Returns the cause for an approved burn, an unapproved one, a routine command, and a routine successor of the first.
@@ -91,7 +91,7 @@ fn list_void_burn_that_becomes_valid_again() {
         ledger.apply_governance(voiding);
         let report = ledger.create_report(&burn);
         let before = ledger.head.state.clone();
-        assert_eq!(report.find_start_obstacle(&before, ledger.now), Some(orbital_history::StartObstacle::Voided));
+        assert_eq!(ledger.derive_status(&report, ledger.now).obstacles, [Obstacle::Voided]);
         ledger.apply_governance(reversal);
         let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
         let causes =
@@ -100,41 +100,32 @@ fn list_void_burn_that_becomes_valid_again() {
     }
 }
 
-/// The boot in the target's statement has no version marker.
-fn create_ledger_with_earlier_image() -> Ledger {
-    let mut ledger = Ledger::new();
-    ledger.log_chain_head();
-    ledger
-}
-
 #[test]
 fn keep_cancellation_effective_through_key_rotation() {
     let mut ledger = Ledger::new();
-    ledger.chain.boot = BootId::derive(&[0; 32]);
-    ledger.log_chain_head();
     let command = ledger.create_order(HOUSEKEEPING_APID);
     let cancellation = command.create_cancellation([0; 16]);
     ledger.log_order(HOME, &command, &[OPERATOR]);
     ledger.log_order(HOME, &cancellation, &[APPROVER]);
     let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
     for (action, expected) in [
-        (change_approver(&ledger, |principal| principal.key = key), StartObstacle::PendingCancellation),
-        (GovernanceAction::RevokePrincipal { id: APPROVER }, StartObstacle::VoidedCancellation),
+        (change_approver(&ledger, |principal| principal.key = key), Obstacle::CancellationPending),
+        (GovernanceAction::RevokePrincipal { id: APPROVER }, Obstacle::CancellationVoided),
     ] {
         let reports = [&command, &cancellation].map(|order| ledger.create_report(order));
         let before = ledger.head.state.clone();
         ledger.apply_governance(action);
         let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
-        let is_voided = expected == StartObstacle::VoidedCancellation;
+        let is_voided = expected == Obstacle::CancellationVoided;
         assert_eq!(change.voids_cancellations(&reports[0]), is_voided);
         assert_eq!(change.list_voided_commands(&reports, ledger.now).len(), usize::from(is_voided));
-        assert_eq!(ledger.create_report(&command).find_start_obstacle(&ledger.head.state, ledger.now), Some(expected));
+        assert_eq!(ledger.find_obstacle(&command, ledger.now), Some(expected));
     }
 }
 
 #[test]
-fn report_cancellation_that_key_rotation_voids() {
-    let mut ledger = create_ledger_with_earlier_image();
+fn report_cancellation_that_revocation_voids() {
+    let mut ledger = Ledger::new();
     let [command, twice_cancelled] = [(); 2].map(|()| {
         let command = ledger.create_order(HOUSEKEEPING_APID);
         ledger.log_order(HOME, &command, &[OPERATOR]);
@@ -144,34 +135,33 @@ fn report_cancellation_that_key_rotation_voids() {
     ledger.log_order(HOME, &twice_cancelled.create_cancellation([1; 16]), &[OPERATOR]);
     let reports = [&command, &twice_cancelled].map(|order| ledger.create_report(order));
     let before = ledger.head.state.clone();
-    let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
-    ledger.apply_governance(change_approver(&ledger, |principal| principal.key = key));
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
     let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
     assert_eq!(reports.map(|report| change.voids_cancellations(&report)), [true, false]);
 
     let reports = [&command, &twice_cancelled].map(|order| ledger.create_report(order));
     assert!(reports[0].find_open_cancellation().is_none());
-    let obstacles = reports.map(|report| report.find_start_obstacle(&ledger.head.state, ledger.now));
-    assert_eq!(obstacles, [StartObstacle::VoidedCancellation, StartObstacle::PendingCancellation].map(Some));
+    let obstacles = reports.map(|report| ledger.derive_status(&report, ledger.now).obstacles.first().cloned());
+    assert_eq!(obstacles, [Obstacle::CancellationVoided, Obstacle::CancellationPending].map(Some));
 }
 
 #[test]
 fn count_signatures_of_key_whose_rotation_was_logged_but_still_pending() {
-    let mut ledger = create_ledger_with_earlier_image();
+    let mut ledger = Ledger::new();
     let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
     ledger.apply_governance(change_approver(&ledger, |principal| principal.key = key));
     let command = ledger.create_order(HOUSEKEEPING_APID);
     ledger.log_order(HOME, &command, &[OPERATOR]);
     ledger.log_order(HOME, &command.create_cancellation([0; 16]), &[APPROVER]);
-    let obstacle = ledger.create_report(&command).find_start_obstacle(&ledger.head.state, ledger.now);
+    let obstacle = ledger.find_obstacle(&command, ledger.now);
 
     let burn = ledger.log_burn(HOME);
     ledger.finalize_logs();
     let event = DeliveryEvent::Uplinked { satellite: SATELLITE };
     let delivery = Delivery { command: burn.compute_id(), event, time: ledger.now };
     ledger.log_entry(HOME, Entry::Delivery(Box::new(delivery)));
-    let may_have_run = ledger.create_report(&burn).may_have_run(ledger.now);
-    assert_eq!((obstacle, may_have_run), (Some(StartObstacle::VoidedCancellation), true));
+    let may_have_run = ledger.derive_status(&ledger.create_report(&burn), ledger.now).may_have_run;
+    assert_eq!((obstacle, may_have_run), (Some(Obstacle::CancellationPending), true));
 }
 
 fn log_unsigned_burn(ledger: &mut Ledger) -> CommandOrder {
@@ -221,7 +211,7 @@ fn keep_cancellation_effective_although_its_replaced_key_is_not_in_genesis() {
     ledger.apply_governance(rotation);
     let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
     assert!(!change.voids_cancellations(&report));
-    let obstacle = ledger.create_report(&command).find_start_obstacle(&ledger.head.state, ledger.now);
-    assert_ne!(obstacle, Some(StartObstacle::VoidedCancellation));
+    let obstacle = ledger.find_obstacle(&command, ledger.now);
+    assert_ne!(obstacle, Some(Obstacle::CancellationVoided));
     assert!(ledger.create_report(&command).find_effective_cancellation().is_some());
 }

@@ -173,7 +173,7 @@ async fn check_command(
         state.client.check_approval(center, &approver, command.order.compute_id()).await?;
         return Ok(());
     }
-    state.client.check_predecessor(center, &command.order).await?;
+    state.client.check_new_order(center, &command.order).await?;
     let Some(target_id) = command.order.compute_target_id() else { return Ok(()) };
     let is_cancellation = command.order.compute_cancelled_id().is_some();
     let target = match state.client.get_command_report(center, target_id).await {

@@ -33,6 +33,7 @@ pub(super) struct CampaignBody {
     id: CommandId,
     name: Option<String>,
     stage_counts: StageCounts,
+    status_counts: StageCounts,
     cancellation_request_count: usize,
     authorized_cancellation_count: usize,
     actions: CampaignActions,
@@ -49,9 +50,12 @@ struct CampaignCommand {
 pub(super) async fn list_campaigns(State(state): SharedState) -> Json<CampaignList> {
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
     let catalog = state.commands.lock_catalog().await;
+    let unread_centers = UnreadLog::list_centers(&unread_logs);
     add_evicted_logs(&mut unread_logs, &catalog);
+    let head = state.client.get_session().get_head();
     let now = state.clock.get_time();
-    let campaigns = crate::blocking::run_blocking(move || catalog.list_campaigns(now)).await;
+    let campaigns =
+        crate::blocking::run_blocking(move || catalog.list_campaigns(&head.state, &unread_centers, now)).await;
     Json(CampaignList {
         total_count: campaigns.len(),
         items: campaigns.into_iter().rev().take(MAX_LISTED_CAMPAIGN_COUNT).collect(),
@@ -80,12 +84,15 @@ pub(super) async fn get_campaign(
     let centers = center.map_or_else(|| list_open_centers(&state), |center| vec![center]);
     let actions = CampaignActions::new(&caller.create_signer_context(&state), &reports, &centers);
     let encodings = Vec::from_iter(reports.iter().map(|report| hex::encode(codec::encode(&report.command.order))));
-    let bodies = describe_commands(&state, caller, reports).await.into_iter().zip(encodings);
-    let commands = bodies.map(|(body, order_hex)| CampaignCommand { body, order_hex }).collect();
+    let bodies = describe_commands(&state, caller, reports).await;
+    let status_counts = bodies.iter().map(|body| &body.status).collect();
+    let commands =
+        bodies.into_iter().zip(encodings).map(|(body, order_hex)| CampaignCommand { body, order_hex }).collect();
     Ok(Json(CampaignBody {
         id,
         name,
         stage_counts,
+        status_counts,
         cancellation_request_count,
         authorized_cancellation_count,
         actions,
@@ -104,7 +111,7 @@ async fn read_reports(state: &ServerState, id: CommandId) -> ApiResult<Vec<Comma
     let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(READ_TIMEOUT).await);
     let catalog = state.commands.lock_catalog().await;
     let mut reports = Vec::new();
-    if catalog.get_evicted_principals().is_empty() {
+    if catalog.get_evictions().is_empty() {
         reports.extend(catalog.get_campaign(id).into_iter().flatten().cloned());
     }
     drop(catalog);

@@ -88,7 +88,7 @@ async fn find_report(
     unread_centers: &[NodeId],
 ) -> Result<Option<CommandReport>, ClientError> {
     let catalog = state.commands.lock_catalog().await;
-    let read_center = if catalog.get_evicted_principals().is_empty() {
+    let read_center = if catalog.get_evictions().is_empty() {
         None
     } else {
         state.centers.iter().find(|center| !unread_centers.contains(center))

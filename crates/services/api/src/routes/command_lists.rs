@@ -159,7 +159,7 @@ impl PageRequest {
         let mut matches = Vec::new();
         let is_selected = |report: &&CommandReport| {
             self.matches_report(catalog, report, unread_centers, now)
-                && condition.is_none_or(|filter| filter.matches_report(report, now))
+                && condition.is_none_or(|filter| filter.contains_command(report.id))
         };
         for report in catalog.list_reports().filter(is_selected) {
             let issued_at = if self.center.is_some() { MissionTime::ZERO } else { report.issued_at };
@@ -203,10 +203,11 @@ pub(super) async fn list_center_commands(
     read_page(&state, caller, ListParameters { center: Some(center), ..parameters }).await.map(Json)
 }
 
-/// Adds the logs of which `catalog` has evicted entries.
-pub(crate) fn add_evicted_logs(unread_logs: &mut Vec<UnreadLog>, catalog: &CommandCatalog) {
-    for (log, principals) in catalog.get_evicted_principals() {
-        let numbers = Vec::from_iter(principals.iter().map(|principal| principal.0));
+/// Adds the logs of which `catalog` has evicted entries. They make a list incomplete, but each report decides by itself
+/// whether it lacks one.
+pub(super) fn add_evicted_logs(unread_logs: &mut Vec<UnreadLog>, catalog: &CommandCatalog) {
+    for (log, evictions) in catalog.get_evictions() {
+        let numbers = Vec::from_iter(evictions.principals.iter().map(|principal| principal.0));
         let reason =
             format!("principals {numbers:?} exceed their share of this server; their oldest entries are omitted");
         unread_logs.push(UnreadLog::new(*log, reason));
@@ -219,8 +220,8 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
     let request = PageRequest::from_parameters(parameters).map_err(ApiError::from_invalid_request)?;
     let current_log = request.center.map(|center| state.client.get_session().get_current_log(center)).transpose()?;
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
-    add_evicted_logs(&mut unread_logs, &*state.commands.lock_catalog().await);
     let unread_centers = UnreadLog::list_centers(&unread_logs);
+    add_evicted_logs(&mut unread_logs, &*state.commands.lock_catalog().await);
     let condition = match condition {
         Some(condition) => Some(ConditionFilter::from_condition(state, condition, &unread_centers).await),
         None => None,
@@ -229,7 +230,7 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
     let indexed_until = current_log.map(|current_log| {
         let first_unread = unread_logs.iter().find(|unread| unread.log.center == current_log.center);
         let log = first_unread.map_or(current_log, |unread| unread.log);
-        let has_evictions = catalog.get_evicted_principals().contains_key(&log);
+        let has_evictions = catalog.get_evictions().contains_key(&log);
         Position { epoch: log.epoch, index: if has_evictions { 0 } else { state.commands.get_next_index(log) } }
     });
     let now = state.clock.get_time();

@@ -13,7 +13,7 @@ use crate::{
 };
 use axum::{Extension, Json, extract::State};
 use futures::{FutureExt, StreamExt, stream};
-use orbital_client::{CommandProgress, CommandReport, CommandStage, Explanation};
+use orbital_client::{CommandProgress, CommandReport, CommandStage, CommandStatus, Explanation};
 use orbital_history::{CommandCatalog, CommandRequest};
 use orbital_orders::Decoding;
 use orbital_protocol::*;
@@ -36,6 +36,8 @@ pub(super) struct CommandBody {
     /// Empty unless the command is under way, and its center's gateway answers.
     #[serde(flatten)]
     progress: CommandProgress,
+    #[serde(skip)]
+    pub status: CommandStatus,
 }
 
 /// Adds to `reports`, which are of `catalog`, what their own entries do not show.
@@ -80,15 +82,16 @@ pub(super) async fn describe_command(state: &ServerState, caller: Caller, report
     body
 }
 
-/// Adds the decoded packet, the actions of `caller` and the forecast to each report.
+/// Adds the decoded packet, the actions of `caller`, the status and the forecast to each report.
 pub(super) async fn describe_commands(
     state: &ServerState,
     caller: Caller,
     reports: Vec<CommandReport>,
 ) -> Vec<CommandBody> {
     let orders = Vec::from_iter(reports.iter().map(|report| &report.command.order));
+    let now = state.clock.get_time();
     let (results, (dictionaries, registry), targets) = tokio::join!(
-        forecast_reports(state, &reports),
+        forecast_reports(state, &reports, now),
         state.load_dictionaries(&orders),
         read_targets(state, &reports)
     );
@@ -99,26 +102,28 @@ pub(super) async fn describe_commands(
         decoded: dictionaries.decode_order(&registry, &report.command.order),
         actions: CommandActions::new(&signer, &report, targets.get(&report.id)),
         cancellation_request: report.find_open_cancellation().cloned(),
-        explanation: state.client.explain_command(&report, get_progress(report.id), signer.now),
+        explanation: state.client.explain_command(&report, get_progress(report.id), now),
         progress: get_progress(report.id),
+        status: state.client.derive_status(&report, &get_progress(report.id), now),
         report,
     };
     reports.into_iter().map(create_body).collect()
 }
 
-/// Omits the commands that depend on no gateway, and those for which none answers in time.
+/// Omits the commands that depend on no gateway, and those for which none answers in time. The evidence holds
+/// at `now`, so derive the statuses at that time.
 pub(crate) async fn forecast_reports(
     state: &ServerState,
     reports: &[CommandReport],
+    now: MissionTime,
 ) -> BTreeMap<CommandId, CommandProgress> {
-    let now = state.clock.get_time();
     // All commands that expect no forecast share the group `None`.
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for report in reports.iter().filter(|report| report.expects_forecast() || report.depends_on_gateways(now)) {
         let issued_at = report.command.order.extensions.issued_at.unwrap_or(report.issued_at);
         groups.entry(report.expects_forecast().then_some((report.location.log, issued_at))).or_default().push(report);
     }
-    let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group)));
+    let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group, now)));
     stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat().await
 }
 
@@ -142,14 +147,18 @@ async fn read_targets(state: &ServerState, reports: &[CommandReport]) -> BTreeMa
 }
 
 /// Forecasts commands that were issued together in one computation, unless all of them are in the cache.
-async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTreeMap<CommandId, CommandProgress> {
+async fn forecast_group(
+    state: &ServerState,
+    reports: &[&CommandReport],
+    now: MissionTime,
+) -> BTreeMap<CommandId, CommandProgress> {
     let compute_group = async {
         let plan = state.get_fleet_plan().await.ok()?;
-        let now = state.clock.get_time();
         let plan = plan.select_expected_passes(now);
-        Some(Arc::new(match reports[0].expects_forecast() {
-            true => state.client.forecast_commands(reports, &plan, now).await.ok()?,
-            false => state.client.inspect_deliveries(reports, &plan, now).await,
+        Some(Arc::new(if reports[0].expects_forecast() {
+            state.client.forecast_commands(reports, &plan, now).await.ok()?
+        } else {
+            state.client.inspect_deliveries(reports, &plan, now).await
         }))
     };
     let group = compute_group.boxed().shared();
@@ -161,12 +170,12 @@ async fn forecast_group(state: &ServerState, reports: &[&CommandReport]) -> BTre
         let compute_progress = || group.clone().map(move |results| Some(results?[index]));
         let forecast = async {
             let cached = state.forecasts.get_forecast(key, compute_progress()).await?;
-            let now = state.clock.get_time();
-            let is_stale = cached.evidence_expiry.is_some_and(|time| time <= now) && report.may_have_run(now);
+            let is_stale = cached.evidence_expiry.is_some_and(|time| time <= now)
+                && state.client.derive_status(report, &cached, now).may_have_run;
             if is_stale { compute_progress().await } else { Some(cached) }
         };
         if let Ok(Some(mut progress)) = timeout_at(deadline, forecast).await {
-            progress.restrict_forecast(report, &state.client.get_session().get_head().state, state.clock.get_time());
+            progress.restrict_forecast(&state.client.derive_status(report, &progress, now));
             results.insert(report.id, progress);
         }
     }

@@ -2,10 +2,10 @@
 
 use super::commands::{complete_reports, forecast_reports};
 use crate::state::ServerState;
-use orbital_client::{CommandReport, CommandStage, RunEvidence};
-use orbital_protocol::{CommandId, MissionTime, NodeId};
+use orbital_client::{CommandReport, StatusEvidence};
+use orbital_protocol::{CommandId, NodeId};
 use serde::Deserialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{borrow::Cow, collections::BTreeSet};
 
 /// The gateways are asked about this many commands. Further ones are judged by their entries alone.
 const MAX_EVIDENCE_COUNT: usize = 256;
@@ -15,55 +15,53 @@ const MAX_EVIDENCE_COUNT: usize = 256;
 pub(super) enum Condition {
     /// It lacks an approval that it can still get.
     Approvable,
-    /// See [`CommandReport::is_run_unknown`].
+    /// See [`orbital_client::CommandStatus::is_run_unknown`].
     RunUnknown,
 }
 
-pub(super) enum ConditionFilter {
-    Approvable(BTreeSet<CommandId>),
-    RunUnknown { evidence: BTreeMap<CommandId, RunEvidence>, unread_centers: Vec<NodeId> },
-}
+/// The commands that meet a condition.
+pub(super) struct ConditionFilter(BTreeSet<CommandId>);
 
 impl ConditionFilter {
     pub async fn from_condition(state: &ServerState, condition: Condition, unread_centers: &[NodeId]) -> Self {
         let catalog = state.commands.lock_catalog().await;
         let now = state.clock.get_time();
-        match condition {
-            Condition::Approvable => {
-                let root_state = &state.client.get_session().get_head().state;
-                let refusals = catalog.find_campaign_refusals(root_state, now);
-                let is_approvable = |report: &&CommandReport| {
-                    report.stage == CommandStage::AwaitingApproval
-                        && report.check_approvability(root_state, now).is_ok()
-                        && !refusals.contains_command(report.id)
-                };
-                Self::Approvable(catalog.list_reports().filter(is_approvable).map(|report| report.id).collect())
+        let root_state = &state.client.get_session().get_head().state;
+        if let Condition::Approvable = condition {
+            let refusals = catalog.find_campaign_refusals(root_state, now);
+            let is_approvable = |report: &&CommandReport| {
+                report.check_approvability(root_state, now).is_ok() && !refusals.contains_command(report.id)
+            };
+            return Self(catalog.list_reports().filter(is_approvable).map(|report| report.id).collect());
+        }
+        // Evidence can only exclude a run, so these are all candidates.
+        let is_candidate = |report: &&CommandReport| {
+            let mut report = Cow::Borrowed(*report);
+            if report.get_terminal_outcome().is_none() {
+                report.to_mut().set_unread_centers(unread_centers);
             }
-            Condition::RunUnknown => {
-                let needs_evidence = |report: &&CommandReport| {
-                    (report.expects_forecast() || report.needs_uplink_evidence(now))
-                        && now <= report.command.order.not_after
-                        && report.is_run_unknown_given(unread_centers, RunEvidence::default(), now)
-                };
-                let mut reports = Vec::from_iter(catalog.list_reports().filter(needs_evidence));
-                reports.sort_by_key(|report| (report.command.order.get_start_deadline(), report.id));
-                let mut reports = Vec::from_iter(reports.into_iter().take(MAX_EVIDENCE_COUNT).cloned());
-                complete_reports(state, &catalog, &mut reports, unread_centers, now);
-                drop(catalog);
-                let results = forecast_reports(state, &reports).await;
-                let evidence = results.into_iter().map(|(id, progress)| (id, progress.evidence)).collect();
-                Self::RunUnknown { evidence, unread_centers: unread_centers.to_vec() }
+            report.derive_status(root_state, &StatusEvidence::default(), now).is_run_unknown
+        };
+        let mut candidates = Vec::from_iter(catalog.list_reports().filter(is_candidate));
+        let mut ids = BTreeSet::from_iter(candidates.iter().map(|report| report.id));
+        candidates.retain(|report| report.expects_forecast() || report.depends_on_gateways(now));
+        candidates.sort_by_key(|report| {
+            (report.command.order.not_after < now, report.command.order.get_start_deadline(), report.id)
+        });
+        let mut reports = Vec::from_iter(candidates.into_iter().take(MAX_EVIDENCE_COUNT).cloned());
+        complete_reports(state, &catalog, &mut reports, unread_centers, now);
+        drop(catalog);
+        let results = forecast_reports(state, &reports, now).await;
+        for report in &reports {
+            let progress = results.get(&report.id).copied().unwrap_or_default();
+            if !state.client.derive_status(report, &progress, now).is_run_unknown {
+                ids.remove(&report.id);
             }
         }
+        Self(ids)
     }
 
-    /// `report` is one of the catalog, which names no unread center.
-    pub fn matches_report(&self, report: &CommandReport, now: MissionTime) -> bool {
-        match self {
-            Self::Approvable(ids) => ids.contains(&report.id),
-            Self::RunUnknown { evidence, unread_centers } => {
-                report.is_run_unknown_given(unread_centers, evidence.get(&report.id).copied().unwrap_or_default(), now)
-            }
-        }
+    pub fn contains_command(&self, id: CommandId) -> bool {
+        self.0.contains(&id)
     }
 }

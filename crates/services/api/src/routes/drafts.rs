@@ -86,9 +86,7 @@ pub(super) async fn forecast_orders(
     let plan = state.get_fleet_plan().await?.select_expected_passes(state.clock.get_time());
     let (dictionaries, registry) = state.load_dictionaries(&orders).await;
     for &order in &orders {
-        SignedCommand::create_unsigned(order.clone())
-            .check_limits(&registry)
-            .map_err(ApiError::from_invalid_request)?;
+        state.client.check_new_order(center, order).await?;
     }
     let results = state.client.forecast_orders(center, &orders, &plan, state.clock.get_time()).await?;
     let create_body = |(order, progress): (&CommandOrder, _)| DraftBody {

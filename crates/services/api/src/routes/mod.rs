@@ -34,7 +34,6 @@ use axum::{
     response::Response,
     routing::{MethodRouter, get, post},
 };
-pub(crate) use command_lists::add_evicted_logs;
 pub(crate) use commands::{apply_campaign_refusals, forecast_reports};
 use events::EventFormat;
 use orbital_config::get_unix_time;

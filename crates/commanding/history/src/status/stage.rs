@@ -1,4 +1,4 @@
-//! How the passing of its deadlines changes the report of a command.
+//! The stage of a command: that of its entries, until a deadline passes.
 
 use crate::authorization::Authorization;
 use crate::{CommandReport, CommandStage};
@@ -29,24 +29,26 @@ impl CommandReport {
     /// Does what [`Self::get_stage_at`] does for a report of a catalog, which names no `unread_centers` itself.
     pub fn get_stage_given(&self, unread_centers: &[NodeId], now: MissionTime) -> (CommandStage, bool) {
         let unread_centers = &self.select_unread_centers(unread_centers);
-        if self.is_abandoned {
+        if self.release.is_abandoned {
             let has_unread_center = self.has_other_center(unread_centers);
-            let may_lack_entry = has_unread_center || self.awaits_watermark;
+            let may_lack_entry = has_unread_center || self.coverage.awaits_watermark;
             let end_time = if may_lack_entry { self.get_outcome_deadline() } else { self.get_orphaned_end_time() };
-            let is_terminal = (self.is_terminal && !has_unread_center) || (now > end_time && !self.has_pending_release);
+            let is_terminal =
+                (self.is_terminal && !has_unread_center) || (now > end_time && !self.release.has_pending_table);
             return (self.stage, is_terminal);
         }
         let order = &self.command.order;
-        let last_time = if self.was_approved { order.not_after } else { order.get_start_deadline() };
+        let last_time = if self.release.was_approved { order.not_after } else { order.get_start_deadline() };
         if now <= last_time || self.is_terminal {
             return (self.stage, self.is_terminal);
         }
         // A target answers the cancellation of a command that it never had, and an unread center may have an approval.
-        let is_withdrawn = !self.was_approved && self.was_withdrawn();
-        let may_get_outcome = self.was_approved || is_withdrawn || !unread_centers.is_empty() || self.awaits_watermark;
-        let is_terminal = (!may_get_outcome || now > self.get_outcome_deadline()) && !self.has_pending_release;
+        let is_withdrawn = !self.release.was_approved && self.was_withdrawn();
+        let may_get_outcome =
+            self.release.was_approved || is_withdrawn || !unread_centers.is_empty() || self.coverage.awaits_watermark;
+        let is_terminal = (!may_get_outcome || now > self.get_outcome_deadline()) && !self.release.has_pending_table;
         match self.stage {
-            _ if self.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
+            _ if self.release.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
             CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => (self.stage, is_terminal),
             _ if is_withdrawn => (CommandStage::Withdrawn, is_terminal),
             _ => (CommandStage::WindowEnded, is_terminal),
@@ -55,8 +57,8 @@ impl CommandReport {
 
     /// Sets `awaits_watermark`. Every entry with a time below `watermark` has been read.
     pub(crate) fn apply_watermark(&mut self, watermark: MissionTime) {
-        self.awaits_watermark = !self.is_terminal
-            && (!self.was_approved || self.is_abandoned)
+        self.coverage.awaits_watermark = !self.is_terminal
+            && (!self.release.was_approved || self.release.is_abandoned)
             && watermark <= self.command.order.get_start_deadline();
     }
 
@@ -64,12 +66,12 @@ impl CommandReport {
     pub fn find_unconfirmed_deadline(&self, now: Option<MissionTime>) -> Option<MissionTime> {
         let deadline = self.command.order.get_start_deadline();
         let is_due = now.is_none_or(|now| deadline < now && now <= self.get_outcome_deadline());
-        (self.awaits_watermark && is_due).then_some(deadline)
+        (self.coverage.awaits_watermark && is_due).then_some(deadline)
     }
 
     /// An orphaned command that was never sent stays open until its last start time, since it can be logged again or
     /// cancelled. The target answers even a cancellation without authority, when that expires.
-    pub(super) fn get_orphaned_end_time(&self) -> MissionTime {
+    pub(crate) fn get_orphaned_end_time(&self) -> MissionTime {
         let start_deadline = self.command.order.get_start_deadline();
         let may_get_outcome = match self.cancellations.first() {
             Some(earliest) => earliest.issued_at <= start_deadline,
@@ -78,7 +80,7 @@ impl CommandReport {
         if may_get_outcome { self.get_outcome_deadline() } else { start_deadline }
     }
 
-    pub(super) fn get_outcome_deadline(&self) -> MissionTime {
+    pub(crate) fn get_outcome_deadline(&self) -> MissionTime {
         self.command.order.not_after.add_ms(OUTCOME_TIMEOUT_MS)
     }
 
@@ -89,6 +91,6 @@ impl CommandReport {
 
     /// After the window no gate judges the command any more, so the newest registry has no bearing on it.
     fn get_former_authorization_at(&self, now: MissionTime) -> Option<Authorization> {
-        if now > self.command.order.not_after { self.former_authorization } else { None }
+        if now > self.command.order.not_after { self.release.former_authorization } else { None }
     }
 }

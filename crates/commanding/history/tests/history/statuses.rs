@@ -1,8 +1,13 @@
-//! Whether a command may have run, and whether it can still start.
+//! The stage of a command, whether it may have run, and its obstacles.
 
 use crate::ledger::*;
 use orbital_history::{CommandStage::*, *};
 use orbital_protocol::{OutcomeKind::*, *};
+
+/// The gateways vouch that they have not sent the command.
+fn deny_uplink() -> StatusEvidence {
+    StatusEvidence { earliest_arrival: MissionTime::MAX, ..StatusEvidence::default() }
+}
 
 fn log_uplink(ledger: &mut Ledger, order: &CommandOrder) {
     let event = DeliveryEvent::Uplinked { satellite: SATELLITE };
@@ -14,10 +19,6 @@ fn create_timed_burn(ledger: &Ledger) -> CommandOrder {
     CommandOrder { execute_at: Some(ledger.now.add_ms(600_000)), ..ledger.create_order(BURN_APID) }
 }
 
-fn find_obstacle(ledger: &Ledger, order: &CommandOrder, now: MissionTime) -> Option<StartObstacle> {
-    ledger.create_report(order).find_start_obstacle(&ledger.head.state, now)
-}
-
 #[test]
 fn await_outcome_of_uplinked_command_after_its_window() {
     let mut ledger = Ledger::new();
@@ -27,16 +28,23 @@ fn await_outcome_of_uplinked_command_after_its_window() {
     let mut report = ledger.create_report(&burn);
     let now = burn.not_after.add_ms(1);
     report.apply_time(now);
-    assert_eq!((report.stage, report.is_settled(), report.may_have_run(now)), (WindowEnded, false, true));
+    assert_eq!(
+        (
+            report.stage,
+            ledger.derive_status(&report, ledger.now).is_settled,
+            ledger.derive_status(&report, now).may_have_run
+        ),
+        (WindowEnded, false, true)
+    );
 }
 
 #[test]
 fn count_uplink_of_burn_whose_root_proof_reader_lacks() {
     let mut ledger = Ledger::new();
     let burn = ledger.log_burn(HOME);
-    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+    assert!(!ledger.derive_status(&ledger.create_report(&burn), ledger.now).may_have_run);
     log_uplink(&mut ledger, &burn);
-    assert!(ledger.create_report(&burn).may_have_run(ledger.now));
+    assert!(ledger.derive_status(&ledger.create_report(&burn), ledger.now).may_have_run);
 }
 
 #[test]
@@ -47,13 +55,20 @@ fn apply_start_time_and_evidence_to_possible_run() {
     ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
     ledger.finalize_logs();
     let report = ledger.create_report(&burn);
-    let no_uplink = RunEvidence { may_lack_uplink_entry: false, ..RunEvidence::default() };
-    assert_eq!([report.may_have_run_given(no_uplink, start), report.may_have_run(start)], [false, true]);
+    assert_eq!(
+        [deny_uplink(), StatusEvidence::default()]
+            .map(|evidence| report.derive_status(&ledger.head.state, &evidence, start).may_have_run),
+        [false, true]
+    );
 
     ledger.log_outcome(&burn, Accepted);
     let report = ledger.create_report(&burn);
-    assert_eq!([ledger.now, start].map(|now| report.may_have_run(now)), [false, true]);
-    assert!(!report.may_have_run_given(RunEvidence { lacks_prerequisite: true, ..RunEvidence::default() }, start));
+    assert_eq!([ledger.now, start].map(|now| ledger.derive_status(&report, now).may_have_run), [false, true]);
+    let evidence = StatusEvidence { earliest_prerequisite: start.add_ms(1), ..deny_uplink() };
+    assert_eq!(
+        [start, start.add_ms(1)].map(|now| report.derive_status(&ledger.head.state, &evidence, now).may_have_run),
+        [false, true]
+    );
 }
 
 #[test]
@@ -65,20 +80,20 @@ fn find_each_obstacle_of_approved_burn() {
         ledger.log_outcome(&burn, Accepted);
         burn
     });
-    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), None);
+    assert_eq!(ledger.find_obstacle(&burn, ledger.now), None);
     let after_deadline = burn.get_start_deadline().add_ms(1);
-    assert_eq!(find_obstacle(&ledger, &burn, after_deadline), Some(StartObstacle::DeadlinePassed));
+    assert_eq!(ledger.find_obstacle(&burn, after_deadline), Some(Obstacle::DeadlinePassed));
 
     let cancellation = cancelled.create_cancellation([0; 16]);
     ledger.log_order(HOME, &cancellation, &[OPERATOR]);
-    assert_eq!(find_obstacle(&ledger, &cancelled, ledger.now), Some(StartObstacle::PendingCancellation));
+    assert_eq!(ledger.find_obstacle(&cancelled, ledger.now), Some(Obstacle::CancellationPending));
     ledger.log_outcome(&cancellation, Executed);
-    assert_eq!(find_obstacle(&ledger, &cancelled, ledger.now), Some(StartObstacle::Cancelled));
-    assert!(!ledger.create_report(&cancelled).may_have_run(after_deadline));
+    assert_eq!(ledger.find_obstacle(&cancelled, ledger.now), Some(Obstacle::Cancelled));
+    assert!(!ledger.derive_status(&ledger.create_report(&cancelled), after_deadline).may_have_run);
 
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
-    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::Voided));
-    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+    assert_eq!(ledger.find_obstacle(&burn, ledger.now), Some(Obstacle::Voided));
+    assert!(!ledger.derive_status(&ledger.create_report(&burn), ledger.now).may_have_run);
 }
 
 #[test]
@@ -92,7 +107,7 @@ fn end_unapproved_burn_at_its_last_start_time() {
 
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: OPERATOR });
     let refusal = CommandRefusal::AuthorRevoked(report.id);
-    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::Unapprovable(refusal)));
+    assert_eq!(ledger.find_obstacle(&burn, ledger.now), Some(Obstacle::Unapprovable(refusal)));
 }
 
 #[test]
@@ -130,10 +145,10 @@ fn expect_no_start_of_burn_whose_cancellation_is_contested_or_orphaned() {
         ledger.log_order(OTHER, &burn.create_cancellation([0; 16]), &[OPERATOR]);
         ledger.entries.last_mut().unwrap().status = status;
         assert!(ledger.create_report(&burn).cancellations[0].is_authorized, "{status:?}");
-        assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::UncertainCancellation));
+        assert_eq!(ledger.find_obstacle(&burn, ledger.now), Some(Obstacle::CancellationUncertain));
 
         ledger.log_order(HOME, &burn.create_cancellation([1; 16]), &[OPERATOR]);
-        assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::PendingCancellation));
+        assert_eq!(ledger.find_obstacle(&burn, ledger.now), Some(Obstacle::CancellationPending));
     }
 }
 
@@ -174,7 +189,7 @@ fn keep_terminal_stage_of_unapproved_burn_that_is_cancelled_afterwards() {
     assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
     ledger.log_outcome(&burn, Cancelled);
     assert_eq!(get_stage(&ledger, &burn), (WindowEnded, true));
-    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+    assert!(!ledger.derive_status(&ledger.create_report(&burn), ledger.now).may_have_run);
 }
 
 #[test]
@@ -189,9 +204,20 @@ fn keep_unapproved_burn_open_while_unread_center_may_have_its_approval() {
 
     ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[OPERATOR]);
     let mut report = ledger.create_report(&burn);
-    assert!(report.is_settled());
+    assert!(ledger.derive_status(&report, ledger.now).is_settled);
     report.unread_centers = vec![OTHER.center];
-    assert!(!report.is_settled());
+    assert!(!ledger.derive_status(&report, ledger.now).is_settled);
+}
+
+/// Checks that `report` has a forecast and no possible run before a root block can be final, and the reverse afterwards.
+#[track_caller]
+fn check_bound_of_root(ledger: &Ledger, report: &CommandReport, awaited: AwaitedEvent) {
+    let evidence = StatusEvidence { earliest_root_final: ledger.now.add_ms(1), ..deny_uplink() };
+    let results = [ledger.now, evidence.earliest_root_final].map(|now| {
+        let status = report.derive_status(&ledger.head.state, &evidence, now);
+        (status.is_run_unknown, status.allows_forecast(), status.awaited)
+    });
+    assert_eq!(results, [(false, true, Some(awaited)), (true, false, Some(AwaitedEvent::Outcome))]);
 }
 
 #[test]
@@ -205,12 +231,12 @@ fn count_possible_run_of_burn_whose_approval_may_be_at_unread_center() {
         let may_have_run = |ledger: &Ledger, unread_centers: &[NodeId]| {
             let mut report = ledger.create_report(&burn);
             report.unread_centers = unread_centers.to_vec();
-            report.may_have_run(ledger.now)
+            ledger.derive_status(&report, ledger.now).may_have_run
         };
         assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, true]);
         let mut report = ledger.create_report(&burn);
         report.unread_centers = vec![OTHER.center];
-        assert_eq!(report.is_run_plausible(RunEvidence::default(), ledger.now), !has_wan);
+        check_bound_of_root(&ledger, &report, AwaitedEvent::Approval);
         log_uplink(&mut ledger, &burn);
         assert_eq!([may_have_run(&ledger, &[]), may_have_run(&ledger, &[OTHER.center])], [false, true]);
     }
@@ -232,10 +258,9 @@ fn count_possible_run_of_burn_approved_at_unread_center_with_wan() {
 
     ledger.entries.retain(|entry| ![approval, execution].contains(&entry.location));
     let mut report = ledger.create_report(&burn);
-    assert!(report.is_run_unknown_given(&[OTHER.center], RunEvidence::default(), ledger.now));
     report.unread_centers = vec![OTHER.center];
     assert_eq!(report.get_stage_at(ledger.now), (AwaitingApproval, false));
-    assert!(report.is_run_unknown(RunEvidence::default(), ledger.now), "is_run_unknown is false for an executed burn");
+    assert!(ledger.derive_status(&report, ledger.now).is_run_unknown, "is_run_unknown is false for an executed burn");
 }
 
 /// The entries do not show whether the ruling or the answer came first, so only one of the two stages can be terminal.
@@ -255,7 +280,10 @@ fn keep_terminal_stage_of_orphaned_unapproved_burn_whose_cancellation_is_answere
                 false => ledger.log_outcome(&burn, Cancelled),
             }
             let report = ledger.create_report(&burn);
-            assert!(!report.may_have_run(ledger.now) && report.is_settled());
+            assert!(
+                !ledger.derive_status(&report, ledger.now).may_have_run
+                    && ledger.derive_status(&report, ledger.now).is_settled
+            );
             let (stage, is_terminal) = report.get_stage_at(ledger.now);
             assert!(!is_terminal || stage == expected, "the terminal stage {stage} differs from {expected}");
         }
@@ -275,7 +303,10 @@ fn count_possible_run_of_orphaned_unapproved_burn_only_if_another_center_is_unre
     for (center, expected) in [(HOME.center, false), (OTHER.center, true)] {
         report.unread_centers = vec![center];
         assert!(signer.check_cancellation(&report).is_ok());
-        assert_eq!((report.may_have_run(now), report.get_stage_at(now)), (expected, (Orphaned, !expected)));
+        assert_eq!(
+            (ledger.derive_status(&report, now).may_have_run, report.get_stage_at(now)),
+            (expected, (Orphaned, !expected))
+        );
     }
 }
 
@@ -308,7 +339,7 @@ fn keep_terminal_stage_of_withdrawn_burn_after_key_rotation_of_its_canceller() {
     let mut principal = ledger.head.state.registry.principals[&OPERATOR].clone();
     principal.key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
     ledger.apply_governance(GovernanceAction::SetPrincipal { id: OPERATOR, principal });
-    assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+    assert!(!ledger.derive_status(&ledger.create_report(&burn), ledger.now).may_have_run);
     let (stage, is_terminal) = get_stage(&ledger, &burn);
     assert!(is_terminal);
     assert_eq!(stage, Withdrawn, "the terminal stage withdrawn has changed to {stage}");
@@ -337,7 +368,7 @@ fn keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned(
             let burn = create_timed_burn(&ledger);
             ledger.log_order(HOME, &burn, signers);
             ledger.entries[0].status = EntryStatus::Orphaned;
-            assert!(ledger.create_report(&burn).is_settled());
+            assert!(ledger.derive_status(&ledger.create_report(&burn), ledger.now).is_settled);
             if is_after_window {
                 ledger.now = burn.not_after.add_ms(1);
             }
@@ -349,7 +380,7 @@ fn keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned(
             stages.push(get_stage(&ledger, &burn));
             check_stages(&stages, expected);
             assert_eq!(stages[0], (Orphaned, is_after_window));
-            assert!(!ledger.create_report(&burn).may_have_run(ledger.now));
+            assert!(!ledger.derive_status(&ledger.create_report(&burn), ledger.now).may_have_run);
         }
     }
 }
@@ -424,8 +455,7 @@ fn count_possible_run_of_routine_command_whose_approval_is_orphaned() {
     ledger.log_order(OTHER, &step, &[OPERATOR, APPROVER]);
     ledger.entries.last_mut().unwrap().status = EntryStatus::Orphaned;
     ledger.now = step.not_after.add_ms(1);
-    let no_uplink = RunEvidence { may_lack_uplink_entry: false, ..RunEvidence::default() };
-    assert!(ledger.create_report(&step).may_have_run_given(no_uplink, ledger.now));
+    assert!(ledger.create_report(&step).derive_status(&ledger.head.state, &deny_uplink(), ledger.now).may_have_run);
     assert_eq!(get_stage(&ledger, &step), (Orphaned, false));
 }
 
@@ -470,7 +500,10 @@ fn count_uplink_under_pending_hazard_table_only_if_governance_has_signed_it() {
     {
         ledger.log_entry(OTHER, Entry::Governance(Box::new(governance)));
         let report = ledger.create_report(&burn);
-        assert_eq!((report.may_have_run(now), report.get_stage_at(now)), (expected, (WindowEnded, !expected)));
+        assert_eq!(
+            (ledger.derive_status(&report, now).may_have_run, report.get_stage_at(now)),
+            (expected, (WindowEnded, !expected))
+        );
     }
 }
 
@@ -480,13 +513,10 @@ fn count_possible_run_of_burn_whose_root_proof_may_be_at_unread_center() {
     let burn = ledger.log_burn(HOME);
     let mut report = ledger.create_report(&burn);
     assert_eq!(report.stage, AwaitingRoot);
-    let evidence = RunEvidence::default();
-    assert!(!report.is_run_unknown(evidence, ledger.now));
-    for (center, is_plausible) in [(HOME.center, true), (OTHER.center, false)] {
+    assert!(!ledger.derive_status(&report, ledger.now).is_run_unknown);
+    for center in [HOME.center, OTHER.center] {
         report.unread_centers = vec![center];
-        assert!(report.is_run_unknown(evidence, ledger.now), "center {center}");
-        assert_eq!(report.is_run_plausible(evidence, ledger.now), is_plausible);
-        assert!(!report.is_run_plausible(RunEvidence { may_lack_uplink_entry: false, ..evidence }, ledger.now));
+        check_bound_of_root(&ledger, &report, AwaitedEvent::RootFinality);
     }
 }
 
@@ -518,5 +548,5 @@ fn keep_approval_of_burn_that_was_logged_while_retirement_of_its_target_was_pend
     let burn = ledger.log_burn(HOME);
     ledger.entries.iter_mut().for_each(|entry| entry.status = EntryStatus::RootFinal);
     assert_eq!(get_stage(&ledger, &burn), (AwaitingUplink, false));
-    assert_eq!(find_obstacle(&ledger, &burn, ledger.now), Some(StartObstacle::Voided));
+    assert_eq!(ledger.find_obstacle(&burn, ledger.now), Some(Obstacle::Voided));
 }

@@ -1,0 +1,190 @@
+//! The facts that keep a command from starting.
+
+use super::StatusEvidence;
+use crate::{CommandRefusal, CommandReport, CommandRequest, CommandStage};
+use orbital_protocol::*;
+use std::fmt;
+
+/// A command that is not expected to succeed, and that another one follows, directly or through others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoppedPredecessor {
+    pub id: CommandId,
+    /// False if it can still succeed, for example because its cancellation arrives too late.
+    pub is_final: bool,
+}
+
+/// Why a command is not expected to start from now on, whether or not it has run. It displays as sentences.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// The target has signed its cancellation.
+    Cancelled,
+    /// Its center has forked, and the root has not ruled.
+    Contested,
+    ForkLost,
+    /// Governance has closed the epoch of its entry before that was root-final.
+    EpochClosed,
+    /// No log that was read has its approval, and it gets none.
+    Unapprovable(CommandRefusal),
+    DeadlinePassed,
+    WrongIncarnation,
+    /// It was authorized, and no copy of it is under the newest registry, or its target is retired.
+    Voided,
+    /// An authorized cancellation is on its way.
+    CancellationPending,
+    /// An authorized cancellation is contested or orphaned. The gate applies it, but only if a gateway has received it.
+    CancellationUncertain,
+    /// A governance operation has voided its cancellation, which stops it only if the target has applied it before.
+    CancellationVoided,
+    VoidingPending,
+    Predecessor(StoppedPredecessor),
+    ImageMissing,
+    Stalled(StallCause),
+}
+
+impl Obstacle {
+    /// Returns the stable name of the variant, for programs.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Cancelled => "cancelled",
+            Self::Contested => "contested",
+            Self::ForkLost => "fork-lost",
+            Self::EpochClosed => "epoch-closed",
+            Self::Unapprovable(_) => "unapprovable",
+            Self::DeadlinePassed => "deadline-passed",
+            Self::WrongIncarnation | Self::Stalled(StallCause::RejoinPending) => "wrong-incarnation",
+            Self::Voided => "voided",
+            Self::CancellationPending => "cancellation-pending",
+            Self::CancellationUncertain => "cancellation-uncertain",
+            Self::CancellationVoided => "cancellation-voided",
+            Self::VoidingPending => "voiding-pending",
+            Self::Predecessor(_) | Self::Stalled(StallCause::PredecessorUnverifiable) => "predecessor-stopped",
+            Self::ImageMissing => "image-missing",
+            Self::Stalled(_) => "stalled",
+        }
+    }
+
+    /// Returns whether the command is still expected to start, at an unknown time.
+    pub fn is_delay(&self) -> bool {
+        matches!(self.get_kind(), "image-missing" | "stalled")
+    }
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Cancelled => "The satellite has signed its cancellation, so it does not run.",
+            Self::Contested => "Its center has forked, and its branch may still win.",
+            Self::ForkLost => "It lost a fork and is never replayed.",
+            Self::EpochClosed => "Governance closed its center's epoch before it was root-final, and it is never replayed.",
+            Self::Unapprovable(refusal) => return write!(formatter, "It has no approval and gets none: {refusal}."),
+            Self::DeadlinePassed => "Its last start time has passed.",
+            Self::WrongIncarnation => "The satellite has lost its disk, and refuses the orders that were issued before.",
+            Self::Voided => "A governance operation has voided it, which the satellite may not know yet.",
+            Self::CancellationPending => "Its cancellation is logged, and the satellite has not signed it yet.",
+            Self::CancellationUncertain => {
+                "Its cancellation is contested or orphaned, and stops it only if a gateway has received that. Cancel it again."
+            }
+            Self::CancellationVoided => {
+                "A governance operation may have voided its cancellation, unless that arrived first. Cancel it again."
+            }
+            Self::VoidingPending => {
+                "WARNING: a pending governance operation voids it, unless it runs before that takes effect."
+            }
+            Self::Predecessor(StoppedPredecessor { id, is_final: true }) => {
+                return write!(formatter, "It follows command {id}, which has ended without a success, so it cannot start.");
+            }
+            Self::Predecessor(StoppedPredecessor { id, is_final: false }) => {
+                return write!(formatter, "It follows command {id}, which is not expected to run, and starts only if that does.");
+            }
+            Self::ImageMissing => {
+                "Its image is missing at every gateway that answers. Unless the satellite has all of it, upload it again."
+            }
+            Self::Stalled(cause) => describe_stall(*cause),
+        })
+    }
+}
+
+fn describe_stall(cause: StallCause) -> &'static str {
+    match cause {
+        StallCause::NotAdmitted => {
+            "The satellite has it, but its gate has not admitted it in two passes. Its operator has too many waiting or \
+             recent commands there, or too many outcomes that are not root-final, or the satellite lacks a root block."
+        }
+        StallCause::NotStored => {
+            "It was sent in two passes, and the satellite has not kept it. Its store holds too many commands that are \
+             due earlier, or it cannot verify this one yet, or both passes ended early."
+        }
+        StallCause::ImageNotStored => {
+            "The satellite has no space for its image, because the images of other loads fill its store."
+        }
+        StallCause::GatewayFull => {
+            "A gateway holds too many commands of its operator, and takes those that are due first."
+        }
+        StallCause::PredecessorUnverifiable => {
+            "The satellite has started from an old disk, and its predecessor's outcome has a replaced key. It starts only \
+             if that disk or the flight software has that run. Otherwise cancel it, and omit the predecessor in its \
+             replacement."
+        }
+        StallCause::CancellationPending => {
+            "It would start a cancelled command on board, so gateways uplink it only once the satellite has signed for that \
+             cancellation."
+        }
+        StallCause::RejoinPending => "The satellite has lost its disk, and refuses it once its rejoin is final.",
+    }
+}
+
+impl CommandReport {
+    /// A command that has ended keeps only the cause that its stage does not name.
+    pub(super) fn list_obstacles(
+        &self,
+        state: &RootState,
+        evidence: &StatusEvidence,
+        now: MissionTime,
+    ) -> Vec<Obstacle> {
+        let (stage, is_terminal) = self.get_stage_at(now);
+        let order = &self.command.order;
+        let mut obstacles = Vec::new();
+        if !is_terminal && self.has_signed_cancellation() {
+            return vec![Obstacle::Cancelled];
+        }
+        if stage == CommandStage::Orphaned {
+            let log_status = state.chain.logs.get(&self.location.log).map(|log| &log.status);
+            let is_closed = log_status == Some(&EpochStatus::Closed);
+            obstacles.push(if is_closed { Obstacle::EpochClosed } else { Obstacle::ForkLost });
+        }
+        if is_terminal || self.release.is_abandoned {
+            return obstacles;
+        }
+        obstacles.extend((stage == CommandStage::Contested).then_some(Obstacle::Contested));
+        if !self.release.was_approved {
+            let refusal = self.check_approvability(state, now).err().or_else(|| self.campaign_refusal.clone());
+            obstacles.extend(refusal.filter(|_| obstacles.is_empty()).map(Obstacle::Unapprovable));
+        } else {
+            let is_retired = state.registry.committee.get_keys(order.satellite).is_none();
+            obstacles.extend((now > order.get_start_deadline()).then_some(Obstacle::DeadlinePassed));
+            obstacles.extend(self.is_for_earlier_incarnation(state).then_some(Obstacle::WrongIncarnation));
+            obstacles.extend((!self.release.has_valid_copy || is_retired).then_some(Obstacle::Voided));
+            obstacles.extend(self.find_cancellation_obstacle());
+        }
+        obstacles.extend(evidence.is_voiding_pending.then_some(Obstacle::VoidingPending));
+        obstacles.extend(evidence.stopped_predecessor.map(Obstacle::Predecessor));
+        if self.is_authorized && stage.is_under_way() {
+            obstacles.extend(evidence.is_image_missing.then_some(Obstacle::ImageMissing));
+            obstacles.extend(evidence.stall_cause.map(Obstacle::Stalled));
+        }
+        obstacles
+    }
+
+    fn find_cancellation_obstacle(&self) -> Option<Obstacle> {
+        let is_uncertain = |request: &CommandRequest| {
+            request.is_authorized && matches!(request.stage, CommandStage::Contested | CommandStage::Orphaned)
+        };
+        if self.find_effective_cancellation().is_some() {
+            Some(Obstacle::CancellationPending)
+        } else if self.cancellations.iter().any(is_uncertain) {
+            Some(Obstacle::CancellationUncertain)
+        } else {
+            self.cancellations.iter().any(|request| request.is_voided).then_some(Obstacle::CancellationVoided)
+        }
+    }
+}
