@@ -200,10 +200,10 @@ impl Fixture {
         let entropy = Hash::compute(&now.0.to_le_bytes()).0;
         let setup = NodeSetup::new(GATEWAY, genesis, scheme, signer, Arc::default(), entropy);
         let mut gateway = GatewayNode::new(now, setup, Records::default());
-        self.submit_order(&mut gateway, now, self.order.clone());
         for validator in (1..=5).map(ValidatorId) {
             gateway.handle_validator_message(now, TestFleet::LOG, validator, ToGateway::CancellationsRepeated);
         }
+        self.submit_order(&mut gateway, now, self.order.clone());
         gateway
     }
 

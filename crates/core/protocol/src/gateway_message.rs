@@ -21,7 +21,7 @@ pub enum ToGateway {
     /// For the center's own gateway, if its head has an older registry. Without a WAN it would otherwise judge commands and
     /// operations under that registry until its next pass.
     Head(Box<RootUpdate>),
-    /// For the center's own gateway: the validator has caught up with its peers, and each of its open cancellations has
+    /// The validator has caught up with its peers, and each of its open cancellations has
     /// preceded this message on the connection.
     CancellationsRepeated,
 }

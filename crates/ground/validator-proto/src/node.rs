@@ -35,8 +35,8 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     has_root_changed: bool,
     /// The gateways whose last head was older than that of `root`, each with whether its registry was too.
     lagging_gateways: BTreeMap<NodeId, bool>,
-    /// The own gateway has asked for a repetition since the last [`ToGateway::CancellationsRepeated`].
-    is_repetition_unconfirmed: bool,
+    /// The gateways that have asked for a repetition since their last [`ToGateway::CancellationsRepeated`].
+    unconfirmed_gateways: BTreeSet<NodeId>,
     gateway_survey: GatewaySurvey,
     /// See [`NodeView::has_head_of_gateway`].
     has_head_of_gateway: bool,
@@ -63,7 +63,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             root_stage: StageSlot::new(root_stage),
             has_root_changed: true,
             lagging_gateways: BTreeMap::new(),
-            is_repetition_unconfirmed: false,
+            unconfirmed_gateways: BTreeSet::new(),
             gateway_survey: GatewaySurvey::default(),
             has_head_of_gateway: false,
             succession: Succession::new(clocks.monotonic_time),
@@ -247,7 +247,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 return;
             }
             FromGateway::RepeatCommands => {
-                self.is_repetition_unconfirmed |= gateway == self.config.center;
+                self.unconfirmed_gateways.insert(gateway);
                 return self.epochs.values_mut().for_each(|epoch| epoch.repeat_gateway_messages(gateway));
             }
             FromGateway::Evidence(evidence) => (Some(evidence.get_log()), FinalityInput::Evidence(evidence)),
@@ -449,17 +449,20 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     /// Call it before new jobs start, since a finality stage under load is idle at no other time.
     fn confirm_repetition(&mut self) {
         let center = self.config.center;
-        if !self.is_repetition_unconfirmed || self.has_gateway_backlog(center) {
+        if self.unconfirmed_gateways.is_empty() {
             return;
         }
         let current_log = self.root.snapshot.state.registry.get_current_log(center);
         let mut own_epochs = self.epochs.values().filter(|epoch| epoch.view.log.center == center);
         if current_log.is_some_and(|log| self.epochs.contains_key(&log))
             && own_epochs.all(|epoch| epoch.is_indexed && epoch.finality.is_idle() && !epoch.is_behind_peers())
-            && self.lagging_gateways.get(&center) != Some(&true)
         {
-            self.is_repetition_unconfirmed = false;
-            self.effects.gateway_messages.push((Some(center), ToGateway::CancellationsRepeated));
+            for gateway in self.unconfirmed_gateways.clone() {
+                if !self.has_gateway_backlog(gateway) && self.lagging_gateways.get(&gateway) != Some(&true) {
+                    self.unconfirmed_gateways.remove(&gateway);
+                    self.effects.gateway_messages.push((Some(gateway), ToGateway::CancellationsRepeated));
+                }
+            }
         }
     }
 

@@ -4,7 +4,7 @@
 //! [`GatewayProcess`] drives it with a UDP modem, a TLS server, WAN connections and a ledger client.
 
 mod accounting;
-mod catch_up;
+mod confirmations;
 mod log_attempts;
 mod machine;
 mod node;

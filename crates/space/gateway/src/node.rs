@@ -1,17 +1,15 @@
 //! The gateway as a state machine.
 
 use crate::accounting::{Accounting, list_receipt_messages};
-use crate::catch_up::CatchUp;
+use crate::confirmations::Confirmations;
 use crate::pass_log::PassLog;
 use crate::validator_feed::ValidatorFeed;
 use crate::vote_status::{VoteMonitor, list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
-use crate::{GatewayEffects, GatewayMachine, WanMessage};
-use orbital_command::courier::{CourierMessage, SessionKind, Source, UploadError};
+use crate::{GatewayEffects, GatewayMachine, ValidatorMessage, WanMessage};
+use orbital_command::courier::{Cancellation, SessionKind, Source, UploadError};
 use orbital_protocol::gateway::GatewayStatus;
 use orbital_protocol::*;
-use orbital_relay::{
-    NodeEvent, NodeSetup, PassMessage, Radio, RadioNode, RecordName, Records, Relay, UnreadableRecord, Write,
-};
+use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, UnreadableRecord, Write};
 use orbital_root::Item;
 use orbital_sequencer::{Sequencer, SequencerConfig};
 use std::sync::Arc;
@@ -24,7 +22,7 @@ pub struct GatewayNode {
     relay: Relay,
     sequencer: Sequencer,
     accounting: Accounting,
-    catch_up: CatchUp,
+    confirmations: Confirmations,
     feed: ValidatorFeed,
     pass_log: PassLog,
     vote_monitor: VoteMonitor,
@@ -39,7 +37,6 @@ impl GatewayNode {
         let sequencer_config =
             SequencerConfig { node: setup.node, entropy: setup.entropy, clock_speed: setup.clock_speed };
         let sequencer = Sequencer::new(sequencer_config, records.take_record(RecordName::Sequencer));
-        let catch_up = CatchUp::new(setup.node, setup.clock_speed);
         let relay = Relay::new(now, setup, votes, &mut records);
         let accounting = Accounting::new(&relay, &mut records);
         let pass_log = PassLog::new(now, relay.get_setup().node, &mut records);
@@ -48,7 +45,7 @@ impl GatewayNode {
             wan_deadline: None,
             unreadable_records: records.into_unreadable_records(),
             accounting,
-            catch_up,
+            confirmations: Confirmations::default(),
             pass_log,
             vote_monitor: VoteMonitor::default(),
             relay,
@@ -79,49 +76,18 @@ impl GatewayNode {
     }
 
     fn insert_bundle(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, bundle: Arc<CommandBundle>) {
-        let courier = self.relay.get_courier_mut();
-        let previous_revision = courier.get_revision();
-        if let Err(error) = courier.insert_bundle(now, Source::Validator(log, validator), bundle.clone()) {
+        if Cancellation::from_order(&bundle).is_none() && !self.confirmations.admit_command(log.center) {
+            return;
+        }
+        if let Err(error) = self.relay.get_courier_mut().insert_bundle(now, Source::Validator(log, validator), bundle) {
             tracing::warn!(%log, %validator, %error, "did not store a command");
         }
-        if is_cancellation(&bundle.leaf) && courier.get_revision() != previous_revision {
-            self.catch_up.record_cancellation(now, bundle.leaf.time);
-        }
-    }
-
-    fn handle_relay_message(&mut self, now: MissionTime, peer: NodeId, message: PassMessage) {
-        let leaves = match &message {
-            PassMessage::Courier(CourierMessage::Bundles { leaves, .. }) => leaves.as_slice(),
-            _ => &[],
-        };
-        let cancellations = leaves.iter().filter(|included| is_cancellation(&included.leaf));
-        let min_ledger_time = cancellations.map(|included| included.leaf.time).min();
-        let previous_revision = self.relay.get_courier().get_revision();
-        self.relay.handle_message(now, peer, message, true);
-        if let Some(logged_at) = min_ledger_time
-            && self.relay.get_courier().get_revision() != previous_revision
-        {
-            self.catch_up.record_cancellation(now, logged_at);
-        }
-    }
-
-    fn poll_catch_up(&mut self, now: MissionTime) {
-        self.catch_up.set_confirming_gateways(now, self.relay.get_courier().list_confirming_gateways());
-        let registry = &self.relay.get_root_state().registry;
-        let store_status = self.catch_up.poll_status(now, registry);
-        let is_awaiting_validators = self.catch_up.is_awaiting_validators(registry);
-        self.relay.get_courier_mut().set_store_status(store_status);
-        self.relay.get_courier_mut().set_awaiting_validators(is_awaiting_validators);
     }
 
     fn submit_item(&mut self, now: MissionTime, item: Item) {
         self.relay.get_replica_mut().submit_item(now, item);
         self.feed.schedule_scan(now);
     }
-}
-
-fn is_cancellation(leaf: &Leaf) -> bool {
-    matches!(&leaf.entry, Entry::Command(signed) if signed.order.compute_cancelled_id().is_some())
 }
 
 impl RadioNode for GatewayNode {
@@ -142,7 +108,6 @@ impl RadioNode for GatewayNode {
         let deadlines = [
             self.feed.get_deadline(),
             self.wan_deadline,
-            self.catch_up.get_deadline(),
             self.sequencer.get_deadline(),
             self.accounting.outbox.get_deadline(),
         ];
@@ -154,7 +119,9 @@ impl GatewayMachine for GatewayNode {
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects {
         self.relay.get_courier_mut().set_exhausted_shares(self.accounting.outbox.get_exhausted_shares());
         self.relay.process_input(now);
-        self.poll_catch_up(now);
+        if self.confirmations.is_complete(&self.relay.get_root_state().registry, self.get_center()) {
+            self.relay.get_courier_mut().mark_cancellations_complete();
+        }
         let heard_satellites = self.relay.take_heard_satellites();
         self.pass_log.observe_passes(now, self.relay.get_plans().get_current_plan(), heard_satellites);
         self.vote_monitor.observe_votes(now, self.relay.get_replica());
@@ -179,13 +146,10 @@ impl GatewayMachine for GatewayNode {
         writes.extend(self.pass_log.take_write());
         let mut validator_messages = self.feed.poll_messages(now, self.relay.get_replica());
         validator_messages.extend(accounting_messages);
+        for center in self.confirmations.take_repetition_requests() {
+            validator_messages.push(ValidatorMessage { center: Some(center), message: FromGateway::RepeatCommands });
+        }
         GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events }
-    }
-
-    fn handle_pause(&mut self) {
-        self.catch_up = CatchUp::new(self.get_center(), self.relay.get_setup().clock_speed);
-        // The link would retransmit the commands and briefings that it has buffered.
-        self.relay.get_radio_mut().restart_sessions();
     }
 
     fn open_wan_session(&mut self, now: MissionTime, peer: NodeId) {
@@ -200,14 +164,9 @@ impl GatewayMachine for GatewayNode {
 
     fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage) {
         match message {
-            WanMessage::Relay(message) => self.handle_relay_message(now, peer, message),
+            WanMessage::Relay(message) => self.relay.handle_message(now, peer, message, true),
             WanMessage::Sequencer(message) => self.sequencer.handle_message(peer, message),
-            WanMessage::Delivery { center, delivery } => {
-                if matches!(delivery.event, DeliveryEvent::Uplinked { .. }) {
-                    self.relay.get_courier_mut().mark_uplinked(delivery.command);
-                }
-                self.accounting.outbox.queue_copy(peer, center, delivery);
-            }
+            WanMessage::Delivery { center, delivery } => self.accounting.outbox.queue_copy(peer, center, delivery),
             WanMessage::DeliveryLogged(delivery) => self.accounting.outbox.remove_copy(peer, delivery),
         }
         self.feed.schedule_scan(now);
@@ -240,7 +199,9 @@ impl GatewayMachine for GatewayNode {
                 .get_replica_mut()
                 .handle_unauthenticated_message(now, &orbital_root::Message::Jump(update.into())),
             ToGateway::Command(bundle) => self.insert_bundle(now, log, validator, Arc::from(bundle)),
-            ToGateway::CancellationsRepeated => self.catch_up.record_confirmation(now, log, validator),
+            ToGateway::CancellationsRepeated => {
+                self.confirmations.record_confirmation(&self.relay.get_root_state().registry, log, validator);
+            }
             ToGateway::FinalEntries { record, leaves } => {
                 if let Err(error) = self.accounting.handle_final_entries(now, &mut self.relay, &record, &leaves) {
                     tracing::warn!(%log, %validator, %error, "rejected a proof of root finality");

@@ -1,6 +1,7 @@
 //! Schedules the briefings of each pass, and keeps those of peers.
 
-use orbital_command::courier::{Briefing, CommandList, Courier, SessionKind, StoreStatus};
+use crate::PassMessage;
+use orbital_command::courier::{Briefing, BriefingVersion, Courier, SessionKind};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::BTreeMap;
 
@@ -11,12 +12,7 @@ const TWO_WAY_INTERVAL_MS: u64 = 900_000;
 
 struct SentBriefing {
     time: MissionTime,
-    commands: CommandList,
-    store_status: StoreStatus,
-    /// The revision of the courier with which `commands` was last compared.
-    courier_revision: u64,
-    /// See [`Courier::create_partial_briefing`].
-    partial_briefing: Option<Briefing>,
+    version: Option<BriefingVersion>,
 }
 
 #[derive(Default)]
@@ -43,44 +39,32 @@ impl Briefings {
         self.passes.insert(peer, (kind, None));
     }
 
-    /// Returns the briefing that is due for `peer`. A command that arrives during a pass can show that its cancellation has
-    /// no authority, and the gate may wait for a briefing that says so.
+    /// Returns the briefing that is due for `peer`, by its interval or because the gate may wait for its new version.
     pub(crate) fn poll_briefing(
         &mut self,
         now: MissionTime,
         peer: NodeId,
         courier: &Courier,
         head_position: (u32, u64),
-    ) -> Option<Briefing> {
+    ) -> Option<PassMessage> {
         let (kind, last_briefing) = self.passes.get_mut(&peer)?;
         let interval_ms = match kind {
             SessionKind::OneWayPass => ONE_WAY_INTERVAL_MS,
             SessionKind::TwoWayPass => TWO_WAY_INTERVAL_MS,
             SessionKind::Wan => return None,
         };
-        let store_status = courier.get_store_status();
-        if matches!(store_status, StoreStatus::CatchingUp { .. }) {
+        let version = courier.get_briefing_version(peer);
+        let is_current = |sent: &SentBriefing| {
+            (version.is_none() || version == sent.version) && now.0.abs_diff(sent.time.0) < interval_ms
+        };
+        if last_briefing.as_ref().is_some_and(is_current) {
             return None;
         }
-        let courier_revision = courier.get_revision();
-        if let Some(sent) = last_briefing
-            && sent.store_status == store_status
-        {
-            if let Some(briefing) = sent.partial_briefing.take() {
-                return Some(Briefing { time: now, ..briefing });
-            }
-            let is_outdated =
-                sent.courier_revision != courier_revision && courier.has_refuted_cancellation(peer, &sent.commands);
-            sent.courier_revision = courier_revision;
-            if !is_outdated && now.0.abs_diff(sent.time.0) < interval_ms {
-                return None;
-            }
-        }
-        let briefing = courier.create_briefing(now, peer, head_position);
-        let partial_briefing = courier.create_partial_briefing(peer, &briefing);
-        let commands = briefing.commands.clone();
-        *last_briefing = Some(SentBriefing { time: now, commands, store_status, courier_revision, partial_briefing });
-        Some(briefing)
+        *last_briefing = Some(SentBriefing { time: now, version });
+        Some(match courier.create_briefing(now, peer, head_position) {
+            (briefing, Some(barrier)) => PassMessage::GuardedBriefing(briefing, barrier),
+            (briefing, None) => PassMessage::Briefing(briefing),
+        })
     }
 
     pub(crate) fn handle_briefing(&mut self, now: MissionTime, peer: NodeId, briefing: Briefing, is_fresh: bool) {
@@ -88,6 +72,6 @@ impl Briefings {
             let offset_ms = briefing.time.0.checked_signed_diff(now.0).unwrap_or(i64::MAX);
             self.clock_offsets_ms.insert(peer, offset_ms);
         }
-        self.received.insert(peer, (briefing.limit_size(), is_fresh));
+        self.received.insert(peer, (briefing, is_fresh));
     }
 }

@@ -17,8 +17,10 @@ pub enum PassMessage {
     /// Ignored. A gateway of release 10e8ad4 sends it over the WAN, and discriminant 4 is the answer.
     Obsolete(NodeId) = 3,
     Plan(crate::PlanMessage) = 5,
-    /// From a satellite to a gateway; see [`orbital_root::Replica::take_pruned_certificates`]. Earlier releases drop it.
+    /// From a satellite to a gateway; see [`orbital_root::Replica::take_pruned_certificates`].
     PrunedAnchors(Vec<AnchorCertificate>) = 6,
+    /// It needs format 4.
+    GuardedBriefing(courier::Briefing, courier::Barrier) = 7,
 }
 
 impl PassMessage {

@@ -18,7 +18,9 @@ pub enum RecordName {
     Sequencer,
     /// The keys that operators and approvers have had.
     PrincipalKeys,
-    /// Bundles and outcomes in transit.
+    /// The cancellations that their targets have not signed for.
+    Cancellations,
+    /// Outcomes in transit, and on a satellite also bundles.
     Courier,
     /// The changes to the contact plan.
     PlanChanges,
@@ -31,7 +33,7 @@ pub enum RecordName {
 impl RecordName {
     /// A critical record must be durable before any other effect of its poll. Peers can replace the others.
     pub fn is_critical(self) -> bool {
-        matches!(self, Self::Votes | Self::Outbox | Self::Sequencer)
+        matches!(self, Self::Votes | Self::Outbox | Self::Sequencer | Self::PrincipalKeys | Self::Cancellations)
     }
 }
 

@@ -6,7 +6,7 @@ use crate::{
     Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PassMessage, Plans, Radio, RecordName, RecordValue,
     Records, StoredState, Transmit, Write,
 };
-use orbital_command::courier::{self, Courier, CourierConfig, CourierStateV1, Urgency};
+use orbital_command::courier::{self, Barrier, Briefing, Courier, CourierConfig, CourierStateV1, Urgency};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
@@ -15,7 +15,7 @@ use orbital_root::Replica;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The courier's records are written at the end of a pass, when a held command is cancelled, or this long after the last write.
+/// The courier's records are written at the end of a pass, or this long after the last write. Cancellations never wait.
 const COURIER_WRITE_INTERVAL_MS: u64 = 600_000;
 const COURIER_RECORD_VERSION: u8 = 2;
 
@@ -75,7 +75,8 @@ impl Relay {
         };
         let blob_names: Vec<_> = records.0.keys().copied().filter(|name| matches!(name, RecordName::Blob(_))).collect();
         let blobs = blob_names.into_iter().filter_map(|name| records.take_record(name)).collect();
-        let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), blobs);
+        let cancellations = records.take_record(RecordName::Cancellations).unwrap_or_default();
+        let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), cancellations, blobs);
         let plans = Plans::new(
             now,
             setup.plan.clone(),
@@ -212,15 +213,15 @@ impl Relay {
 
     /// `is_fresh`: the message cannot be a recording from before this node's start.
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: PassMessage, is_fresh: bool) {
-        if is_fresh && peer.is_satellite() && matches!(message, PassMessage::Briefing(_)) {
-            self.heard_satellites.insert(peer);
-        }
         if is_fresh {
             self.protocols.pruned_anchors.record_answer(peer);
         }
         match message {
             PassMessage::Root(message) => self.protocols.replica.handle_message(now, peer, message),
-            PassMessage::Briefing(briefing) => self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh),
+            PassMessage::Briefing(briefing) => self.handle_briefing(now, peer, briefing, None, is_fresh),
+            PassMessage::GuardedBriefing(briefing, barrier) => {
+                self.handle_briefing(now, peer, briefing, Some(barrier), is_fresh);
+            }
             PassMessage::PrunedAnchors(certificates) if self.setup.node.is_center() => {
                 self.protocols.pruned_anchors.handle_certificates(peer, certificates);
             }
@@ -318,28 +319,29 @@ impl Relay {
     pub fn take_courier_writes(&mut self, now: MissionTime) -> Vec<Write> {
         let is_recent = |time: MissionTime| (time..time.add_ms(COURIER_WRITE_INTERVAL_MS)).contains(&now);
         let courier = &mut self.protocols.courier;
-        let is_urgent = courier.has_unsaved_cancellation() || courier.has_unsaved_upload();
-        if self.last_courier_write.is_some_and(is_recent) && !is_urgent {
+        let is_due = !self.last_courier_write.is_some_and(is_recent) || courier.has_unsaved_upload();
+        if !is_due && !courier.has_unsaved_cancellation() {
             return Vec::new();
         }
-        self.last_courier_write = Some(now);
-        let blobs = courier.take_blob_changes().into_iter();
-        let blobs = blobs.map(|(name, blob)| Write { name: RecordName::Blob(name), value: blob.map(RecordValue::new) });
-        let plan_changes = self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state));
-        let mut key_history = None;
+        let mut writes = Vec::new();
         if self.stored_key_history != *courier.get_key_history() {
             self.stored_key_history = courier.get_key_history().clone();
-            key_history = Some(Write::new(RecordName::PrincipalKeys, self.stored_key_history.clone()));
+            writes.push(Write::new(RecordName::PrincipalKeys, self.stored_key_history.clone()));
         }
-        blobs
-            .chain(key_history)
-            .chain(plan_changes)
-            .chain(
-                courier
-                    .take_state()
-                    .map(|state| Write::with_version(RecordName::Courier, COURIER_RECORD_VERSION, state)),
-            )
-            .collect()
+        writes.extend(courier.take_cancellations().map(|stored| Write::new(RecordName::Cancellations, stored)));
+        // The image that a satellite can fall back to reads no cancellations, so it must not find their commands.
+        let may_fall_back = self.setup.node.is_satellite() && self.root.registry.get_format() < FleetFormat::V4;
+        if is_due || may_fall_back {
+            self.last_courier_write = Some(now);
+            let blobs = courier.take_blob_changes().into_iter();
+            writes.extend(
+                blobs.map(|(name, blob)| Write { name: RecordName::Blob(name), value: blob.map(RecordValue::new) }),
+            );
+            writes.extend(self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state)));
+            let state = courier.take_state();
+            writes.extend(state.map(|state| Write::with_version(RecordName::Courier, COURIER_RECORD_VERSION, state)));
+        }
+        writes
     }
 
     pub fn take_events(&mut self) -> Vec<NodeEvent> {
@@ -352,6 +354,22 @@ impl Relay {
             .into_iter()
             .flatten()
             .fold(deadline, MissionTime::min)
+    }
+
+    fn handle_briefing(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        briefing: Briefing,
+        barrier: Option<Barrier>,
+        is_fresh: bool,
+    ) {
+        if is_fresh && peer.is_satellite() {
+            self.heard_satellites.insert(peer);
+        }
+        self.follow_head(now);
+        let briefing = self.protocols.courier.check_briefing(now, peer, briefing, barrier);
+        self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh);
     }
 
     fn handle_encoded_message(&mut self, now: MissionTime, peer: NodeId, bytes: &[u8], is_fresh: bool) {
@@ -432,7 +450,7 @@ impl Protocols {
         let traffic = self.traffic.get_mut(&peer)?;
         let head_position = self.replica.get_snapshot().head.header.get_position();
         if let Some(briefing) = self.briefings.poll_briefing(now, peer, &self.courier, head_position) {
-            return Some(PassMessage::Briefing(briefing));
+            return Some(briefing);
         }
         traffic.renew_budget_if_due(now);
         let satellite_count = self.replica.get_final_state().registry.committee.members.len();

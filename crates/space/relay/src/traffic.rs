@@ -1,7 +1,6 @@
 //! How one session is divided between the root and the courier, and how much of a pass is left to the mission.
 
 use crate::PassMessage;
-use orbital_command::courier;
 use orbital_protocol::{MissionTime, codec};
 use orbital_root::BudgetState;
 
@@ -50,7 +49,7 @@ impl Traffic {
             PassMessage::Root(_) => self.root_bytes += byte_count,
             _ => self.courier_bytes += byte_count,
         }
-        if matches!(message, PassMessage::Courier(courier::CourierMessage::Chunk { .. })) {
+        if matches!(message, PassMessage::Courier(message) if message.has_chunk()) {
             self.chunk_bytes += byte_count;
         }
     }

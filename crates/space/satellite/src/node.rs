@@ -188,18 +188,12 @@ impl SatelliteNode {
         provide_gate_inputs(&self.relay, revision, &self.past_executions, |inputs| self.gate.poll_request(inputs))
     }
 
-    /// A command stays in the courier while the outcome chain has no capacity for it, or while the gate could not be given
-    /// its cancellation.
+    /// A command stays in the courier while the outcome chain has no capacity for it.
     fn admit_bundles(&mut self, revision: InputRevision) {
         let satellite = self.relay.get_setup().node;
         let courier = self.relay.get_courier();
-        let new_bundles = courier.list_bundles().filter(|(command, bundle)| {
-            let is_new = |signed: &SignedCommand| {
-                signed.order.satellite == satellite
-                    && self.gate.is_new_copy(command, signed)
-                    && !courier.has_only_unstored_cancellation(**command, signed)
-            };
-            bundle.get_command().is_ok_and(is_new)
+        let new_bundles = (courier.list_bundles(satellite)).filter(|(command, bundle)| {
+            bundle.get_command().is_ok_and(|signed| self.gate.is_new_copy(command, signed))
         });
         let mut new_bundles: Vec<_> = new_bundles.map(|(command, bundle)| (*command, bundle.clone())).collect();
         // The gate needs a command to tell which copy of its cancellation has authority.
@@ -254,7 +248,7 @@ fn provide_gate_inputs<T>(
         list_void_copies: &|command| courier.list_void_copies(command),
         list_command_copies: &|command| courier.list_command_copies(command).cloned().collect(),
         holds_bundle: &|command, bundle| courier.holds_bundle(command, bundle),
-        has_cancellation: &|command, signed| courier.has_cancellation(command, signed),
+        is_cancelled: &|command, signed| courier.is_cancelled(command, signed),
     })
 }
 

@@ -54,7 +54,8 @@ fn start_no_command_whose_cancellation_needs_a_newer_root_head() {
 fn keep_cancellation_across_restart_of_gateway_without_validators() {
     let mut fleet = VirtualFleet::start();
     (1..=SATELLITE_COUNT).for_each(|number| fleet.stop_node(NodeId(number)));
-    let order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    let mut order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    order.extensions.owner = Some(OWNER);
     let command = fleet.submit_order(&order);
     fleet.run_for(HOUR_MS + 1000);
     submit_cancellation(&mut fleet, &order, OWNER);

@@ -41,6 +41,8 @@ pub struct BlobStore {
     /// Blobs that a client has uploaded ahead of their command, to this gateway or to another.
     uploads: BTreeMap<BlobId, Upload>,
     changed: BTreeSet<BlobId>,
+    /// Increases whenever the requests, the offers or the displaced images may have changed.
+    revision: u64,
 }
 
 impl BlobStore {
@@ -66,7 +68,12 @@ impl BlobStore {
             claim_times: BTreeMap::new(),
             uploads,
             changed,
+            revision: 0,
         }
+    }
+
+    pub fn get_revision(&self) -> u64 {
+        self.revision
     }
 
     pub fn get_blob(&self, id: BlobId) -> Option<&Blob> {
@@ -117,6 +124,7 @@ impl BlobStore {
     /// `images` has those of `claims`, in the order of their transfer.
     /// `registered` is not charged, so that a satellite always has space for the largest images of two sets of signers.
     pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, claims: &[ImageClaim], images: Vec<BlobId>) {
+        self.revision += 1;
         let named = BTreeSet::from_iter(registered.iter().chain(&images));
         for id in self.needed.iter().filter(|id| !named.contains(id)) {
             // An upload that follows the last load is for another one, which may await its approval.
@@ -161,6 +169,7 @@ impl BlobStore {
         let blob = self.blobs.get_mut(&id).filter(|blob| blob.get_missing_count().checked_sub(1) == Some(index));
         let Some(blob) = blob else { return Ok(false) };
         blob.prepend_chunk(chunk)?;
+        self.revision += u64::from(blob.is_complete());
         self.changed.insert(id);
         Ok(true)
     }
@@ -190,6 +199,7 @@ impl BlobStore {
 
     /// Old uploads and those of ended commands are deleted only to make space, because a clock that is ahead must not lose an image.
     fn reserve_upload(&mut self, now: MissionTime, id: BlobId, share: Share) -> bool {
+        self.revision += 1;
         if !self.has_upload_capacity(id, share) {
             self.uploads.retain(|_, upload| now.0.abs_diff(upload.time.0) <= RETENTION_MS);
             while !self.has_upload_capacity(id, share)

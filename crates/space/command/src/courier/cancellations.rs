@@ -1,221 +1,197 @@
-//! Keeps a command and its cancellation together: no node sends a command while it knows an authorized cancellation.
-//!
-//! The cancellation of an open command is *attached* to it, and is then outside every quota. Of any other cancellation
-//! that a node cannot store, it keeps the signed order, which withholds the command until the bundle arrives again.
+//! Verifies, stores and retires cancellations, and decides whether a command is cancelled.
 
-use super::bundles::{HeldBundle, Priority};
-use super::retention::is_past_grace;
-use super::{Courier, Tag};
+use super::cancellation_store::{Authority, Cancellation, HeldCancellation};
+use super::intake::FailureKind;
+use super::retention::{MAINTENANCE_INTERVAL_MS, is_past_grace};
+use super::{BundleError, Courier, Event, OVERDUE_MS, Source};
 use crate::gate::get_command;
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
-
-/// Whether a gateway has the cancellations that were logged before its start. A satellite cannot tell, and counts as current.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum StoreStatus {
-    /// The node sends no briefing, and no command that was logged up to `start_time`, whatever its source.
-    CatchingUp {
-        start_time: MissionTime,
-    },
-    /// The validators have not answered in time. A briefing excludes a cancellation only of the commands in the store.
-    Unconfirmed,
-    Current,
-}
-
-/// Authorized cancellations without their proofs, because the store was full or the proof does not verify yet.
-pub struct UnstoredCancellations {
-    max_count_per_operator: usize,
-    /// By the cancelled command and [`HeldBundle::copy_tag`], each with its operator.
-    cancellations: BTreeMap<(CommandId, Tag), (PrincipalId, SignedCommand)>,
-    counts: BTreeMap<PrincipalId, usize>,
-}
-
-impl UnstoredCancellations {
-    pub fn new(max_count_per_operator: usize) -> Self {
-        Self { max_count_per_operator, cancellations: BTreeMap::new(), counts: BTreeMap::new() }
-    }
-
-    /// Lists each cancellation with its command, its copy tag and its operator.
-    pub fn list_cancellations(&self) -> impl Iterator<Item = (CommandId, Tag, PrincipalId, &SignedCommand)> {
-        self.cancellations
-            .iter()
-            .map(|((command, copy_tag), (operator, signed))| (*command, *copy_tag, *operator, signed))
-    }
-
-    pub fn remove_cancellation(&mut self, command: CommandId, copy_tag: Tag) {
-        if let Some((operator, _)) = self.cancellations.remove(&(command, copy_tag)) {
-            *self.counts.entry(operator).or_default() -= 1;
-        }
-    }
-
-    pub fn remove_expired_cancellations(&mut self, now: MissionTime) {
-        let expired = self.list_cancellations().filter(|(.., signed)| is_past_grace(now, &signed.order));
-        for (command, copy_tag) in Vec::from_iter(expired.map(|(command, copy_tag, ..)| (command, copy_tag))) {
-            self.remove_cancellation(command, copy_tag);
-        }
-    }
-
-    fn insert_cancellation(&mut self, command: CommandId, copy_tag: Tag, operator: PrincipalId, signed: SignedCommand) {
-        self.remove_cancellation(command, copy_tag);
-        let count = self.counts.entry(operator).or_default();
-        if *count >= self.max_count_per_operator {
-            return tracing::warn!(%command, operator = operator.0, count, "too many cancellations are not stored");
-        }
-        *count += 1;
-        self.cancellations.insert((command, copy_tag), (operator, signed));
-    }
-
-    fn list_cancellations_of(&self, command: CommandId) -> impl Iterator<Item = &SignedCommand> {
-        self.cancellations.range((command, Tag(0))..=(command, Tag(u64::MAX))).map(|(_, (_, signed))| signed)
-    }
-}
 
 impl Courier {
-    /// Returns whether this node knows a cancellation with authority over `target`, whose identifier is `command`.
-    pub fn has_cancellation(&self, command: CommandId, target: &SignedCommand) -> bool {
-        self.has_stored_cancellation(command, target) || self.has_only_unstored_cancellation(command, target)
+    /// Returns whether this node stores a cancellation with authority over `command`, of which `signed` is a copy.
+    pub fn is_cancelled(&self, command: CommandId, signed: &SignedCommand) -> bool {
+        let mut cancellations = self.cancellations.list_for_command(command);
+        // Nobody may cancel a cancellation or a confirmation.
+        !signed.order.action.is_control()
+            && cancellations.any(|held| held.authority == Authority::Sufficient || self.may_order_cancel(held, signed))
     }
 
-    /// Returns whether [`Self::has_cancellation`] holds, but for no cancellation that this node can forward or apply.
-    pub fn has_only_unstored_cancellation(&self, command: CommandId, target: &SignedCommand) -> bool {
-        let has_authority = |cancellation: &SignedCommand| {
-            cancellation.authorize(self.config.verifier.get_context(), &self.resolve_registry(cancellation)).is_ok()
-                && self.may_cancel_any_copy(cancellation, command, target)
+    /// Stores `cancellation` if its signatures are valid, and defers it otherwise. One that has ended is only remembered.
+    pub fn insert_cancellation(
+        &mut self,
+        now: MissionTime,
+        source: Source,
+        cancellation: Cancellation,
+    ) -> Result<(), BundleError> {
+        if self.find_equivalent_cancellation(&cancellation).is_some_and(|held| held.is_proven) {
+            return Ok(());
+        }
+        let held = self.verify_cancellation(now, &cancellation).inspect_err(|_| {
+            self.invalid_count += 1;
+            self.deferred.cancellations.defer_item(source, cancellation);
+        })?;
+        let replaced = self.cancellations.get_cancellation(held.target, held.tag);
+        if replaced.is_some_and(|replaced| replaced.is_proven >= held.is_proven) {
+            return Ok(());
+        }
+        // The commands of a node bound the cancellations that it stores beyond a quota.
+        let stops_held_command = |command: &CommandId| {
+            self.bundles
+                .find_bundle(*command)
+                .is_some_and(|bundle| !self.is_cancelled(*command, get_command(&bundle.bundle)))
         };
-        self.unstored_cancellations.list_cancellations_of(command).any(has_authority)
-            && !self.has_stored_cancellation(command, target)
+        let is_exempt = held.authority == Authority::Sufficient && held.commands.iter().any(stops_held_command);
+        if replaced.is_none() && !self.cancellations.has_capacity(&held) && !is_exempt && !self.has_ended(now, &held) {
+            self.eviction.record_overflow();
+            return Err(BundleError::QuotaExceeded);
+        }
+        let receipt = held.cancellation.get_receipt().filter(|_| held.is_proven);
+        self.events.extend(receipt.cloned().map(Event::Receipt));
+        self.store_cancellation(now, held);
+        Ok(())
     }
 
-    /// Returns whether a restart from the last result of [`Self::take_state`] could send a cancelled command.
+    pub fn count_cancellations(&self, target: NodeId) -> usize {
+        self.cancellations.list_active(target).count()
+    }
+
+    /// Returns whether [`Self::take_cancellations`] has one that the disk lacks. The caller must then make that result durable
+    /// before any message leaves, since a peer that has seen it listed never sends it again.
     pub fn has_unsaved_cancellation(&self) -> bool {
-        self.has_unsaved_cancellation
+        self.cancellations.has_unsaved_insertion
     }
 
-    pub fn get_store_status(&self) -> StoreStatus {
-        self.store_status
+    /// Returns all stored cancellations if they have changed.
+    pub fn take_cancellations(&mut self) -> Option<Vec<Cancellation>> {
+        let store = &mut self.cancellations;
+        let has_changed =
+            std::mem::take(&mut store.has_unsaved_insertion) | std::mem::take(&mut store.has_unsaved_removal);
+        has_changed.then(|| store.list_cancellations().map(|held| held.cancellation.clone()).collect())
     }
 
-    pub fn set_store_status(&mut self, status: StoreStatus) {
-        self.revision += u64::from(self.store_status != status);
-        self.store_status = status;
+    pub(super) fn handle_cancellation(&mut self, now: MissionTime, peer: NodeId, cancellation: Cancellation) {
+        if self.has_exhausted_failures_of_kind(peer, FailureKind::Cancellation) {
+            // The peer may be honest, and have a newer registry.
+            return self.deferred.cancellations.defer_item(Source::Peer(peer), cancellation);
+        }
+        match self.insert_cancellation(now, Source::Peer(peer), cancellation.clone()) {
+            Ok(()) => {
+                if let Some(held) = self.find_equivalent_cancellation(&cancellation)
+                    && held.cancellation == cancellation
+                {
+                    self.mark_known(peer, held.get_inventory_tag());
+                }
+            }
+            Err(BundleError::QuotaExceeded) => {}
+            Err(error) => self.record_failure_of_kind(peer, FailureKind::Cancellation, &error),
+        }
     }
 
-    /// Returns whether `target`, a copy of `command`, could overtake a cancellation. The gate may need the command to judge
-    /// the cancellation, so a copy that gives the cancellation its authority follows once the target has signed that it has
-    /// the cancellation, or another copy. That a cancellation was sent proves nothing: it may be lost or refused.
-    /// `target_inventory` is what the target has listed in this pass, and `None` for a carrier or a one-way pass.
-    pub(super) fn is_withheld(
-        &self,
-        command: CommandId,
-        target: &SignedCommand,
-        target_inventory: Option<&BTreeSet<Tag>>,
+    /// Verifies the stored cancellations again, after a change of the registry or the key history.
+    pub(super) fn verify_cancellations(&mut self, now: MissionTime) {
+        let stored = Vec::from_iter(self.cancellations.list_cancellations().map(|held| (held.target, held.tag)));
+        let removed =
+            stored.into_iter().filter_map(|(target, tag)| self.cancellations.remove_cancellation(target, tag));
+        for held in Vec::from_iter(removed) {
+            if !self.restore_cancellation(now, held.received_at, held.cancellation) {
+                // Peers with the new registry have discarded what was sent behind its barrier, and its commands count again.
+                self.cancellations.increment_generation(held.target);
+                for (_, bundle) in
+                    Vec::from_iter(self.bundles.list_target_entries(held.target).map(|(id, held)| (*id, held.clone())))
+                {
+                    self.reset_peer_knowledge(&bundle);
+                }
+                self.events.push_back(Event::BundlesDropped);
+            }
+        }
+    }
+
+    /// Stores, whatever its quota, a cancellation that this node has stored before. Returns whether it is still valid.
+    pub(super) fn restore_cancellation(
+        &mut self,
+        now: MissionTime,
+        received_at: MissionTime,
+        cancellation: Cancellation,
     ) -> bool {
-        let satellite = target.order.satellite;
-        if !self.has_cancellation(command, target) {
-            return self.bundles.list_copies(command).any(|held| self.is_withheld_at_startup(held));
+        match self.verify_cancellation(received_at, &cancellation) {
+            Ok(held) => self.store_cancellation(now, held),
+            Err(error) => {
+                tracing::info!(%error, "dropped a cancellation");
+                self.deferred.cancellations.defer_item(Source::Local, cancellation);
+                return false;
+            }
         }
-        let may_have_other_copy =
-            self.bundles.list_copies(command).nth(1).is_some() && self.is_accepted(satellite, command);
-        let is_listed = |tag: Tag| target_inventory.is_some_and(|tags| tags.contains(&tag));
-        !self.list_unconditional_cancellations(command).any(|(id, cancellation)| {
-            let signed = get_command(&cancellation.bundle);
-            // Of the copies that it cannot judge yet, a gate signs for only the first. Its courier keeps the others.
-            let is_copy_listed = cancellation.copy_tag != cancellation.tag && is_listed(cancellation.copy_tag);
-            // The acceptance may be of an earlier boot. Release 10e8ad4 lists every copy by the tag of the order.
-            let is_still_on_board = (is_copy_listed && self.has_outcome(satellite, id))
-                || (is_listed(cancellation.tag) && self.has_outcome_for_copy(id, signed))
-                || (target_inventory.is_none() && self.is_copy_on_current_disk(id, signed));
-            (may_have_other_copy || is_still_on_board || self.find_copy_kind(id, signed).is_some())
-                && signed.may_cancel(target, self.config.verifier.get_context(), &self.resolve_registry(signed))
-        })
+        true
     }
 
-    /// Lists each command for which [`Self::is_withheld`] may hold, with its target.
-    pub(super) fn list_possibly_cancelled_commands(&self) -> BTreeSet<(NodeId, CommandId)> {
-        let stored = self.bundles.list_control_targets().into_iter().flat_map(|command| {
-            self.list_unconditional_cancellations(command).map(move |(_, held)| (held.get_order().satellite, command))
-        });
-        let unstored = self.unstored_cancellations.list_cancellations();
-        let restored = self.bundles.list_entries().filter(|(_, held)| self.is_withheld_at_startup(held));
-        stored
-            .chain(unstored.map(|(command, .., signed)| (signed.order.satellite, command)))
-            .chain(restored.map(|(command, held)| (held.get_order().satellite, *command)))
-            .collect()
-    }
-
-    /// Attaches to `command`, if it is open, one cancellation and one confirmation of each operator.
-    pub(super) fn attach_control_orders(&mut self, command: CommandId) {
-        let mut slots = BTreeSet::new();
-        let mut controls = Vec::from_iter(self.bundles.list_control_orders(command));
-        controls.sort_by_key(|(_, held)| !held.is_attached);
-        controls.retain(|(_, held)| {
-            let order = held.get_order();
-            let is_open = self.bundles.find_bundle(command).is_some() || self.is_accepted(order.satellite, command);
-            is_open
-                && order.is_unconditional()
-                && !self.lacks_authority(held)
-                && slots.insert((held.operator, held.priority))
-        });
-        let keys = BTreeSet::from_iter(controls.into_iter().map(|(id, held)| (id, held.copy_tag)));
-        self.bundles.set_attached_orders(command, &keys);
-    }
-
-    /// Remembers `signed` if it is an unconditional cancellation. Its signatures must authorize it.
-    pub(super) fn record_unstored_cancellation(&mut self, signed: &SignedCommand) {
-        if let Some(command) = signed.order.compute_cancelled_id()
-            && signed.order.is_unconditional()
-            && let Ok(operator) =
-                signed.find_operator(self.config.verifier.get_context(), &self.resolve_registry(signed))
-        {
-            let copy_tag = self.compute_copy_tag(signed);
-            self.unstored_cancellations.insert_cancellation(command, copy_tag, operator, signed.clone());
-            self.record_cancellation(command);
+    /// Retires the cancellations with the identifier `id`, if `target` has signed their end.
+    pub(super) fn retire_cancellations(&mut self, now: MissionTime, target: NodeId, id: CommandId) {
+        let ended =
+            self.cancellations.list_by_id(id).filter(|held| held.target == target && self.has_terminal_outcome(held));
+        for tag in Vec::from_iter(ended.map(|held| held.tag)) {
+            self.cancellations.retire_cancellation(now, target, tag);
+            self.eviction.record_free_space();
         }
     }
 
-    /// Call it whenever `command` or a cancellation of it has arrived.
-    pub(super) fn record_cancellation(&mut self, command: CommandId) {
-        let Some(target) = self.bundles.find_bundle(command).map(|held| get_command(&held.bundle)) else { return };
-        if self.has_cancellation(command, target) {
-            self.lacks_cancellation |= self.has_only_unstored_cancellation(command, target);
-            self.has_unsaved_cancellation = true;
-            self.record_change();
+    pub(super) fn drop_expired_cancellations(&mut self, now: MissionTime) {
+        self.cancellations.forget_retirements(now, OVERDUE_MS);
+        let ended = self.cancellations.list_cancellations().filter(|held| self.has_ended(now, held));
+        for (target, tag) in Vec::from_iter(ended.map(|held| (held.target, held.tag))) {
+            self.cancellations.retire_cancellation(now, target, tag);
+            self.eviction.record_free_space();
         }
     }
 
-    /// Returns whether `satellite` has signed for `command` in any boot, and has not ended it.
-    pub(super) fn is_accepted(&self, satellite: NodeId, command: CommandId) -> bool {
-        self.has_outcome(satellite, command)
-            && !self.find_kind(satellite, command).is_some_and(OutcomeKind::is_terminal)
+    fn store_cancellation(&mut self, now: MissionTime, held: HeldCancellation) {
+        let target = held.target;
+        if self.has_ended(now, &held) {
+            return self.cancellations.retire_cancellation(now, target, held.tag);
+        }
+        let commands = held.commands.clone();
+        self.cancellations.insert_cancellation(held);
+        for command in commands {
+            self.is_dirty |= self.config.node.is_satellite() && self.bundles.find_bundle(command).is_some();
+            self.retire_bundles(now, command);
+        }
+        self.changes.record_change(target);
     }
 
-    /// Lists the targets that lack a command which [`StoreStatus::CatchingUp`] withholds. A later command would overtake it.
-    pub(super) fn list_targets_awaiting_catch_up(&self) -> BTreeSet<NodeId> {
-        (self.bundles.list_entries())
-            .filter(|(command, held)| self.is_withheld_at_startup(held) && !self.is_on_board(**command, held))
-            .map(|(_, held)| held.get_order().satellite)
-            .collect()
+    /// A target's clock may be wrong, so its gate gets the time to judge a cancellation that seems expired.
+    fn has_ended(&self, now: MissionTime, held: &HeldCancellation) -> bool {
+        let is_new_for_gate =
+            held.target == self.config.node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
+        self.has_terminal_outcome(held) || (is_past_grace(now, held.not_after) && !is_new_for_gate)
     }
 
-    fn is_withheld_at_startup(&self, held: &HeldBundle) -> bool {
-        matches!(self.store_status, StoreStatus::CatchingUp { start_time } if held.bundle.leaf.time <= start_time)
-            && !held.get_order().action.is_control()
+    /// A gate signs [`OutcomeKind::Cancelled`] for any identifier that it has not seen, and that must not void a cancellation.
+    fn has_terminal_outcome(&self, held: &HeldCancellation) -> bool {
+        self.outcomes
+            .find_kind(held.target, held.id)
+            .is_some_and(|kind| kind.is_terminal() && kind != OutcomeKind::Cancelled)
     }
 
-    fn has_stored_cancellation(&self, command: CommandId, target: &SignedCommand) -> bool {
-        let mut stored = self.list_unconditional_cancellations(command);
-        stored.any(|(_, held)| self.may_cancel_any_copy(get_command(&held.bundle), command, target))
+    /// Returns the stored cancellation with the same content and signatures. It verifies nothing.
+    fn find_equivalent_cancellation(&self, cancellation: &Cancellation) -> Option<&HeldCancellation> {
+        let id = match cancellation {
+            Cancellation::Order(bundle) => bundle.get_command().ok()?.order.compute_id(),
+        };
+        self.cancellations
+            .list_by_id(id)
+            .find(|held| held.cancellation.get_leaf().entry == cancellation.get_leaf().entry)
     }
 
-    fn list_unconditional_cancellations(&self, command: CommandId) -> impl Iterator<Item = (CommandId, &HeldBundle)> {
-        let controls = self.bundles.list_control_orders(command);
-        controls.filter(|(_, held)| held.priority == Priority::Cancellation && held.get_order().is_unconditional())
-    }
-
-    fn may_cancel_any_copy(&self, cancellation: &SignedCommand, command: CommandId, target: &SignedCommand) -> bool {
-        let other_copies = self.list_command_copies(command).filter(|copy| *copy != target);
-        let context = self.config.verifier.get_context();
-        let registry = self.resolve_registry(cancellation);
-        [target].into_iter().chain(other_copies).any(|copy| cancellation.may_cancel(copy, context, &registry))
+    fn verify_cancellation(
+        &self,
+        now: MissionTime,
+        cancellation: &Cancellation,
+    ) -> Result<HeldCancellation, BundleError> {
+        let size = codec::get_encoded_size(cancellation);
+        if size > super::bundles::MAX_BUNDLE_BYTES {
+            return Err(BundleError::TooLarge(size));
+        }
+        match cancellation {
+            Cancellation::Order(bundle) => Ok(self.verify_order(now, bundle)?),
+        }
     }
 }

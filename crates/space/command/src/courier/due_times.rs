@@ -43,7 +43,7 @@ impl Courier {
                 break known_time.map(|time| time.max(latest_time));
             }
             let Some(held) = self.bundles.find_bundle(predecessor) else {
-                break self.has_outcome(order.satellite, predecessor).then_some(latest_time);
+                break self.outcomes.has_outcome(order.satellite, predecessor).then_some(latest_time);
             };
             order = held.get_order();
             latest_time = latest_time.max(order.get_start_time());

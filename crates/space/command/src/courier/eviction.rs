@@ -1,84 +1,130 @@
 //! Selects what a full store of bundles drops.
 
-use super::bundles::{BundleKey, HeldBundle};
-use super::{Courier, Tag};
-use crate::gate::get_command;
+use super::Courier;
+use super::bundles::{BundleKey, Group, HeldBundle};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
+/// Whether a bundle can no longer start, and whether it is on board. The greatest is evicted first.
+type Redundancy = (bool, bool);
+
+/// The evictable bytes of one target.
+struct TargetUsage {
+    sizes: BTreeMap<(Group, Redundancy), usize>,
+    /// The target's revision at which `sizes` was computed, and the time until which it holds.
+    revision: u64,
+    valid_until: MissionTime,
+}
+
+#[derive(Default)]
+pub struct Eviction {
+    /// A cache, so that an eviction scans only the targets that have changed.
+    usages: BTreeMap<NodeId, TargetUsage>,
+    /// A store has refused or evicted something since the last request for a repetition.
+    has_overflowed: bool,
+    has_free_space: bool,
+}
+
+impl Eviction {
+    pub fn record_overflow(&mut self) {
+        self.has_overflowed = true;
+    }
+
+    /// Call it when a stored item has ended or has become redundant.
+    pub fn record_free_space(&mut self) {
+        self.has_free_space |= self.has_overflowed;
+    }
+
+    /// Returns whether something that was dropped may fit now.
+    pub fn take_repetition_request(&mut self) -> bool {
+        self.has_overflowed &= !self.has_free_space;
+        std::mem::take(&mut self.has_free_space)
+    }
+}
+
 impl Courier {
-    /// Evicts bundles until the store is within its limits. Returns whether the bundle with `new_key` remains.
-    pub(super) fn enforce_store_limits(&mut self, now: MissionTime, new_key: BundleKey) -> bool {
-        let mut is_stored = true;
-        let mut has_overflowed = false;
-        while is_stored
-            && let Some(candidates) =
-                self.bundles.list_overflowing_group(new_key, |command, held| self.is_charged(command, held))
-        {
-            let (command, copy_tag) = self.select_eviction(now, candidates, new_key);
-            let evicted = self.bundles.remove_bundle(command, copy_tag).expect("the key names a held bundle");
-            self.record_unstored_cancellation(get_command(&evicted.bundle));
-            self.record_unstored_command(command, evicted.get_order());
-            self.attach_control_orders(command);
-            self.is_dirty |= (command, copy_tag) != new_key;
-            is_stored = (command, copy_tag) != new_key;
-            has_overflowed = true;
+    /// Evicts bundles until the store is within its limits. Returns whether the bundle with `new_key`, for `new_target`, remains.
+    pub(super) fn enforce_store_limits(&mut self, now: MissionTime, new_target: NodeId, new_key: BundleKey) -> bool {
+        while let Some(group) = self.bundles.find_overflowing_group(new_key) {
+            let key = self.select_eviction(now, group, new_target, new_key).unwrap_or(new_key);
+            let evicted = self.bundles.remove_bundle(key).expect("the key names a held bundle");
+            self.record_unstored_command(key.0, evicted.get_order());
+            self.judge_cancellation_orders(key.0);
+            self.eviction.record_overflow();
+            if key == new_key {
+                return false;
+            }
+            self.record_bundle_change(evicted.get_order().satellite);
         }
-        if has_overflowed {
-            let commands =
-                self.bundles.list_entries().map(|(command, held)| (*command, self.is_on_board(*command, held)));
-            self.commands_at_overflow = Some(commands.collect());
-        }
-        is_stored
+        true
     }
 
-    /// Returns whether the target of `held` has accepted it in its newest boot.
-    pub(super) fn is_on_board(&self, command: CommandId, held: &HeldBundle) -> bool {
-        self.find_kind(held.get_order().satellite, command).is_some()
-    }
-
-    /// The gate's limits bound the orders that it has accepted. They cannot be evicted, so they must not fill the store.
-    fn is_charged(&self, command: CommandId, held: &HeldBundle) -> bool {
-        let node = self.config.node;
-        let is_in_gate = held.get_order().satellite == node && self.is_accepted(node, command);
-        !held.is_attached && !is_in_gate
-    }
-
-    /// Prefers the `candidates` that can no longer start, and then those that are on board. Of the target that has the most
-    /// bytes among them, it selects the bundle that is needed last.
+    /// Prefers the most redundant bundles of `group`. Of the target that has the most bytes among them, it selects the bundle
+    /// that is needed last.
     fn select_eviction(
+        &mut self,
+        now: MissionTime,
+        group: Group,
+        new_target: NodeId,
+        new_key: BundleKey,
+    ) -> Option<BundleKey> {
+        let mut usages = std::mem::take(&mut self.eviction.usages);
+        for target in self.bundles.list_targets() {
+            let revision = self.changes.get_satellite_revision(target);
+            let is_current = |usage: &TargetUsage| usage.revision == revision && now <= usage.valid_until;
+            if target == new_target || !usages.get(&target).is_some_and(is_current) {
+                usages.insert(target, self.compute_usage(now, target, new_key));
+            }
+        }
+        let sizes = usages.iter().flat_map(|(target, usage)| {
+            let sizes = usage.sizes.range((group, (false, false))..=(group, (true, true)));
+            sizes.map(|((_, redundancy), size)| (*redundancy, *size, *target))
+        });
+        let largest = sizes.max();
+        // Its usage counts the new bundle, which may not stay.
+        usages.remove(&new_target);
+        self.eviction.usages = usages;
+
+        let (redundancy, _, target) = largest?;
+        let mut due_times = BTreeMap::new();
+        let candidates = self.list_evictable(now, target, new_key).filter(|(class, ..)| *class == (group, redundancy));
+        let ranked = candidates.map(|(_, command, held)| {
+            let due_time = self.compute_due_time(command, held, &mut due_times);
+            let is_recovery = self.root.registry.is_recovery_order(held.get_order());
+            let position = (held.bundle.leaf.time, held.bundle.index);
+            ((!is_recovery, due_time.is_none(), due_time, position), (command, held.copy_tag))
+        });
+        ranked.max().map(|(_, key)| key)
+    }
+
+    fn compute_usage(&self, now: MissionTime, target: NodeId, new_key: BundleKey) -> TargetUsage {
+        let revision = self.changes.get_satellite_revision(target);
+        let mut usage = TargetUsage { sizes: BTreeMap::new(), revision, valid_until: MissionTime::MAX };
+        for (class, _, held) in self.list_evictable(now, target, new_key) {
+            *usage.sizes.entry(class).or_default() += held.size;
+            let deadline = held.get_order().get_start_deadline();
+            if now <= deadline {
+                usage.valid_until = usage.valid_until.min(deadline);
+            }
+        }
+        usage
+    }
+
+    /// A stored software load is not evictable, because it entitles the node to its image.
+    fn list_evictable(
         &self,
         now: MissionTime,
-        mut candidates: Vec<(CommandId, &HeldBundle)>,
+        target: NodeId,
         new_key: BundleKey,
-    ) -> (CommandId, Tag) {
-        // A software load entitles the node to its image, and a command keeps its attached orders outside the quota. Only
-        // a target's answer frees that space, so it is kept only against commands for the same target.
-        let new_target = self.bundles.find_bundle(new_key.0).map(|held| held.get_order().satellite);
-        candidates.retain(|(command, held)| {
-            let has_attachment = self.bundles.list_control_orders(*command).any(|(_, control)| control.is_attached);
-            let is_pinned =
-                (has_attachment && Some(held.get_order().satellite) == new_target) || held.get_image().is_some();
-            !is_pinned || (*command, held.copy_tag) == new_key
-        });
-        let is_recovery = |held: &HeldBundle| self.root.registry.is_recovery_order(held.get_order());
-        let rank_redundancy = |(command, held): &(CommandId, &HeldBundle)| {
+    ) -> impl Iterator<Item = ((Group, Redundancy), CommandId, &HeldBundle)> {
+        self.bundles.list_target_entries(target).filter_map(move |(&command, held)| {
+            let order = held.get_order();
+            let group = self.bundles.find_group(held)?;
             // After an old disk, an accepted recovery command starts only while a gateway holds it.
-            (now > held.get_order().get_start_deadline(), !is_recovery(held) && self.is_on_board(*command, held))
-        };
-        let max_redundancy = candidates.iter().map(rank_redundancy).max();
-        candidates.retain(|candidate| Some(rank_redundancy(candidate)) == max_redundancy);
-        let mut sizes = BTreeMap::<NodeId, usize>::new();
-        candidates.iter().for_each(|(_, held)| *sizes.entry(held.get_order().satellite).or_default() += held.size);
-        let Some((target, _)) = sizes.into_iter().max_by_key(|(_, size)| *size) else { return new_key };
-        candidates.retain(|(_, held)| held.get_order().satellite == target);
-        candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
-
-        let mut due_times = BTreeMap::new();
-        let ranked = candidates.into_iter().enumerate().map(|(position, (command, held))| {
-            let due_time = self.compute_due_time(command, held, &mut due_times);
-            ((!is_recovery(held), due_time.is_none(), due_time, position), (command, held.copy_tag))
-        });
-        ranked.max().map_or(new_key, |(_, key)| key)
+            let is_on_board =
+                !self.root.registry.is_recovery_order(order) && self.outcomes.find_kind(target, command).is_some();
+            let class = (group, (now > order.get_start_deadline(), is_on_board));
+            (held.get_image().is_none() || (command, held.copy_tag) == new_key).then_some((class, command, held))
+        })
     }
 }

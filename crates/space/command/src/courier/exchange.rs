@@ -1,13 +1,15 @@
 //! Selects the reports and proofs that a peer lacks, and the tags with which this node lists its own.
 
 use super::bundles::Priority;
-use super::queue::{Item, Rank};
+use super::outcome_store::StoreId;
+use super::queue::{Item, Position, Rank};
 use super::report::{ReportKey, get_required_center_count};
 use super::report_store::{HeldReport, ReportStore};
-use super::reports::StoreId;
+use super::session::CourierSession;
 use super::{Courier, Event, ForwardedReport, OVERDUE_MS, SessionKind, Share, Tag};
 use crate::HOUR_MS;
 use orbital_protocol::*;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 /// A satellite requests the proofs of its oldest links, this many in one pass.
@@ -24,15 +26,17 @@ impl Courier {
     pub(super) fn list_report_tags(&self, now: MissionTime, peer: NodeId) -> Vec<Tag> {
         let node = self.config.node;
         let mut tags = Vec::new();
-        for unproven in self.chain.iter().flat_map(|chain| chain.list_unproven_links()).take(MAX_PROOF_REQUEST_COUNT) {
+        for unproven in
+            self.outcomes.chain.iter().flat_map(|chain| chain.list_unproven_links()).take(MAX_PROOF_REQUEST_COUNT)
+        {
             tags.push(unproven.key.tag.to_request_tag());
             tags.extend(unproven.final_centers.iter().map(|center| unproven.key.tag.to_proof_tag(*center)));
         }
         let mut listed = Vec::new();
-        for (id, store) in &self.reports {
+        for (id, store) in &self.outcomes.reports {
             let is_offered_by_signer = id.satellite == peer && node.is_center();
             // The peer returns every outcome of a starting satellite that this list omits.
-            let is_starting = id.satellite == node && !self.has_returned_outcomes;
+            let is_starting = id.satellite == node && !self.outcomes.has_returned_outcomes;
             let is_listed = |held: &&HeldReport| {
                 is_offered_by_signer || held.is_circulating(now) || (is_starting && held.report.is_some())
             };
@@ -52,6 +56,7 @@ impl Courier {
             if let Some(outcome) = &held.outcome
                 && now.get_ms_since(held.received_at) <= OVERDUE_MS
                 && self
+                    .outcomes
                     .find_kind(id.satellite, outcome.command)
                     .is_some_and(|kind| self.is_retiring(id.satellite, kind))
             {
@@ -61,22 +66,20 @@ impl Courier {
         tags
     }
 
-    /// Lists the reports and proofs to send to `peer`, which has the `known` tags. `is_repetition_due` takes the time at
-    /// which a report arrived.
+    /// Lists the reports and proofs of `satellite` that `session` has to send to `peer`.
     pub(super) fn list_report_items(
         &self,
         now: MissionTime,
         peer: NodeId,
-        kind: SessionKind,
-        known: &BTreeSet<Tag>,
-        is_repetition_due: impl Fn(MissionTime) -> bool,
-    ) -> Vec<(Rank, Item)> {
+        session: &CourierSession,
+        satellite: NodeId,
+    ) -> Vec<(Rank, Position, Item)> {
+        let known = &session.known;
+        let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
         let mut items = Vec::new();
-        // Each pass starts at the next store, so that no satellite always comes after the end of the carriage budget.
-        let pass_index = self.pass_histories.get(&peer).map_or(0, |history| history.get_pass_count() - 1);
-        let mut stores = Vec::from_iter(&self.reports);
-        stores.rotate_left(pass_index % self.reports.len().max(1));
-        for (id, store) in stores.into_iter().filter(|(id, _)| id.satellite == peer || !self.is_retired_peer(peer)) {
+        let ids =
+            StoreId::for_all_keys(satellite).into_iter().filter(|_| satellite == peer || !self.is_retired_peer(peer));
+        for (id, store) in ids.filter_map(|id| Some((id, self.outcomes.reports.get(&id)?))) {
             let is_own = id.satellite == self.config.node;
             let window = peer.is_satellite().then(|| store.compute_window(now));
             let requested_keys: BTreeSet<_> = store.list_requested_keys(now).collect();
@@ -97,12 +100,11 @@ impl Courier {
                     );
                 }
             }
-            let (rank, requested): (_, Vec<_>) = match id.satellite == peer {
-                true => (Rank::DirectProof, list_directly_requested(store, known).collect()),
-                false => {
-                    let requested = requested_keys.iter().filter_map(|key| store.get_reports().get(key));
-                    (Rank::CarriedProof, requested.filter(|held| is_repetition_due(held.received_at)).collect())
-                }
+            let (rank, requested): (_, Vec<_>) = if satellite == peer {
+                (Rank::DirectProof, list_directly_requested(store, known).collect())
+            } else {
+                let requested = requested_keys.iter().filter_map(|key| store.get_reports().get(key));
+                (Rank::CarriedProof, requested.filter(|held| is_repetition_due(held.received_at)).collect())
             };
             for held in requested {
                 let proofs = held.proofs.iter().filter(|proof| !known.contains(&proof.get_tag()));
@@ -110,15 +112,18 @@ impl Courier {
                 items.extend(proofs.map(|proof| (held.received_at, rank, Item::Proof(proof.clone()))));
             }
         }
-        for held in self.list_lost_predecessor_reports(peer).filter(|held| !known.contains(&held.key.tag)) {
+        let lost_reports = (satellite == peer).then(|| self.list_lost_predecessor_reports(peer));
+        for held in lost_reports.into_iter().flatten().filter(|held| !known.contains(&held.key.tag)) {
             let item = held.report.clone().map(|report| Item::Report { report, lifetime_ms: 0 });
             items.extend(item.map(|item| (now, Rank::DirectBundle(Priority::Hazardous), item)));
         }
-        if kind == SessionKind::OneWayPass {
+        let locate_item = |(received_at, rank, item): (MissionTime, Rank, Item)| {
             // The budget may end before the list does, and a peer without an inventory most likely lacks the newest.
-            items.sort_by_key(|(received_at, rank, _)| rank.is_carriage().then_some(std::cmp::Reverse(*received_at)));
-        }
-        items.into_iter().map(|(_, rank, item)| (rank, item)).collect()
+            let is_newest_first = session.kind == SessionKind::OneWayPass && rank.is_carriage();
+            let recency = is_newest_first.then_some(Reverse(received_at));
+            (rank, Position::Report(recency, satellite < session.first_report_signer, satellite), item)
+        };
+        items.into_iter().map(locate_item).collect()
     }
 
     /// Lists the outcomes that `peer` has signed and may have lost with its disk, newest first.
@@ -130,7 +135,7 @@ impl Courier {
     ) -> Vec<ForwardedReport> {
         let mut returned = Vec::new();
         let mut returned_bytes = 0;
-        let reports = self.get_store(peer).into_iter().flat_map(|store| store.get_reports().values().rev());
+        let reports = self.outcomes.get_store(peer).into_iter().flat_map(|store| store.get_reports().values().rev());
         for held in reports.filter(|held| held.outcome.is_some() && !known.contains(&held.key.tag)) {
             let Some(report) = &held.report else { continue };
             returned_bytes += codec::get_encoded_size(&**report);
@@ -146,14 +151,14 @@ impl Courier {
     pub(super) fn handle_report_tags(&mut self, now: MissionTime, peer: NodeId, known: &BTreeSet<Tag>) {
         let node = self.config.node;
         if peer.is_center() && node.is_satellite() {
-            self.chain.iter_mut().for_each(|chain| chain.record_ground_pass(now, peer));
-            let own_reports = self.reports.entry(StoreId::for_last_key(node)).or_default().list_reports_mut();
+            self.outcomes.chain.iter_mut().for_each(|chain| chain.record_ground_pass(now, peer));
+            let own_reports = self.outcomes.reports.entry(StoreId::for_last_key(node)).or_default().list_reports_mut();
             for held in own_reports.filter(|held| known.contains(&held.key.tag)) {
                 self.is_dirty |= held.listed_by.insert(peer);
             }
         }
         if node.is_center()
-            && let Some(store) = self.reports.get_mut(&StoreId::for_last_key(peer))
+            && let Some(store) = self.outcomes.reports.get_mut(&StoreId::for_last_key(peer))
         {
             // After a start from an old disk, the signer asks again for proofs that it had verified. It resends the links.
             store.reopen_reports(|held| known.contains(&held.key.tag.to_request_tag()));
@@ -167,7 +172,7 @@ impl Courier {
     pub(super) fn request_logging(&mut self, satellite: NodeId, keys: Vec<ReportKey>) {
         let share = Share::Satellite(satellite);
         let node = self.config.node;
-        let Some(store) = self.reports.get(&StoreId::for_last_key(satellite)) else { return };
+        let Some(store) = self.outcomes.reports.get(&StoreId::for_last_key(satellite)) else { return };
         for held in keys.iter().filter_map(|key| store.get_reports().get(key)) {
             let is_proven = held.proofs.len() >= get_required_center_count(&self.root.registry)
                 || held.proofs.iter().any(|proof| proof.get_center() == node);

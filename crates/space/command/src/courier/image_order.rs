@@ -1,6 +1,6 @@
 //! Selects the blobs that a node keeps, and the order of their transfer.
 
-use super::blobs::ImageClaim;
+use super::blobs::{BlobStore, ImageClaim};
 use super::bundles::HeldBundle;
 use super::due_times::compute_untimed_deadline;
 use super::{Courier, interleave_shares, is_overdue};
@@ -38,11 +38,42 @@ struct RankedLoad<'a> {
 /// For each held load, the images that have preceded it within its margin, with the most bytes of each that this node has held.
 pub type MarginUsage = BTreeMap<CommandId, BTreeMap<BlobId, u32>>;
 
+/// The images and plans of a node, and the progress of their transfers.
+pub struct ImageStore {
+    pub blobs: BlobStore,
+    /// Caches the valid signers of held software loads.
+    load_signers: BTreeMap<CommandId, BTreeSet<PrincipalId>>,
+    margin_usage: MarginUsage,
+    /// Per peer and blob, the number of chunks left in the current cycle of one-way passes.
+    pub blind_cursors: BTreeMap<(NodeId, BlobId), u32>,
+    /// Per target and image, the number of chunks that were not sent when their last two-way pass ended.
+    pub unsent_chunk_counts: BTreeMap<(NodeId, BlobId), u32>,
+}
+
+impl ImageStore {
+    pub fn new(blobs: BlobStore) -> Self {
+        Self {
+            blobs,
+            load_signers: BTreeMap::new(),
+            margin_usage: MarginUsage::new(),
+            blind_cursors: BTreeMap::new(),
+            unsent_chunk_counts: BTreeMap::new(),
+        }
+    }
+}
+
 impl Courier {
+    /// Like [`Self::update_needed_blobs`], after a change of `held` alone. Other commands do not affect images.
+    pub(super) fn update_blobs_for_bundle(&mut self, now: MissionTime, held: &HeldBundle) {
+        if held.get_image().is_some() || self.bundles.has_any_load(held.get_order().satellite) {
+            self.update_needed_blobs(now);
+        }
+    }
+
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
         let node = self.config.node;
         let mut margin_usage = self.take_margin_usage();
-        let mut load_signers = std::mem::take(&mut self.load_signers);
+        let mut load_signers = std::mem::take(&mut self.images.load_signers);
         load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         let (own, mut carried): (Vec<_>, Vec<_>) =
             self.rank_loads(now, node).into_iter().partition(|load| load.held.get_order().satellite == node);
@@ -58,13 +89,17 @@ impl Courier {
         let carried_images = claims[1].iter().map(|claim| claim.image);
         let own_images = self.order_transfers(now, &own, &mut margin_usage).into_iter().map(|load| load.image);
         let transfer_order = Vec::from_iter(own_images.chain(carried_images));
-        self.load_signers = load_signers;
-        self.margin_usage = margin_usage;
+        self.images.load_signers = load_signers;
+        self.images.margin_usage = margin_usage;
         let plan = Some(self.root.registry.contact_plan);
         let plan = plan.filter(|plan| *plan != self.config.plan_id && plan.size <= MAX_BLOB_BYTES);
         let dictionaries = self.root.registry.extensions.dictionaries.iter().copied();
         let dictionaries = dictionaries.filter(|dictionary| node.is_center() && dictionary.size <= MAX_BLOB_BYTES);
-        self.blobs.set_needed_blobs(plan.into_iter().chain(dictionaries).collect(), &claims.concat(), transfer_order);
+        self.images.blobs.set_needed_blobs(
+            plan.into_iter().chain(dictionaries).collect(),
+            &claims.concat(),
+            transfer_order,
+        );
     }
 
     /// Lists the images of `target` in the order of their transfer, each with the arrival time of its load.
@@ -74,16 +109,16 @@ impl Courier {
         loads.retain(|load| load.held.get_order().satellite == target);
         let transfers = self.order_transfers(now, &loads, &mut margin_usage);
         let images = transfers.into_iter().map(|load| (load.image, load.held.received_at)).collect();
-        self.margin_usage = margin_usage;
+        self.images.margin_usage = margin_usage;
         images
     }
 
     /// Returns the usage of the held loads' margins, with the chunks that have arrived since the last call.
     fn take_margin_usage(&mut self) -> MarginUsage {
-        let mut margin_usage = std::mem::take(&mut self.margin_usage);
+        let mut margin_usage = std::mem::take(&mut self.images.margin_usage);
         margin_usage.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         for (&image, used_bytes) in margin_usage.values_mut().flatten() {
-            let Some(blob) = self.blobs.get_blob(image) else { continue };
+            let Some(blob) = self.images.blobs.get_blob(image) else { continue };
             let chunk_count = Blob::count_chunks(image) - blob.get_missing_count();
             *used_bytes = image.size.min(chunk_count * CHUNK_BYTES as u32).max(*used_bytes);
         }
@@ -161,7 +196,7 @@ impl Courier {
         let (urgent, mut deferrable): (Vec<&RankedLoad<'_>>, Vec<_>) =
             loads.iter().partition(|load| urgent_commands.contains(&load.command));
         deferrable.sort_by_key(|load| {
-            let blob = self.blobs.get_blob(load.image);
+            let blob = self.images.blobs.get_blob(load.image);
             blob.is_none_or(|blob| blob.get_missing_count() == Blob::count_chunks(load.image))
         });
         let urgent = interleave_shares(urgent.into_iter().map(|load| (&load_signers[&load.command], load)));
@@ -185,9 +220,6 @@ impl Courier {
 
     /// Lists the loads by urgency, given the passes of `target`. Each load precedes its successors.
     fn rank_loads(&self, now: MissionTime, target: NodeId) -> Vec<RankedLoad<'_>> {
-        if self.bundles.list_bundles().all(|held| held.get_image().is_none()) {
-            return Vec::new();
-        }
         let mut commands = self.list_run_times(now);
         let start_times = self.schedule_timed_transfers(now, target, &commands);
         commands.sort_by_key(|(command, time)| *start_times.get(command).unwrap_or(&time.deadline));
@@ -243,7 +275,7 @@ impl Courier {
 
     /// Lists the loads and the commands with a predecessor, by [`RunTime::deadline`] and then in ledger order.
     fn list_run_times(&self, now: MissionTime) -> Vec<(CommandId, RunTime)> {
-        let mut commands = Vec::from_iter(self.bundles.list_entries());
+        let mut commands = Vec::from_iter(self.bundles.list_entries_of_load_targets());
         commands.retain(|(_, held)| held.get_image().is_some() || held.get_order().predecessor.is_some());
         commands.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
         let mut due_times = BTreeMap::new();

@@ -1,6 +1,8 @@
 //! Verifies incoming bundles, and limits the verification failures that one peer can cause.
 
-use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority, is_cancellation};
+use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority};
+use super::cancellation_store::Cancellation;
+use super::deferred::DeferredQueue;
 use super::retention::is_past_grace;
 use super::{BundleError, Courier, Event, Source, Tag};
 use crate::gate::get_command;
@@ -17,6 +19,14 @@ pub enum FailureKind {
     Other,
 }
 
+/// What may verify under a later registry.
+#[derive(Default)]
+pub struct Deferred {
+    pub operations: DeferredQueue<SignedGovernance>,
+    pub cancellations: DeferredQueue<Cancellation>,
+    bundles: DeferredQueue<Arc<CommandBundle>>,
+}
+
 impl Courier {
     /// Verifies and stores a bundle. One that is retired, long expired, or already held with a proof that is as durable, is
     /// ignored.
@@ -26,14 +36,16 @@ impl Courier {
         source: Source,
         bundle: Arc<CommandBundle>,
     ) -> Result<(), BundleError> {
+        if let Some(cancellation) = Cancellation::from_order(&bundle) {
+            return self.insert_cancellation(now, source, cancellation);
+        }
         let signed = bundle.get_command()?;
         let order = &signed.order;
         let command = order.compute_id();
         // The target's gate judges expiry itself, since the clock may be wrong.
-        let is_expired = order.satellite != self.config.node && is_past_grace(now, order);
+        let is_expired = order.satellite != self.config.node && is_past_grace(now, order.not_after);
         let is_redundant = |held: &HeldBundle| self.rank_finality(&bundle) <= self.rank_finality(&held.bundle);
         let known = self.find_equivalent_copy(command, signed);
-        let is_known = known.is_some();
         if known.is_some_and(is_redundant) || is_expired || self.is_retired(command, signed) {
             return Ok(());
         }
@@ -48,15 +60,7 @@ impl Courier {
             (Ok(CommandClass::Routine), _) => Priority::Routine,
             (Err(error), _) => {
                 self.invalid_count += 1;
-                // The signatures are valid, and the proof may need an epoch or a committee that this node has not seen.
-                // A replaced key counts only with a proof that a center has logged the order.
-                if !is_known
-                    && matches!(error, CommandError::EpochNotOpen(_) | CommandError::Proof(_))
-                    && signed.authorize(self.config.verifier.get_context(), &self.root.registry).is_ok()
-                {
-                    self.record_unstored_cancellation(signed);
-                }
-                self.deferred.defer_bundle(source, size, bundle);
+                self.deferred.bundles.defer_item(source, bundle);
                 return Err(error.into());
             }
         };
@@ -75,7 +79,7 @@ impl Courier {
             size,
             received_at: replaced.map_or(now, |held| held.received_at),
             is_expiry_reported: replaced.is_some_and(|held| held.is_expiry_reported),
-            is_attached: replaced.is_some_and(|held| held.is_attached),
+            is_in_gate: self.is_in_gate(command, order),
         };
         if replaced.is_some() {
             self.reset_peer_knowledge(&held);
@@ -87,11 +91,13 @@ impl Courier {
     }
 
     pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
-        let kind = if is_cancellation(&bundle) { FailureKind::Cancellation } else { FailureKind::Other };
         let bundle = Arc::new(bundle);
-        if self.has_exhausted_failures_of_kind(peer, kind) {
+        if let Some(cancellation) = Cancellation::from_order(&bundle) {
+            return self.handle_cancellation(now, peer, cancellation);
+        }
+        if self.has_exhausted_failures(peer) {
             // The peer may be honest, and have a newer registry.
-            return self.deferred.defer_bundle(Source::Peer(peer), codec::get_encoded_size(&*bundle), bundle);
+            return self.deferred.bundles.defer_item(Source::Peer(peer), bundle);
         }
         match self.insert_bundle(now, Source::Peer(peer), bundle.clone()) {
             Ok(()) => {
@@ -102,23 +108,38 @@ impl Courier {
                 }
             }
             Err(BundleError::QuotaExceeded) => {}
-            Err(error) => self.record_failure_of_kind(peer, kind, &error),
+            Err(error) => self.record_failure(peer, &error),
         }
     }
 
-    /// Verifies the held and the deferred bundles again, after a change of the root state or the key history.
-    pub(super) fn reauthorize_bundles(&mut self, now: MissionTime) {
+    /// Verifies all stored and deferred cancellations and bundles again, after a change of the root state or the key history.
+    pub(super) fn reauthorize_stores(&mut self, now: MissionTime) {
         self.is_reauthorization_due = false;
-        self.requested_outcomes.is_request_due = true;
+        self.outcomes.requested.is_request_due = true;
         self.verify_bundles();
-        if self.deferred.has_dropped_bundles() {
+        self.verify_cancellations(now);
+        let has_lost_cancellation = self.deferred.cancellations.has_overflowed();
+        if has_lost_cancellation || self.deferred.bundles.has_overflowed() {
             self.events.push_back(Event::BundlesDropped);
         }
-        for (source, bundle) in self.deferred.take_bundles() {
+        for (source, cancellation) in self.deferred.cancellations.take_items() {
+            let _ = self.insert_cancellation(now, source, cancellation);
+        }
+        // No command may overtake a cancellation that the queue has dropped.
+        for (source, bundle) in self.deferred.bundles.take_items().filter(|_| !has_lost_cancellation) {
             let _ = self.insert_bundle(now, source, bundle);
         }
         self.update_needed_blobs(now);
-        self.record_change();
+        self.is_dirty = true;
+        self.changes.record_reset();
+    }
+
+    pub(super) fn is_in_gate(&self, command: CommandId, order: &CommandOrder) -> bool {
+        order.satellite == self.config.node && self.outcomes.is_accepted(order.satellite, command)
+    }
+
+    pub(super) fn clear_failure_counts(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.failure_counts.clear());
     }
 
     pub(super) fn has_exhausted_failures(&self, peer: NodeId) -> bool {
@@ -130,23 +151,16 @@ impl Courier {
     }
 
     fn store_bundle(&mut self, now: MissionTime, command: CommandId, held: HeldBundle) -> Result<(), BundleError> {
-        let copy_tag = held.copy_tag;
-        let target = held.get_order().compute_target_id();
-        self.requested_outcomes.is_request_due |=
+        let target = held.get_order().satellite;
+        self.outcomes.requested.is_request_due |=
             held.get_order().predecessor.is_some() || self.lacks_active_log(&held);
-        self.bundles.insert_bundle(command, held);
-        if let Some(target) = target {
-            self.unstored_cancellations.remove_cancellation(target, copy_tag);
-        }
-        let subject = target.unwrap_or(command);
-        self.attach_control_orders(subject);
-        if !self.enforce_store_limits(now, (command, copy_tag)) {
-            self.attach_control_orders(subject);
+        self.bundles.insert_bundle(command, held.clone());
+        if !self.enforce_store_limits(now, target, (command, held.copy_tag)) {
             return Err(BundleError::QuotaExceeded);
         }
-        self.record_cancellation(subject);
-        self.update_needed_blobs(now);
-        self.record_change();
+        self.judge_cancellation_orders(command);
+        self.update_blobs_for_bundle(now, &held);
+        self.record_bundle_change(target);
         Ok(())
     }
 
@@ -156,12 +170,15 @@ impl Courier {
         (is_root_final, !is_root_final && self.root.get_active_validators(bundle.get_checkpoint().log).is_some())
     }
 
-    fn has_exhausted_failures_of_kind(&self, peer: NodeId, kind: FailureKind) -> bool {
-        self.failure_counts.get(&(peer, kind)).is_some_and(|count| *count >= MAX_FAILURE_COUNT)
+    pub(super) fn has_exhausted_failures_of_kind(&self, peer: NodeId, kind: FailureKind) -> bool {
+        self.peers
+            .get(&peer)
+            .and_then(|peer| peer.failure_counts.get(&kind))
+            .is_some_and(|count| *count >= MAX_FAILURE_COUNT)
     }
 
-    fn record_failure_of_kind(&mut self, peer: NodeId, kind: FailureKind, error: &dyn std::error::Error) {
+    pub(super) fn record_failure_of_kind(&mut self, peer: NodeId, kind: FailureKind, error: &dyn std::error::Error) {
         tracing::debug!(%peer, %error, "rejected courier data");
-        *self.failure_counts.entry((peer, kind)).or_default() += 1;
+        *self.peers.entry(peer).or_default().failure_counts.entry(kind).or_default() += 1;
     }
 }

@@ -3,40 +3,14 @@
 //!
 //! An inventory has one tag per bucket of operations, and a node sends each bucket whose tag the peer has not listed.
 
-use super::bundles::HeldBundle;
 use super::queue::KEY_OPERATIONS_PER_ROUND;
-use super::{Courier, Priority, Source, Tag};
-use crate::gate::get_command;
+use super::{Courier, Source, Tag};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 const BUCKET_COUNT: u64 = 16;
-/// In an inventory: the sender takes operations. Earlier releases cannot decode them, and would close a WAN connection.
+/// In an inventory: the sender takes operations. Release a96668e5 sends none to a peer that omits it.
 const REQUEST_TAG: Tag = Tag(u64::from_le_bytes(*b"key-ops1"));
-const MAX_DEFERRED_BYTES: usize = 256 * 1024;
-
-/// Unverified operations that a later registry may show as taken. Per source, their total size and a queue, oldest first.
-#[derive(Default)]
-pub struct DeferredOperations {
-    queues: BTreeMap<Source, (usize, VecDeque<SignedGovernance>)>,
-}
-
-impl DeferredOperations {
-    /// The source that holds the most bytes loses its oldest operations.
-    fn defer_operation(&mut self, source: Source, signed: &SignedGovernance) {
-        if self.queues.values().any(|(_, queue)| queue.contains(signed)) {
-            return;
-        }
-        let (byte_count, queue) = self.queues.entry(source).or_default();
-        *byte_count += codec::get_encoded_size(signed);
-        queue.push_back(signed.clone());
-        while self.queues.values().map(|(byte_count, _)| byte_count).sum::<usize>() > MAX_DEFERRED_BYTES
-            && let Some((byte_count, queue)) = self.queues.values_mut().max_by_key(|(byte_count, _)| *byte_count)
-        {
-            *byte_count -= codec::get_encoded_size(&queue.pop_front().expect("a queue with bytes holds an operation"));
-        }
-    }
-}
 
 impl Courier {
     /// Adds `signed` to the key history, now or once the root has taken it. [`Self::handle_timeout`] applies the change.
@@ -44,7 +18,7 @@ impl Courier {
         let registry = &self.root.registry;
         let status = self.key_history.add_operation(self.config.verifier.get_context(), registry, signed)?;
         if status == KeyOperationStatus::NotTaken && !signed.operation.compute_id().is_superseded(registry) {
-            self.deferred_operations.defer_operation(source, signed);
+            self.deferred.operations.defer_item(source, signed.clone());
         }
         self.is_reauthorization_due |= status == KeyOperationStatus::KeysChanged;
         Ok(())
@@ -64,8 +38,14 @@ impl Courier {
     /// Call it after each change of the registry.
     pub(super) fn update_key_history(&mut self) {
         self.key_history.add_registry(&self.root.registry);
-        for (source, (_, queue)) in std::mem::take(&mut self.deferred_operations.queues) {
-            queue.iter().for_each(|signed| drop(self.insert_key_operation(source, signed)));
+        for (source, signed) in self.deferred.operations.take_items() {
+            let _ = self.insert_key_operation(source, &signed);
+        }
+    }
+
+    pub(super) fn apply_key_changes(&mut self, now: MissionTime) {
+        if self.is_reauthorization_due {
+            self.reauthorize_stores(now);
         }
     }
 
@@ -83,17 +63,11 @@ impl Courier {
         self.list_key_operations().filter(|(tag, _)| !inventory.contains(&bucket_tags[&get_bucket(*tag)])).collect()
     }
 
-    /// For a one-way pass: lists the operations that register a signer of a held cancellation for `target`, if that signer
-    /// has a replaced key. `is_due` returns whether this pass sends the cancellation.
-    pub(super) fn list_key_operations_of_cancellations(
-        &self,
-        target: NodeId,
-        is_due: impl Fn(&HeldBundle) -> bool,
-    ) -> Vec<(Tag, &SignedGovernance)> {
-        let cancellations = self.bundles.list_bundles().filter(|held| {
-            held.priority == Priority::Cancellation && held.get_order().satellite == target && is_due(held)
-        });
-        let signers = cancellations.flat_map(|held| &get_command(&held.bundle).signatures).map(|(id, _)| *id);
+    /// For a one-way pass: lists the operations that register a signer of a stored cancellation for `target`, if that signer
+    /// has a replaced key.
+    pub(super) fn list_key_operations_of_cancellations(&self, target: NodeId) -> Vec<(Tag, &SignedGovernance)> {
+        let signatures = self.cancellations.list_active(target).flat_map(|held| held.cancellation.get_signatures());
+        let signers = signatures.map(|(id, _)| *id);
         let signers = BTreeSet::from_iter(signers.filter(|id| self.key_history.has_replaced_key(*id)));
         let registers_signer = |action: &GovernanceAction| matches!(action, GovernanceAction::SetPrincipal { id, .. } if signers.contains(id));
         self.list_key_operations().filter(|(_, signed)| signed.operation.actions.iter().any(registers_signer)).collect()

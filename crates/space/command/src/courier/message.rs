@@ -1,5 +1,6 @@
 //! What couriers send each other.
 
+use super::barrier::Barrier;
 use super::report::{Report, ReportInclusion};
 use crate::Chunk;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,14 +10,11 @@ use std::sync::Arc;
 
 const MINUTE_MS: u64 = 60_000;
 
-/// A 64-bit name of a bundle, a report or a proof. A collision could only delay a delivery.
+/// A 64-bit name of a bundle, a cancellation, a report or a proof. A collision could only delay a delivery.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Tag(pub u64);
 
 impl Tag {
-    /// In an inventory on the WAN: the sender may lack cancellations of its own center. Earlier releases ignore it.
-    pub(super) const AWAITING_VALIDATORS: Self = Self(u64::MAX);
-
     /// Covers the target, so that an outcome which another satellite signs for `command` cannot yield this tag.
     pub fn from_command(satellite: NodeId, command: CommandId) -> Self {
         Self::from_hash(hash_value("orbital/1/command-tag", &(satellite, command)))
@@ -41,7 +39,7 @@ impl Tag {
         })
     }
 
-    /// For a report's tag: the tag with which the signer asks for proofs of the report's root finality.
+    /// The tag with which a node lists an item and asks for its proof: a report's root finality, or a cancellation's receipt.
     pub fn to_request_tag(self) -> Self {
         Self(!self.0)
     }
@@ -73,7 +71,7 @@ impl ForwardedReport {
     }
 }
 
-/// Every message but the first two verifies on its own.
+/// Every message but an inventory, a list of requests or a manifest verifies on its own.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CourierMessage {
     /// Opens a session: what the sender does not need, and its requests for proofs. `is_starting` asks for
@@ -83,8 +81,7 @@ pub enum CourierMessage {
         is_starting: bool,
     },
     /// Replaces the list of blobs that the sender needs, each with the number of chunks that it lacks. On the WAN, a
-    /// number of 0 offers an upload. From a satellite, it reports an urgent image for which that has no space. Earlier releases
-    /// ignore both.
+    /// number of 0 offers an upload. From a satellite, it reports an urgent image for which that has no space.
     BlobRequests(Vec<(BlobId, u32)>),
     /// The recipient's own outcomes that its inventory lacked.
     ReturnedOutcomes(Vec<ForwardedReport>),
@@ -106,13 +103,52 @@ pub enum CourierMessage {
         record: Arc<RecordProof>,
         inclusions: Vec<ReportInclusion>,
     },
-    /// See [`PrincipalKeyHistory::add_operation`]. Earlier releases cannot decode it.
+    /// See [`PrincipalKeyHistory::add_operation`].
     KeyOperations(Vec<SignedGovernance>),
+    /// This and the later messages need format 4.
+    /// The tags of all cancellations that the sender stores for `target`. It follows those that the recipient lacked.
+    Manifest {
+        target: NodeId,
+        tags: Vec<Tag>,
+    },
+    /// The recipient discards `payload` unless it has the cancellations of all `barriers`.
+    Guarded {
+        barriers: Vec<Barrier>,
+        payload: Payload,
+    },
+}
+
+/// The messages that can start a command.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Payload {
+    Reports(Vec<ForwardedReport>),
+    Bundles { finality: CommandFinality, leaves: Vec<IncludedLeaf> },
+    Chunk { blob: BlobId, index: u32, chunk: Arc<Chunk> },
+}
+
+impl From<Payload> for CourierMessage {
+    fn from(payload: Payload) -> Self {
+        match payload {
+            Payload::Reports(reports) => Self::Reports(reports),
+            Payload::Bundles { finality, leaves } => Self::Bundles { finality, leaves },
+            Payload::Chunk { blob, index, chunk } => Self::Chunk { blob, index, chunk },
+        }
+    }
 }
 
 impl CourierMessage {
     /// All of `bundles` must have the same finality proof. Returns `None` if there are none.
     pub fn from_bundles<'a>(bundles: impl IntoIterator<Item = &'a CommandBundle>) -> Option<Self> {
+        Payload::from_bundles(bundles).map(Self::from)
+    }
+
+    pub fn has_chunk(&self) -> bool {
+        matches!(self, Self::Chunk { .. } | Self::Guarded { payload: Payload::Chunk { .. }, .. })
+    }
+}
+
+impl Payload {
+    pub(super) fn from_bundles<'a>(bundles: impl IntoIterator<Item = &'a CommandBundle>) -> Option<Self> {
         let mut bundles = bundles.into_iter().peekable();
         let finality = bundles.peek()?.finality.clone();
         let strip_finality = |bundle: &CommandBundle| IncludedLeaf {

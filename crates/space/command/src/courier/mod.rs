@@ -2,26 +2,30 @@
 //!
 //! Everything is verified before it is stored. A session starts with an inventory from each side; then each side
 //! pushes what the other lacks, most urgent first. Without an inventory, as in a one-way pass, it pushes blind.
-//! An outcome retires its bundle, so a command stops travelling soon after its target has it. A satellite offers
+//! Nothing for a satellite overtakes a cancellation for it; see [`Barrier`]. An outcome retires its bundle, so a command stops travelling soon after its target has it. A satellite offers
 //! each link of its outcome chain until gateways have proven to it that the link is root-final.
 
 mod backoff;
+mod barrier;
 mod blobs;
 mod briefing;
 mod bundles;
+mod cancellation_store;
 mod cancellations;
 mod chain;
-mod control_records;
+mod changes;
 mod copies;
+mod deferred;
 mod due_times;
-mod earlier_images;
 mod eviction;
 mod exchange;
 mod image_order;
 mod intake;
 mod key_operations;
 mod message;
+mod migration;
 mod monitor;
+mod outcome_store;
 mod predecessors;
 mod queue;
 mod report;
@@ -35,13 +39,14 @@ mod shares;
 mod signing;
 mod stalls;
 mod state;
-mod triggers;
 
-pub use briefing::{Briefing, CommandList};
-pub use bundles::{Priority, Source};
-pub use cancellations::StoreStatus;
+pub use barrier::Barrier;
+pub use briefing::{Briefing, BriefingVersion, CommandList};
+pub use bundles::Priority;
+pub use cancellation_store::Cancellation;
 pub use chain::{ChainConfig, OutcomeChainState};
-pub use message::{CourierMessage, ForwardedReport, Tag};
+pub use deferred::Source;
+pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
 pub use session::{SessionKind, Urgency};
 pub use shares::{Share, ShareUsage, interleave_shares};
@@ -49,26 +54,23 @@ pub use state::{CourierState, CourierStateV1};
 
 use crate::gate::get_command;
 use crate::{Blob, HOUR_MS};
-use backoff::PassHistory;
 use blobs::BlobStore;
-use bundles::{BundleStore, DeferredBundles, HeldBundle, MAX_BUNDLE_BYTES};
-use cancellations::UnstoredCancellations;
-use chain::OutcomeChain;
-use control_records::ControlRecord;
-use image_order::MarginUsage;
-use intake::FailureKind;
-use key_operations::DeferredOperations;
+use bundles::{BundleStore, HeldBundle, MAX_BUNDLE_BYTES};
+use cancellation_store::CancellationStore;
+use changes::ChangeLog;
+use eviction::Eviction;
+use image_order::ImageStore;
+use intake::Deferred;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
-use predecessors::RequestedOutcomes;
+use outcome_store::OutcomeStore;
 use report_store::ReportStore;
-use reports::StoreId;
 use routing::Router;
-use session::CourierSession;
+use session::{CourierSession, PeerState};
 use stalls::Stalls;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// A command without an outcome for this long goes to every peer, and its image does too.
 const OVERDUE_MS: u64 = 12 * HOUR_MS;
@@ -82,18 +84,18 @@ const REQUEST_WINDOW_SIZE: usize = 32;
 /// The bounds on what a node stores.
 struct Limits {
     bundle_bytes: usize,
-    /// Per operator; see [`UnstoredCancellations`].
-    unstored_cancellation_count: usize,
+    /// Per operator, for all other satellites together.
+    carried_cancellation_bytes: usize,
     blob_bytes: u64,
     /// A satellite cannot replace a damaged image before its next pass, so it stores each complete blob twice.
     has_blob_backups: bool,
 }
 
 const SATELLITE_LIMITS: Limits =
-    Limits { bundle_bytes: 2 << 20, unstored_cancellation_count: 4096, blob_bytes: 16 << 20, has_blob_backups: true };
+    Limits { bundle_bytes: 2 << 20, carried_cancellation_bytes: 1 << 20, blob_bytes: 16 << 20, has_blob_backups: true };
 const GATEWAY_LIMITS: Limits = Limits {
     bundle_bytes: 8 << 20,
-    unstored_cancellation_count: 65_536,
+    carried_cancellation_bytes: 32 << 20,
     blob_bytes: 256 << 20,
     has_blob_backups: false,
 };
@@ -124,7 +126,7 @@ pub enum Event {
     OutcomesMissing(Vec<(NodeId, CommandId)>),
 }
 
-/// Why a bundle was not stored.
+/// Why a bundle or a cancellation was not stored.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BundleError {
     #[error("bundle has {0} bytes; the limit is {MAX_BUNDLE_BYTES}")]
@@ -145,6 +147,7 @@ pub enum UploadError {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct CourierStatus {
+    /// With the cancellations.
     pub bundle_count: usize,
     pub outcome_count: usize,
     /// Bundles, reports, proofs and chunks that failed verification since the start.
@@ -157,108 +160,81 @@ pub struct Courier {
     key_history: PrincipalKeyHistory,
     /// The keys that count have changed since the bundles were verified.
     is_reauthorization_due: bool,
+    cancellations: CancellationStore,
     bundles: BundleStore,
-    deferred: DeferredBundles,
-    deferred_operations: DeferredOperations,
-    unstored_cancellations: UnstoredCancellations,
-    /// A held command has an unstored cancellation, which the node has not requested again yet.
-    lacks_cancellation: bool,
-    has_unsaved_cancellation: bool,
-    store_status: StoreStatus,
-    /// See [`Tag::AWAITING_VALIDATORS`].
-    is_awaiting_validators: bool,
-    control_records: Vec<ControlRecord>,
-    /// On a gateway: the held commands that it knows to have reached some satellite since its start.
-    uplinked_commands: BTreeSet<CommandId>,
+    outcomes: OutcomeStore,
+    images: ImageStore,
+    deferred: Deferred,
+    eviction: Eviction,
     stalls: Stalls,
-    requested_outcomes: RequestedOutcomes,
-    reports: BTreeMap<StoreId, ReportStore>,
-    /// Only a satellite has a chain.
-    chain: Option<OutcomeChain>,
-    chain_statuses: OnceLock<Vec<ChainStatus>>,
-    /// The commands that the store held when it last refused or evicted one, and whether each was on board.
-    commands_at_overflow: Option<Vec<(CommandId, bool)>>,
-    blobs: BlobStore,
-    /// Caches the valid signers of held software loads.
-    load_signers: BTreeMap<CommandId, BTreeSet<PrincipalId>>,
-    margin_usage: MarginUsage,
+    changes: ChangeLog,
     router: Router,
     sessions: BTreeMap<NodeId, CourierSession>,
-    pass_histories: BTreeMap<NodeId, PassHistory>,
-    /// Per peer and blob, the number of chunks left in the current cycle of one-way passes.
-    blind_cursors: BTreeMap<(NodeId, BlobId), u32>,
-    /// Per target and image, the number of chunks that were not sent when their last two-way pass ended.
-    unsent_chunk_counts: BTreeMap<(NodeId, BlobId), u32>,
-    failure_counts: BTreeMap<(NodeId, FailureKind), u32>,
+    peers: BTreeMap<NodeId, PeerState>,
+    /// The start of a gateway, until [`Self::mark_cancellations_complete`].
+    incomplete_since: Option<MissionTime>,
     invalid_count: u64,
     events: VecDeque<Event>,
-    /// Increases whenever a session may have something new to send.
-    revision: u64,
+    /// [`Self::take_state`] has a change.
     is_dirty: bool,
-    has_returned_outcomes: bool,
     exhausted_shares: BTreeSet<Share>,
     last_maintenance: MissionTime,
 }
 
 impl Courier {
-    /// `stored` and `blobs` are verified again, so they may be stale or damaged.
+    /// `stored`, `cancellations` and `blobs` are verified again, so they may be stale or damaged.
     pub fn new(
         now: MissionTime,
         config: CourierConfig,
         root: Arc<RootState>,
         stored: CourierState,
+        mut cancellations: Vec<Cancellation>,
         blobs: Vec<Blob>,
     ) -> Self {
-        let limits = get_limits(config.node);
+        let is_gateway = config.node.is_center();
+        let limits = if is_gateway { GATEWAY_LIMITS } else { SATELLITE_LIMITS };
         let mut key_history = config.stored_key_history.clone();
         key_history.add_registry(&root.registry);
         let mut courier = Self {
             root,
             key_history,
             is_reauthorization_due: false,
+            cancellations: CancellationStore::new(config.node, limits.carried_cancellation_bytes),
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
-            deferred: DeferredBundles::default(),
-            deferred_operations: DeferredOperations::default(),
-            unstored_cancellations: UnstoredCancellations::new(limits.unstored_cancellation_count),
-            lacks_cancellation: false,
-            has_unsaved_cancellation: false,
-            store_status: StoreStatus::Current,
-            is_awaiting_validators: false,
-            control_records: stored.control_records,
-            uplinked_commands: BTreeSet::new(),
+            outcomes: OutcomeStore { reports: stored.reports, has_returned_outcomes: is_gateway, ..Default::default() },
+            images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads)),
+            deferred: Deferred::default(),
+            eviction: Eviction::default(),
             stalls: Stalls::default(),
-            requested_outcomes: RequestedOutcomes::default(),
-            reports: stored.reports,
-            chain: None,
-            chain_statuses: OnceLock::new(),
-            commands_at_overflow: None,
-            blobs: BlobStore::new(&limits, blobs, stored.uploads),
-            load_signers: BTreeMap::new(),
-            margin_usage: MarginUsage::new(),
+            changes: ChangeLog::default(),
             router: Router::new(config.plan.clone()),
             sessions: BTreeMap::new(),
-            pass_histories: BTreeMap::new(),
-            blind_cursors: BTreeMap::new(),
-            unsent_chunk_counts: BTreeMap::new(),
-            failure_counts: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            incomplete_since: is_gateway.then_some(now),
             invalid_count: 0,
             events: VecDeque::new(),
-            revision: 0,
             is_dirty: false,
-            has_returned_outcomes: config.node.is_center(),
             exhausted_shares: BTreeSet::new(),
             last_maintenance: now,
             config,
         };
+        courier.verify_reports();
         for held in stored.bundles {
-            if let Ok(command) = held.bundle.get_command() {
-                let tag = Tag::from_order(&command.order);
-                let copy_tag = courier.compute_copy_tag(command);
-                courier.bundles.insert_bundle(command.order.compute_id(), HeldBundle { tag, copy_tag, ..held });
+            // Release a96668e5 has stored cancellation orders among the bundles, and a gateway's commands too.
+            if let Some(cancellation) = Cancellation::from_order(&held.bundle) {
+                cancellations.push(cancellation);
+            } else if !is_gateway && let Ok(signed) = held.bundle.get_command() {
+                let command = signed.order.compute_id();
+                let tag = Tag::from_order(&signed.order);
+                let copy_tag = courier.compute_copy_tag(signed);
+                let is_in_gate = courier.is_in_gate(command, &signed.order);
+                courier.bundles.insert_bundle(command, HeldBundle { tag, copy_tag, is_in_gate, ..held });
             }
         }
-        courier.verify_reports();
         courier.verify_bundles();
+        for cancellation in cancellations {
+            courier.restore_cancellation(now, now, cancellation);
+        }
         courier.update_needed_blobs(now);
         courier
     }
@@ -274,8 +250,8 @@ impl Courier {
                 self.verify_reports();
             }
             // The peers' data may have failed only under the previous registry.
-            self.failure_counts.clear();
-            self.reauthorize_bundles(now);
+            self.clear_failure_counts();
+            self.reauthorize_stores(now);
         }
     }
 
@@ -292,7 +268,7 @@ impl Courier {
     pub fn set_exhausted_shares(&mut self, shares: &BTreeSet<Share>) {
         if self.exhausted_shares != *shares {
             self.exhausted_shares.clone_from(shares);
-            self.revision += 1;
+            self.changes.record_reset();
         }
     }
 
@@ -305,21 +281,22 @@ impl Courier {
     ) -> Result<BlobId, UploadError> {
         let blob = Blob::from_bytes(bytes).ok_or(UploadError::InvalidSize(bytes.len()))?;
         let id = blob.get_id();
-        if !self.blobs.insert_upload(now, uploader, blob) {
+        if !self.images.blobs.insert_upload(now, uploader, blob) {
             return Err(UploadError::StoreFull);
         }
-        self.record_change();
+        self.is_dirty = true;
+        self.changes.increment_revision();
         Ok(id)
     }
 
     /// Returns whether [`Self::take_blob_changes`] has a complete upload, or a complete copy of another gateway's.
     pub fn has_unsaved_upload(&self) -> bool {
-        self.blobs.has_unsaved_upload()
+        self.images.blobs.has_unsaved_upload()
     }
 
     /// Returns the bytes of a complete blob.
     pub fn read_blob(&self, id: BlobId) -> Option<Vec<u8>> {
-        self.blobs.get_blob(id).filter(|blob| blob.is_complete())?.assemble_bytes()
+        self.images.blobs.get_blob(id).filter(|blob| blob.is_complete())?.assemble_bytes()
     }
 
     /// `is_fresh`: the message cannot be a recording from before this node's start.
@@ -328,7 +305,7 @@ impl Courier {
             CourierMessage::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, is_starting),
             CourierMessage::BlobRequests(requests) => self.handle_blob_requests(now, peer, requests),
             CourierMessage::ReturnedOutcomes(outcomes) => {
-                self.has_returned_outcomes |= self.handle_reports(now, peer, outcomes) && is_fresh;
+                self.outcomes.has_returned_outcomes |= self.handle_reports(now, peer, outcomes) && is_fresh;
             }
             CourierMessage::Reports(reports) => drop(self.handle_reports(now, peer, reports)),
             CourierMessage::ChainHead(head) if is_fresh => self.handle_chain_head(now, peer, head),
@@ -337,9 +314,16 @@ impl Courier {
             CourierMessage::Bundles { finality, leaves } => {
                 leaves.into_iter().for_each(|leaf| self.handle_bundle(now, peer, leaf.into_bundle(finality.clone())));
             }
+            CourierMessage::Manifest { target, tags } => self.handle_manifest(peer, target, &tags),
+            CourierMessage::Guarded { barriers, payload } => {
+                if barriers.into_iter().all(|barrier| self.check_barrier(now, peer, barrier)) {
+                    self.handle_message(now, peer, payload.into(), is_fresh);
+                }
+            }
             CourierMessage::KeyOperations(operations) => self.handle_key_operations(peer, &operations),
-            CourierMessage::Chunk { blob, index, chunk } => match self.blobs.insert_chunk(blob, index, chunk) {
-                Ok(is_new) => self.revision += u64::from(is_new),
+            CourierMessage::Chunk { blob, index, chunk } => match self.images.blobs.insert_chunk(blob, index, chunk) {
+                Ok(true) => self.changes.increment_revision(),
+                Ok(false) => {}
                 Err(error) => {
                     self.invalid_count += 1;
                     self.record_failure(peer, &error);
@@ -352,33 +336,36 @@ impl Courier {
         self.events.pop_front()
     }
 
-    /// Changes whenever a bundle, report or chunk arrives.
+    /// Changes whenever a cancellation, bundle, report or chunk arrives.
     pub fn get_revision(&self) -> u64 {
-        self.revision
+        self.changes.get_revision()
     }
 
     /// Returns whether a live peer has returned this satellite's own outcomes since the start.
     pub fn has_returned_outcomes(&self) -> bool {
-        self.has_returned_outcomes
+        self.outcomes.has_returned_outcomes
     }
 
-    pub fn list_bundles(&self) -> impl Iterator<Item = (&CommandId, &Arc<CommandBundle>)> {
-        self.bundles.list_entries().map(|(command, held)| (command, &held.bundle))
+    /// Lists the orders for the gate of `target`: its commands, its confirmations, and its logged cancellation orders.
+    pub fn list_bundles(&self, target: NodeId) -> impl Iterator<Item = (&CommandId, &Arc<CommandBundle>)> {
+        let cancellations = self.cancellations.list_for_target(target).filter(|held| held.is_proven);
+        let orders = cancellations.filter_map(|held| Some((&held.id, held.cancellation.get_order_bundle()?)));
+        self.bundles.list_target_entries(target).map(|(command, held)| (command, &held.bundle)).chain(orders)
     }
 
     /// Lists the outcomes that `satellite` has signed under any of its keys.
     pub fn list_outcomes(&self, satellite: NodeId) -> impl Iterator<Item = &Outcome> {
-        self.list_stores(satellite).flat_map(ReportStore::list_outcomes)
+        self.outcomes.list_stores(satellite).flat_map(ReportStore::list_outcomes)
     }
 
     /// Lists this satellite's outcomes, without those that peers have sent under a replaced key.
     pub fn list_own_outcomes(&self) -> impl Iterator<Item = &Outcome> {
-        self.get_store(self.config.node).into_iter().flat_map(ReportStore::list_outcomes)
+        self.outcomes.get_store(self.config.node).into_iter().flat_map(ReportStore::list_outcomes)
     }
 
     /// Lists the reports that are not known to be root-final, each with its share of a gateway's outbox.
     pub fn list_unsettled_reports(&self) -> impl Iterator<Item = (&Arc<Report>, Share)> {
-        self.reports.iter().flat_map(|(id, store)| {
+        self.outcomes.reports.iter().flat_map(|(id, store)| {
             let unsettled = store.get_reports().values().filter(|held| !held.is_settled);
             unsettled.filter_map(|held| Some((held.report.as_ref()?, held.get_share(*id))))
         })
@@ -390,7 +377,10 @@ impl Courier {
             CommandFinality::GroundFinal(receipt) => Some((held.get_share(), receipt)),
             CommandFinality::RootFinal(_) => None,
         });
-        bundle_receipts.chain(self.reports.iter().flat_map(|(id, store)| {
+        let cancellations = self.cancellations.list_cancellations().filter(|held| held.is_proven);
+        let cancellation_receipts =
+            cancellations.filter_map(|held| Some((held.get_share(), held.cancellation.get_receipt()?)));
+        bundle_receipts.chain(cancellation_receipts).chain(self.outcomes.reports.iter().flat_map(|(id, store)| {
             let share = if id.is_key_replaced { Share::Superseded } else { Share::Satellite(id.satellite) };
             store.get_reports().values().filter_map(move |held| Some((share, held.report.as_ref()?.get_receipt()?)))
         }))
@@ -398,39 +388,40 @@ impl Courier {
 
     /// Lists the images and the plan that this node needs and does not hold in full.
     pub fn list_missing_blobs(&self) -> Vec<BlobId> {
-        self.blobs.list_requests().into_iter().map(|(id, _)| id).collect()
+        self.images.blobs.list_requests().into_iter().map(|(id, _)| id).collect()
     }
 
-    /// Returns the state if it has changed. It omits each command whose cancellation it would lack.
+    /// Returns the state if it has changed. It omits the cancelled commands, so it is safe even if the cancellations are lost.
     pub fn take_state(&mut self) -> Option<CourierState> {
-        self.has_unsaved_cancellation = false;
         std::mem::take(&mut self.is_dirty).then(|| CourierState {
-            bundles: (self.bundles.list_entries())
-                .filter(|(command, held)| !self.has_only_unstored_cancellation(**command, get_command(&held.bundle)))
+            bundles: (self.bundles.list_entries().filter(|_| self.config.node.is_satellite()))
+                .filter(|(command, held)| !self.is_cancelled(**command, get_command(&held.bundle)))
                 .map(|(_, held)| held.clone())
                 .collect(),
-            reports: self.reports.clone(),
-            uploads: self.blobs.get_uploads().clone(),
-            control_records: self.control_records.clone(),
+            reports: self.outcomes.reports.clone(),
+            uploads: self.images.blobs.get_uploads().clone(),
+            obsolete_records: Vec::new(),
         })
     }
 
     /// Returns the names of the blob records to write, and with `None` those to delete.
     pub fn take_blob_changes(&mut self) -> Vec<(Hash, Option<Blob>)> {
-        self.blobs.take_changes()
+        self.images.blobs.take_changes()
     }
 
     pub fn get_status(&self) -> CourierStatus {
         CourierStatus {
-            bundle_count: self.bundles.count_bundles(),
-            outcome_count: self.reports.values().flat_map(ReportStore::list_outcomes).count(),
+            bundle_count: self.bundles.count_bundles() + self.cancellations.list_cancellations().count(),
+            outcome_count: self.outcomes.reports.values().flat_map(ReportStore::list_outcomes).count(),
             invalid_count: self.invalid_count,
         }
     }
 
     /// A command that the store no longer holds is charged to this node.
     fn get_command_share(&self, command: &CommandId) -> Share {
-        self.bundles.find_bundle(*command).map_or(Share::Satellite(self.config.node), HeldBundle::get_share)
+        (self.bundles.find_bundle(*command).map(HeldBundle::get_share))
+            .or_else(|| self.cancellations.list_by_id(*command).next().map(|held| held.get_share()))
+            .unwrap_or(Share::Satellite(self.config.node))
     }
 
     /// See [`PrincipalKeyHistory::resolve_registry`].
@@ -438,14 +429,10 @@ impl Courier {
         self.key_history.resolve_registry(self.config.verifier.get_context(), &self.root.registry, signed)
     }
 
-    fn record_change(&mut self) {
-        self.revision += 1;
-        self.is_dirty = true;
+    fn record_bundle_change(&mut self, target: NodeId) {
+        self.is_dirty |= self.config.node.is_satellite();
+        self.changes.record_change(target);
     }
-}
-
-fn get_limits(node: NodeId) -> Limits {
-    if node.is_center() { GATEWAY_LIMITS } else { SATELLITE_LIMITS }
 }
 
 fn is_overdue(now: MissionTime, held: &HeldBundle) -> bool {

@@ -11,8 +11,8 @@ const DEFECT_PERIOD_MS: u64 = 7 * 24 * HOUR_MS;
 impl Courier {
     /// Returns the state of each chain as of the last maintenance, at most 10 minutes ago.
     pub fn get_chain_statuses(&self, now: MissionTime) -> &[ChainStatus] {
-        self.chain_statuses.get_or_init(|| {
-            let stores = self.reports.iter().filter(|(id, _)| !id.is_key_replaced);
+        self.outcomes.chain_statuses.get_or_init(|| {
+            let stores = self.outcomes.reports.iter().filter(|(id, _)| !id.is_key_replaced);
             stores.filter_map(|(id, store)| compute_status(now, id.satellite, store)).collect()
         })
     }

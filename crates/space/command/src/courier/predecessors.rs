@@ -4,8 +4,8 @@
 //! It does so too for a command of a retired center, whose sender may hold no log with the outcome.
 
 use super::bundles::HeldBundle;
+use super::outcome_store::StoreId;
 use super::report_store::HeldReport;
-use super::reports::StoreId;
 use super::{Courier, Event, Report};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,7 +32,7 @@ impl Courier {
         {
             tracing::debug!(command = %outcome.command, %error, "ignored a logged outcome");
         }
-        let Some(known) = self.requested_outcomes.reports.get_mut(&key) else { return };
+        let Some(known) = self.outcomes.requested.reports.get_mut(&key) else { return };
         if known.as_ref().map(is_success) >= Some(outcome.kind.is_success()) {
             return;
         }
@@ -40,9 +40,9 @@ impl Courier {
         match report.to_entry().verify_satellite_signature(&self.config.verifier) {
             Ok(KeyStatus::Current) => {
                 *known = Some(held);
-                self.revision += 1;
+                self.changes.record_change(key.0);
             }
-            Ok(KeyStatus::Replaced) => drop(self.requested_outcomes.replaced_reports.insert(key, held)),
+            Ok(KeyStatus::Replaced) => drop(self.outcomes.requested.replaced_reports.insert(key, held)),
             Ok(KeyStatus::Retired) | Err(_) => {}
         }
     }
@@ -60,19 +60,19 @@ impl Courier {
 
     /// Returns whether `command` has ended only under a replaced key, and `satellite` has found an old disk since.
     fn is_outcome_unrecoverable(&self, satellite: NodeId, command: CommandId) -> bool {
-        let stored = self.reports.get(&StoreId { satellite, is_key_replaced: true });
+        let stored = self.outcomes.reports.get(&StoreId { satellite, is_key_replaced: true });
         let stored = stored.into_iter().flat_map(|store| store.list_command_reports(command));
-        let mut reports = stored.chain(self.requested_outcomes.replaced_reports.get(&(satellite, command)));
+        let mut reports = stored.chain(self.outcomes.requested.replaced_reports.get(&(satellite, command)));
         let may_be_lost = |held: &HeldReport| {
             held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
-                && self.list_stores(satellite).any(|store| store.has_old_disk_start_after(held))
+                && self.outcomes.list_stores(satellite).any(|store| store.has_old_disk_start_after(held))
         };
         !self.has_conclusive_report(satellite, command) && reports.any(may_be_lost)
     }
 
     /// Requests each missing outcome again, and drops the answers that no held command needs any more.
     pub(super) fn request_missing_outcomes(&mut self) {
-        self.requested_outcomes.is_request_due = false;
+        self.outcomes.requested.is_request_due = false;
         if !self.config.node.is_center() {
             return;
         }
@@ -80,7 +80,7 @@ impl Courier {
         missing.retain(|&(satellite, command)| {
             self.bundles.find_bundle(command).is_none() && !self.has_conclusive_report(satellite, command)
         });
-        self.requested_outcomes.replaced_reports.retain(|key, _| missing.contains(key));
+        self.outcomes.requested.replaced_reports.retain(|key, _| missing.contains(key));
         let verifier = &self.config.verifier;
         let has_current_key = |held: &HeldReport| {
             held.report
@@ -89,7 +89,7 @@ impl Courier {
         };
         let of_retired_centers = self.bundles.list_entries().filter(|(_, held)| self.lacks_active_log(held));
         missing.extend(of_retired_centers.map(|(command, held)| (held.get_order().satellite, *command)));
-        let reports = &mut self.requested_outcomes.reports;
+        let reports = &mut self.outcomes.requested.reports;
         reports.retain(|key, held| missing.contains(key) && held.as_ref().is_none_or(has_current_key));
         missing.retain(|key| reports.entry(*key).or_default().is_none());
         for commands in Vec::from_iter(missing).chunks(FromGateway::MAX_OUTCOME_REQUEST_COUNT) {
@@ -99,12 +99,13 @@ impl Courier {
 
     /// Lists the terminal outcomes that the commands for `satellite` wait for, and that it may have lost with its disk.
     pub(super) fn list_lost_predecessor_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
-        let predecessors = self.list_predecessors().into_iter().filter(move |(target, _)| *target == satellite);
-        predecessors.filter_map(move |key @ (_, command)| {
-            let requested = self.requested_outcomes.reports.get(&key).into_iter().flatten();
+        let orders = self.bundles.list_target_entries(satellite).map(|(_, held)| held.get_order());
+        BTreeSet::from_iter(orders.filter_map(|order| order.predecessor)).into_iter().filter_map(move |command| {
+            let key = (satellite, command);
+            let requested = self.outcomes.requested.reports.get(&key).into_iter().flatten();
             let held =
                 requested.chain(self.find_terminal_report(satellite, command)).max_by_key(|held| is_success(held))?;
-            let is_on_disk = (held.point.zip(self.get_store(satellite)))
+            let is_on_disk = (held.point.zip(self.outcomes.get_store(satellite)))
                 .is_some_and(|(point, store)| store.has_kept_disk_since(point.boot));
             (!is_on_disk).then_some(held)
         })
@@ -132,7 +133,7 @@ impl Courier {
         let is_signed_and_terminal = |held: &&HeldReport| {
             held.report.is_some() && held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
         };
-        let reports = self.get_store(satellite)?.list_command_reports(command);
+        let reports = self.outcomes.get_store(satellite)?.list_command_reports(command);
         reports.filter(is_signed_and_terminal).max_by_key(|held| is_success(held))
     }
 }

@@ -1,13 +1,14 @@
-//! The order in which one session sends bundles, reports and proofs.
+//! The order in which one session sends cancellations, bundles, reports and proofs.
 //!
 //! Items go in rounds, and within a round by [`Rank`]. Each signer gets one message per rank and round, so an operator
 //! or satellite that floods delays the others by one round at most.
 
 use super::Tag;
 use super::bundles::Priority;
+use super::cancellation_store::Cancellation;
 use super::report::{Report, ReportProof};
-use crate::gate::get_order;
-use orbital_protocol::{CommandBundle, CommandId, NodeId, PrincipalId, SignedGovernance, codec};
+use orbital_protocol::{CommandBundle, CommandId, MissionTime, NodeId, PrincipalId, SignedGovernance, codec};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -36,7 +37,20 @@ impl Rank {
     }
 }
 
+/// Orders the items of different satellites within one rank.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Position {
+    /// Whether the bundle is flooded, its deadline, and its time and index in the ledger.
+    Bundle(bool, MissionTime, MissionTime, u64),
+    /// The recency, if that matters, whether the signer follows the wraparound of this pass, and the signer.
+    Report(Option<Reverse<MissionTime>>, bool, NodeId),
+    /// Whether none of its commands is on board, whether none is stored here, and its time of arrival.
+    Cancellation(bool, bool, MissionTime),
+    KeyOperation,
+}
+
 pub enum Item {
+    Cancellation { id: CommandId, tag: Tag, operator: PrincipalId, is_blocking: bool, cancellation: Cancellation },
     Bundle { command: CommandId, tag: Tag, operator: PrincipalId, bundle: Arc<CommandBundle> },
     Report { report: Arc<Report>, lifetime_ms: u64 },
     Proof(Arc<ReportProof>),
@@ -53,21 +67,16 @@ enum Signer {
 impl Item {
     fn get_signer(&self) -> Signer {
         match self {
-            Self::Bundle { operator, .. } => Signer::Operator(*operator),
+            Self::Cancellation { operator, .. } | Self::Bundle { operator, .. } => Signer::Operator(*operator),
             Self::Report { report, .. } => Signer::Satellite(report.get_satellite()),
             Self::Proof(proof) => Signer::Satellite(proof.inclusion.satellite),
             Self::KeyOperation { .. } => Signer::Governance,
         }
     }
 
-    fn get_command_target(&self) -> Option<NodeId> {
-        let Self::Bundle { bundle, .. } = self else { return None };
-        Some(get_order(bundle).satellite)
-    }
-
     fn get_round_size(&self) -> usize {
         match self {
-            Self::Bundle { .. } => BUNDLES_PER_ROUND,
+            Self::Cancellation { .. } | Self::Bundle { .. } => BUNDLES_PER_ROUND,
             Self::Report { .. } => REPORTS_PER_ROUND,
             Self::Proof(_) => PROOFS_PER_ROUND,
             Self::KeyOperation { .. } => KEY_OPERATIONS_PER_ROUND,
@@ -78,6 +87,9 @@ impl Item {
     fn can_share_message(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Bundle { bundle, .. }, Self::Bundle { bundle: other, .. }) => bundle.finality == other.finality,
+            (Self::Cancellation { cancellation, .. }, Self::Cancellation { cancellation: other, .. }) => {
+                cancellation.can_share_message(other)
+            }
             (Self::Report { .. }, Self::Report { .. }) | (Self::KeyOperation { .. }, Self::KeyOperation { .. }) => true,
             (Self::Proof(proof), Self::Proof(other)) => proof.record == other.record,
             _ => false,
@@ -85,87 +97,115 @@ impl Item {
     }
 }
 
+pub struct QueuedItem {
+    /// The target of a command or cancellation, or the signer of a report. It is the peer for a key operation.
+    pub satellite: NodeId,
+    /// The item needs the barrier of `satellite`.
+    pub is_guarded: bool,
+    pub rank: Rank,
+    pub position: Position,
+    pub item: Item,
+}
+
+impl QueuedItem {
+    /// A receiver discards a whole message for one barrier, which must not delay another satellite's data.
+    fn can_share_message(&self, other: &Self) -> bool {
+        self.item.can_share_message(&other.item)
+            && (self.satellite == other.satellite || !(self.is_guarded || other.is_guarded))
+    }
+}
+
 #[derive(Default)]
 pub struct SendQueue {
-    /// With their round and rank, in that order.
-    items: VecDeque<((usize, Rank), Item)>,
+    /// With their round, and in the order of round, rank and position.
+    items: VecDeque<(usize, QueuedItem)>,
     sent_counts: BTreeMap<(Rank, Signer), usize>,
 }
 
 impl SendQueue {
-    /// Replaces the content. Items of one signer and rank keep their order.
-    pub fn set_items(&mut self, items: Vec<(Rank, Item)>) {
+    /// Replaces the items of the satellites for which `is_replaced` holds. Items with equal positions keep their order.
+    pub fn replace_items(&mut self, is_replaced: impl Fn(NodeId) -> bool, new_items: Vec<QueuedItem>) {
+        let previous_count = self.items.len();
+        self.items.retain(|(_, queued)| !is_replaced(queued.satellite));
+        if new_items.is_empty() && self.items.len() == previous_count {
+            return;
+        }
+        self.items.extend(new_items.into_iter().map(|queued| (0, queued)));
+        let items = self.items.make_contiguous();
+        items.sort_by_key(|(_, queued)| queued.position);
         let mut counts = self.sent_counts.clone();
-        let assign_round = |(rank, item): (Rank, Item)| {
-            let count = counts.entry((rank, item.get_signer())).or_default();
+        for (round, queued) in items.iter_mut() {
+            let count = counts.entry((queued.rank, queued.item.get_signer())).or_default();
+            *round = *count / queued.item.get_round_size();
             *count += 1;
-            (((*count - 1) / item.get_round_size(), rank), item)
-        };
-        self.items = items.into_iter().map(assign_round).collect();
-        self.items.make_contiguous().sort_by_key(|(order, _)| *order);
+        }
+        items.sort_by_key(|(round, queued)| (*round, queued.rank));
     }
 
-    /// Makes the next [`Self::set_items`] start at the first round.
+    /// Makes the next [`Self::replace_items`] start at the first round.
     pub fn reset_rounds(&mut self) {
         self.sent_counts.clear();
     }
 
     pub fn retain_ranks(&mut self, is_retained: impl Fn(Rank) -> bool) {
-        self.items.retain(|((_, rank), _)| is_retained(*rank));
+        self.items.retain(|(_, queued)| is_retained(queued.rank));
     }
 
     /// Keeps only the first round of the items of `rank`.
     pub fn remove_later_rounds(&mut self, rank: Rank) {
-        self.items.retain(|((round, item_rank), _)| *round == 0 || *item_rank != rank);
+        self.items.retain(|(round, queued)| *round == 0 || queued.rank != rank);
     }
 
     /// Returns about how many bytes the items have that are not carriage.
     pub fn count_direct_bytes(&self) -> usize {
         let get_size = |item: &Item| match item {
+            Item::Cancellation { cancellation, .. } => codec::get_encoded_size(cancellation),
             Item::Bundle { bundle, .. } => codec::get_encoded_size(bundle),
             Item::Report { report, .. } => codec::get_encoded_size(report),
             Item::Proof(proof) => codec::get_encoded_size(&(&proof.record, &proof.inclusion)),
             Item::KeyOperation { signed, .. } => codec::get_encoded_size(signed),
         };
-        self.items.iter().filter(|((_, rank), _)| !rank.is_carriage()).map(|(_, item)| get_size(item)).sum()
+        self.list_items().filter(|queued| !queued.rank.is_carriage()).map(|queued| get_size(&queued.item)).sum()
+    }
+
+    pub fn list_items(&self) -> impl Iterator<Item = &QueuedItem> {
+        self.items.iter().map(|(_, queued)| queued)
     }
 
     pub fn is_in_first_round(&self) -> bool {
-        self.items.front().is_some_and(|((round, _), _)| *round == 0)
+        self.items.front().is_some_and(|(round, _)| *round == 0)
     }
 
     pub fn has_urgent_cancellation(&self) -> bool {
-        self.items.front().is_some_and(|(order, _)| *order <= (0, Rank::CarriedCancellation))
+        self.items.front().is_some_and(|(round, queued)| *round == 0 && queued.rank <= Rank::CarriedCancellation)
     }
 
     /// Counts since the last [`Self::reset_rounds`].
     pub fn count_sent_cancellations(&self) -> usize {
-        self.sent_counts
-            .iter()
-            .filter(|((rank, _), _)| *rank <= Rank::CarriedCancellation)
-            .map(|(_, count)| count)
-            .sum()
+        let counts = self.sent_counts.iter().filter(|((rank, _), _)| *rank <= Rank::CarriedCancellation);
+        counts.map(|(_, count)| count).sum()
     }
 
     /// Takes the first item, and those of its round and rank that fit in the same message. No command overtakes another
     /// for its target, which starts a due command on arrival.
-    pub fn pop_batch(&mut self) -> Option<(Rank, Vec<Item>)> {
-        let (order, first) = self.items.pop_front()?;
+    pub fn pop_batch(&mut self) -> Option<Vec<QueuedItem>> {
+        let (round, first) = self.items.pop_front()?;
+        let rank = first.rank;
         let mut batch = vec![first];
         let mut index = 0;
         let mut skipped_targets = BTreeSet::new();
-        while batch.len() < batch[0].get_round_size()
-            && let Some((_, item)) = self.items.get(index).filter(|(other_order, _)| *other_order == order)
+        while batch.len() < batch[0].item.get_round_size()
+            && let Some((_, queued)) = self.items.get(index).filter(|other| (other.0, other.1.rank) == (round, rank))
         {
-            let target = item.get_command_target();
-            if batch[0].can_share_message(item) && target.is_none_or(|target| !skipped_targets.contains(&target)) {
-                batch.extend(self.items.remove(index).map(|(_, item)| item));
+            let target = matches!(queued.item, Item::Bundle { .. }).then_some(queued.satellite);
+            if batch[0].can_share_message(queued) && target.is_none_or(|target| !skipped_targets.contains(&target)) {
+                batch.extend(self.items.remove(index).map(|(_, queued)| queued));
             } else {
                 skipped_targets.extend(target);
                 index += 1;
             }
         }
-        batch.iter().for_each(|item| *self.sent_counts.entry((order.1, item.get_signer())).or_default() += 1);
-        Some((order.1, batch))
+        batch.iter().for_each(|queued| *self.sent_counts.entry((rank, queued.item.get_signer())).or_default() += 1);
+        Some(batch)
     }
 }

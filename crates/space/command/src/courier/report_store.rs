@@ -4,8 +4,8 @@
 //! gateway's outbox keep a report until it is proven root-final.
 
 use super::chain::{MAX_CHAIN_BYTES, MIN_LINK_CHARGE_BYTES};
+use super::outcome_store::StoreId;
 use super::report::{Report, ReportKey, ReportProof};
-use super::reports::StoreId;
 use super::{FORWARDING_PERIOD_MS, REQUEST_WINDOW_SIZE, RETENTION_MS, Share};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;

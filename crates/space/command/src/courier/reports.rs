@@ -1,33 +1,16 @@
 //! Verifies and stores incoming reports, chain heads and proofs of root finality.
 
+use super::outcome_store::StoreId;
 use super::report::{Report, ReportInclusion, ReportProof, get_required_center_count};
-use super::report_store::{Claim, HeldReport, ReportStore, Retention};
+use super::report_store::{Claim, HeldReport, Retention};
 use super::{Courier, Event, FORWARDING_PERIOD_MS, ForwardedReport, Share};
 use crate::HOUR_MS;
-use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// A gateway logs at most one head of each satellite in this time.
 const HEAD_LOG_INTERVAL_MS: u64 = HOUR_MS / 2;
-
-/// Names a [`ReportStore`]. Reports under a replaced key are logged, and change nothing else.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct StoreId {
-    pub satellite: NodeId,
-    pub is_key_replaced: bool,
-}
-
-impl StoreId {
-    pub fn for_last_key(satellite: NodeId) -> Self {
-        Self { satellite, is_key_replaced: false }
-    }
-
-    pub fn for_all_keys(satellite: NodeId) -> [Self; 2] {
-        [false, true].map(|is_key_replaced| Self { satellite, is_key_replaced })
-    }
-}
 
 impl Courier {
     /// Verifies and stores a report, and retires the bundle of its outcome.
@@ -41,9 +24,12 @@ impl Courier {
     /// On a gateway: returns whether [`Self::insert_final_report`] would keep a proof of `report` at `center`.
     pub fn needs_proof(&self, report: &Report, center: NodeId) -> bool {
         let Some(link) = report.get_link() else { return false };
-        match self.find_report(report) {
+        match self.outcomes.find_report(report) {
             Some(held) => self.has_proof_capacity(held, center),
-            None => self.get_store(link.satellite).is_none_or(|store| !store.is_settled(&ChainPoint::from_link(link))),
+            None => self
+                .outcomes
+                .get_store(link.satellite)
+                .is_none_or(|store| !store.is_settled(&ChainPoint::from_link(link))),
         }
     }
 
@@ -72,7 +58,7 @@ impl Courier {
                 break;
             }
             let is_downlink = self.config.node.is_center() && peer.is_satellite();
-            let is_first_on_ground = is_downlink && self.find_report(&forwarded.report).is_none();
+            let is_first_on_ground = is_downlink && self.outcomes.find_report(&forwarded.report).is_none();
             let lifetime_ms = if is_first_on_ground { FORWARDING_PERIOD_MS } else { forwarded.get_lifetime_ms() };
             let tag = forwarded.report.compute_key().tag;
             match self.accept_report(now, Some(peer), forwarded.report, lifetime_ms) {
@@ -94,7 +80,7 @@ impl Courier {
             Ok(KeyStatus::Replaced) => return,
             Err(error) => return self.record_failure(peer, &error),
         }
-        let store = self.reports.entry(StoreId::for_last_key(peer)).or_default();
+        let store = self.outcomes.reports.entry(StoreId::for_last_key(peer)).or_default();
         let point = ChainPoint::from_head(&signed.head);
         let final_count = signed.head.final_count;
         store.record_claim(Claim { point, final_count, received_at: now });
@@ -105,6 +91,7 @@ impl Courier {
             self.events.push_back(Event::ChainHead(received));
         }
         self.is_dirty = true;
+        self.changes.record_change(peer);
     }
 
     pub(super) fn handle_proofs(&mut self, peer: NodeId, record: &Arc<RecordProof>, inclusions: Vec<ReportInclusion>) {
@@ -126,51 +113,26 @@ impl Courier {
         }
     }
 
-    pub(super) fn get_store(&self, satellite: NodeId) -> Option<&ReportStore> {
-        self.reports.get(&StoreId::for_last_key(satellite))
-    }
-
-    pub(super) fn list_stores(&self, satellite: NodeId) -> impl Iterator<Item = &ReportStore> {
-        StoreId::for_all_keys(satellite).into_iter().filter_map(|id| self.reports.get(&id))
-    }
-
-    /// Returns whether `satellite` has signed an outcome of `command` in any boot.
-    pub(super) fn has_outcome(&self, satellite: NodeId, command: CommandId) -> bool {
-        self.get_store(satellite).is_some_and(|store| store.list_command_reports(command).next().is_some())
-    }
-
-    /// See [`ReportStore::find_kind`].
-    pub(super) fn find_kind(&self, satellite: NodeId, command: CommandId) -> Option<OutcomeKind> {
-        self.get_store(satellite)?.find_kind(command)
-    }
-
     pub(super) fn trim_stores(&mut self, now: MissionTime, satellites: impl IntoIterator<Item = NodeId>) {
         let node = self.config.node;
         for id in satellites.into_iter().flat_map(StoreId::for_all_keys) {
             let retention = if node.is_center() || id.satellite == node { Retention::Full } else { Retention::Window };
-            if let Some(store) = self.reports.get_mut(&id) {
+            if let Some(store) = self.outcomes.reports.get_mut(&id) {
                 self.is_dirty |= store.trim_reports(now, retention);
             }
         }
     }
 
-    /// Stores a verified report, and retires the bundle of its outcome.
+    /// Stores a verified report, and retires the bundles and cancellations that its outcome ends.
     pub(super) fn store_report(&mut self, now: MissionTime, id: StoreId, held: HeldReport) {
         let command = held.outcome.as_ref().map(|outcome| outcome.command);
-        self.reports.entry(id).or_default().insert_report(held);
+        self.outcomes.reports.entry(id).or_default().insert_report(held);
         if let Some(command) = command {
-            if self.find_kind(id.satellite, command).is_some_and(OutcomeKind::is_terminal) {
-                self.insert_control_record(id.satellite, command);
-            }
-            let retired =
-                self.bundles.list_copies(command).filter(|held| self.is_retired(command, get_command(&held.bundle)));
-            for tag in Vec::from_iter(retired.map(|held| held.copy_tag)) {
-                self.bundles.remove_bundle(command, tag);
-                self.update_needed_blobs(now);
-            }
-            self.attach_control_orders(command);
+            self.retire_bundles(now, command);
+            self.retire_cancellations(now, id.satellite, command);
         }
-        self.record_change();
+        self.is_dirty = true;
+        self.changes.record_change(id.satellite);
     }
 
     fn accept_report(
@@ -184,7 +146,7 @@ impl Courier {
         let report = Arc::new(report);
         let mut held = HeldReport::new(now, report.clone(), lifetime_ms);
         for id in StoreId::for_all_keys(satellite) {
-            if let Some(known) = self.reports.get_mut(&id).and_then(|store| store.get_report_mut(held.key)) {
+            if let Some(known) = self.outcomes.reports.get_mut(&id).and_then(|store| store.get_report_mut(held.key)) {
                 known.forward_until = known.forward_until.max(held.forward_until);
                 return Ok(());
             }
@@ -192,8 +154,9 @@ impl Courier {
         let key_status = report.to_entry().verify_satellite_signature(&self.config.verifier);
         self.invalid_count += u64::from(key_status.is_err());
         let id = StoreId { satellite, is_key_replaced: key_status? == KeyStatus::Replaced };
-        held.is_settled = held.point.zip(self.reports.get(&id)).is_some_and(|(point, store)| store.is_settled(&point))
-            && !self.is_known_to_peer(satellite, held.key.tag.to_request_tag());
+        held.is_settled =
+            held.point.zip(self.outcomes.reports.get(&id)).is_some_and(|(point, store)| store.is_settled(&point))
+                && !self.is_known_to_peer(satellite, held.key.tag.to_request_tag());
         let share = held.get_share(id);
         // The sender keeps the report, and offers it again because this node does not list it.
         if self.exhausted_shares.contains(&share) {
@@ -204,15 +167,10 @@ impl Courier {
         self.events.push_back(Event::Report { report, peer, share, is_key_replaced: id.is_key_replaced });
         self.store_report(now, id, held);
         if is_heartbeat && self.config.node.is_center() {
-            let keys = self.reports[&id].list_requested_keys(now).collect();
+            let keys = self.outcomes.reports[&id].list_requested_keys(now).collect();
             self.request_logging(satellite, keys);
         }
         Ok(())
-    }
-
-    fn find_report(&self, report: &Report) -> Option<&HeldReport> {
-        let key = report.compute_key();
-        self.list_stores(report.get_satellite()).find_map(|store| store.get_reports().get(&key))
     }
 
     /// Returns the report that `proof` names, if this node has a use for the proof.
@@ -220,10 +178,10 @@ impl Courier {
         let ReportInclusion { satellite, key, .. } = &proof.inclusion;
         let center = proof.get_center();
         if *satellite == self.config.node {
-            let unproven = self.chain.as_ref()?.get_unproven_link(*key)?;
+            let unproven = self.outcomes.chain.as_ref()?.get_unproven_link(*key)?;
             return (!unproven.final_centers.contains(&center)).then_some(&unproven.report);
         }
-        let held = self.get_store(*satellite)?.get_reports().get(key)?;
+        let held = self.outcomes.get_store(*satellite)?.get_reports().get(key)?;
         if self.has_proof_capacity(held, center) { held.report.as_deref() } else { None }
     }
 
@@ -235,11 +193,11 @@ impl Courier {
 
     fn store_proof(&mut self, proof: ReportProof) {
         if self.find_unproven_report(&proof).is_some()
-            && let Some(store) = self.reports.get_mut(&StoreId::for_last_key(proof.inclusion.satellite))
+            && let Some(store) = self.outcomes.reports.get_mut(&StoreId::for_last_key(proof.inclusion.satellite))
             && let Some(held) = store.get_report_mut(proof.inclusion.key)
         {
+            self.changes.record_change(proof.inclusion.satellite);
             held.proofs.push(Arc::new(proof));
-            self.revision += 1;
         }
     }
 }

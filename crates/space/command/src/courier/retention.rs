@@ -1,55 +1,71 @@
 //! Decides which bundles, reports and blobs a node keeps, and drops the others.
 
+use super::bundles::HeldBundle;
+use super::outcome_store::StoreId;
 use super::report::get_required_center_count;
 use super::report_store::ReportStore;
-use super::reports::StoreId;
 use super::{Courier, Event};
 use crate::EXPIRY_GRACE_MS;
+use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 
-const MAINTENANCE_INTERVAL_MS: u64 = 600_000;
+pub(super) const MAINTENANCE_INTERVAL_MS: u64 = 600_000;
 
 impl Courier {
     /// Drops what has expired. It may be called at any time.
     pub fn handle_timeout(&mut self, now: MissionTime) {
         let has_stepped_back = now < self.last_maintenance;
-        if self.is_reauthorization_due {
-            self.reauthorize_bundles(now);
-        }
-        if self.requested_outcomes.is_request_due {
+        self.apply_key_changes(now);
+        if self.outcomes.requested.is_request_due {
             self.request_missing_outcomes();
         }
         if (self.last_maintenance..self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)).contains(&now) {
             return;
         }
         self.last_maintenance = now;
-        self.failure_counts.clear();
+        self.clear_failure_counts();
         self.clamp_bundle_times(now);
         self.report_expiries(now);
         self.drop_expired_bundles(now);
         self.request_dropped_bundles(has_stepped_back);
         self.remove_ended_stalls(now);
         self.maintain_reports(now);
-        self.remove_expired_control_records(now);
-        self.uplinked_commands.retain(|command| self.bundles.find_bundle(*command).is_some());
+        self.drop_expired_cancellations(now);
         self.request_missing_outcomes();
         self.update_needed_blobs(now);
-        self.blind_cursors.retain(|(_, id), _| self.blobs.get_blob(*id).is_some());
-        self.unsent_chunk_counts.retain(|&(target, image), _| self.bundles.has_load(target, image));
+        self.images.blind_cursors.retain(|(_, id), _| self.images.blobs.get_blob(*id).is_some());
+        self.images.unsent_chunk_counts.retain(|&(target, image), _| self.bundles.has_load(target, image));
         self.sessions.values_mut().for_each(|session| session.refresh_knowledge(now));
-        self.revision += 1;
+        self.changes.record_reset();
     }
 
     pub fn get_deadline(&self) -> MissionTime {
         self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)
     }
 
-    /// An accepted software load stays wherever its image is still needed.
+    /// Drops each copy of `command` that [`Self::is_retired`], after an outcome or a cancellation of it has arrived.
+    pub(super) fn retire_bundles(&mut self, now: MissionTime, command: CommandId) {
+        let node = self.config.node;
+        for held in Vec::from_iter(self.bundles.list_copies(command).cloned()) {
+            self.eviction.record_free_space();
+            if self.is_retired(command, get_command(&held.bundle)) {
+                self.bundles.remove_bundle((command, held.copy_tag));
+                self.judge_cancellation_orders(command);
+                self.update_blobs_for_bundle(now, &held);
+                self.record_bundle_change(held.get_order().satellite);
+            } else if held.get_order().satellite == node && self.outcomes.is_accepted(node, command) {
+                self.bundles.insert_bundle(command, HeldBundle { is_in_gate: true, ..held });
+            }
+        }
+    }
+
+    /// Returns whether this node has no use for the copy `signed` of `command`. A software load stays until it has ended,
+    /// because it shows whose barrier its image needs. A target keeps a cancelled command for its gate.
     pub(super) fn is_retired(&self, command: CommandId, signed: &SignedCommand) -> bool {
         let order = &signed.order;
         let is_load = matches!(order.action, CommandAction::SoftwareLoad { .. });
-        let kind = self.find_copy_kind(command, signed);
+        let kind = self.outcomes.find_copy_kind(command, signed);
         kind.is_some_and(|kind| kind.is_terminal() || (!is_load && self.is_retiring(order.satellite, kind)))
     }
 
@@ -68,7 +84,6 @@ impl Courier {
             result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
         });
         dropped.iter().for_each(|held| self.reset_peer_knowledge(held));
-        self.bundles.list_control_targets().into_iter().for_each(|command| self.attach_control_orders(command));
         // A dropped bundle may have made this node ignore a copy with other signers, or from another log.
         if !dropped.is_empty() {
             self.events.push_back(Event::BundlesDropped);
@@ -86,13 +101,19 @@ impl Courier {
                 && !id.is_key_replaced
                 && statuses.any(|status| !matches!(status, Ok(KeyStatus::Current | KeyStatus::Retired)))
         };
-        for (StoreId { satellite, .. }, mut store) in self.reports.extract_if(.., is_outdated).collect::<Vec<_>>() {
+        for (StoreId { satellite, .. }, mut store) in
+            self.outcomes.reports.extract_if(.., is_outdated).collect::<Vec<_>>()
+        {
             for held in store.remove_reports(|_| true) {
                 match held.report.as_ref().map(|report| report.to_entry().verify_satellite_signature(verifier)) {
                     Some(Err(error)) => tracing::warn!(%satellite, %error, "dropped a stored report"),
                     status => {
                         let is_key_replaced = status.is_none_or(|status| status == Ok(KeyStatus::Replaced));
-                        self.reports.entry(StoreId { satellite, is_key_replaced }).or_default().insert_report(held);
+                        self.outcomes
+                            .reports
+                            .entry(StoreId { satellite, is_key_replaced })
+                            .or_default()
+                            .insert_report(held);
                     }
                 }
             }
@@ -100,14 +121,14 @@ impl Courier {
     }
 
     fn maintain_reports(&mut self, now: MissionTime) {
-        self.reports.values_mut().for_each(|store| store.clamp_times(now));
-        self.trim_stores(now, self.reports.keys().map(|id| id.satellite).collect::<BTreeSet<_>>());
+        self.outcomes.reports.values_mut().for_each(|store| store.clamp_times(now));
+        self.trim_stores(now, self.outcomes.reports.keys().map(|id| id.satellite).collect::<BTreeSet<_>>());
         self.renew_unproven_links(now);
-        self.reports.retain(|_, store| !store.is_empty());
-        if let Some(chain) = &mut self.chain {
+        self.outcomes.reports.retain(|_, store| !store.is_empty());
+        if let Some(chain) = &mut self.outcomes.chain {
             chain.queue_due_heartbeat(now, get_required_center_count(&self.root.registry));
         }
-        self.chain_statuses.take();
+        self.outcomes.chain_statuses.take();
     }
 
     fn drop_expired_bundles(&mut self, now: MissionTime) {
@@ -116,27 +137,27 @@ impl Courier {
         let waiting_loads = self.bundles.list_entries().filter(|(command, held)| {
             held.get_order().satellite == node
                 && held.get_image().is_some()
-                && self.find_kind(node, **command).is_some_and(|kind| !kind.is_terminal())
+                && self.outcomes.find_kind(node, **command).is_some_and(|kind| !kind.is_terminal())
         });
         let waiting_loads: BTreeSet<_> = waiting_loads.map(|(command, _)| *command).collect();
         let expired = self.bundles.retain_bundles(|command, held| {
             let is_new_for_gate =
                 held.get_order().satellite == node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
             let is_unreported = node.is_center() && !held.is_expiry_reported;
-            !is_past_grace(now, held.get_order()) || is_new_for_gate || is_unreported || waiting_loads.contains(command)
+            !is_past_grace(now, held.get_order().not_after)
+                || is_new_for_gate
+                || is_unreported
+                || waiting_loads.contains(command)
         });
-        self.is_dirty |= !expired.is_empty();
-        self.unstored_cancellations.remove_expired_cancellations(now);
+        if !expired.is_empty() {
+            self.is_dirty = true;
+            self.eviction.record_free_space();
+        }
     }
 
-    /// A full store refuses bundles, and a clock that is ahead expires them. Asks for them again once that has ended,
-    /// or once a refused cancellation can be attached to its command.
+    /// A full store refuses bundles, and a clock that is ahead expires them. Asks for them again once that has ended.
     fn request_dropped_bundles(&mut self, has_clock_stepped_back: bool) {
-        let has_free_space = self.commands_at_overflow.iter().flatten().any(|(command, was_on_board)| {
-            self.bundles.find_bundle(*command).is_none_or(|held| !was_on_board && self.is_on_board(*command, held))
-        });
-        if std::mem::take(&mut self.lacks_cancellation) || has_free_space || has_clock_stepped_back {
-            self.commands_at_overflow = None;
+        if self.eviction.take_repetition_request() || has_clock_stepped_back {
             self.events.push_back(Event::BundlesDropped);
         }
     }
@@ -149,9 +170,10 @@ impl Courier {
         for (&command, held) in self.bundles.list_entries_mut() {
             let order = held.get_order();
             let share = held.get_share();
-            let mut stores = StoreId::for_all_keys(order.satellite).into_iter().filter_map(|id| self.reports.get(&id));
+            let mut stores =
+                StoreId::for_all_keys(order.satellite).into_iter().filter_map(|id| self.outcomes.reports.get(&id));
             let has_outcome = stores.any(|store| store.list_command_reports(command).next().is_some());
-            let is_due = if has_outcome { is_past_grace(now, order) } else { now > order.not_after };
+            let is_due = if has_outcome { is_past_grace(now, order.not_after) } else { now > order.not_after };
             if is_due && !held.is_expiry_reported && !self.exhausted_shares.contains(&share) {
                 held.is_expiry_reported = true;
                 self.is_dirty = true;
@@ -170,6 +192,6 @@ impl Courier {
     }
 }
 
-pub(super) fn is_past_grace(now: MissionTime, order: &CommandOrder) -> bool {
-    now > order.not_after.add_ms(EXPIRY_GRACE_MS)
+pub(super) fn is_past_grace(now: MissionTime, not_after: MissionTime) -> bool {
+    now > not_after.add_ms(EXPIRY_GRACE_MS)
 }

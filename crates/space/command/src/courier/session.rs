@@ -1,15 +1,18 @@
 //! One session of a courier with a peer: its opening exchange, its budgets and its messages.
 
+use super::backoff::PassHistory;
+use super::barrier::{Barrier, ReceivedManifest};
 use super::blobs::MAX_UPLOAD_COUNT;
 use super::bundles::HeldBundle;
+use super::cancellation_store::Cancellation;
+use super::intake::FailureKind;
+use super::message::Payload;
 use super::queue::{Item, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::triggers::WithheldTriggers;
-use super::{Courier, CourierMessage, Event, ForwardedReport, Tag};
-use crate::gate::get_command;
+use super::{Courier, CourierMessage, Event, ForwardedReport, Priority, Share, Tag};
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const MAX_INVENTORY_TAG_COUNT: usize = 8192;
 const MAX_WAN_INVENTORY_TAG_COUNT: usize = 65_536;
@@ -24,9 +27,8 @@ const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
 const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
 /// Carried cancellations get this much after carriage has ended, because the peer may already carry their commands.
 const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
-/// No further message of cancellations precedes the root's head. The peer may need that head to verify them, and an earlier
-/// image drops all data of a peer after 32 failures.
-pub(super) const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
+/// No further message of cancellations precedes the root's head, which the peer may need to verify them.
+const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SessionKind {
@@ -49,6 +51,16 @@ pub enum Urgency {
     Normal,
 }
 
+/// What outlasts the sessions with one peer.
+#[derive(Default)]
+pub struct PeerState {
+    pub passes: PassHistory,
+    /// Since the last maintenance.
+    pub failure_counts: BTreeMap<FailureKind, u32>,
+    /// By target.
+    pub manifests: BTreeMap<NodeId, ReceivedManifest>,
+}
+
 pub struct CourierSession {
     pub(super) kind: SessionKind,
     is_inventory_due: bool,
@@ -65,13 +77,22 @@ pub struct CourierSession {
     blob_requests: Vec<(BlobId, u32)>,
     /// Each blob of the last [`CourierMessage::BlobRequests`], and whether its count was 0.
     announced_blobs: Vec<(BlobId, bool)>,
+    /// The revision of the blobs at which `announced_blobs` was last compared with them.
+    announced_revision: Option<u64>,
     pub(super) queue: SendQueue,
-    /// As of `queue_revision`.
-    pub(super) triggers: WithheldTriggers,
+    /// The messages that have left `queue`. A manifest precedes the message that names it.
+    pub(super) outgoing: VecDeque<CourierMessage>,
+    /// The targets with a cancellation that the peer lacks, and those whose last such cancellation has just been sent.
+    pub(super) blocked_targets: BTreeSet<NodeId>,
+    pub(super) stale_targets: BTreeSet<NodeId>,
+    /// Per target, the last manifest that was sent, with the generation of the cancellations in it.
+    pub(super) barriers: BTreeMap<NodeId, (u64, Barrier)>,
+    /// Each pass starts at the reports of another satellite, so that none always follows the end of the carriage budget.
+    pub(super) first_report_signer: NodeId,
     /// After the first round of the queue, its messages alternate with chunks.
     is_chunk_turn: bool,
-    /// The courier's revision when `queue` was built.
-    queue_revision: Option<u64>,
+    /// The courier's revision when `queue` was last updated. `None` requires a new queue.
+    pub(super) queue_revision: Option<u64>,
     pub(super) routes: Option<CarrierRoutes>,
     carriage_budget: usize,
     cancellation_reserve: usize,
@@ -85,6 +106,8 @@ impl CourierSession {
     /// Lets a session that lasts for days recover what the peer has dropped or refused, and request new proofs.
     pub fn refresh_knowledge(&mut self, now: MissionTime) {
         self.routes = None;
+        self.barriers.clear();
+        self.announced_revision = None;
         self.queue.reset_rounds();
         self.carriage_budget = CARRIAGE_BUDGET_BYTES;
         self.cancellation_reserve = CANCELLATION_RESERVE_BYTES;
@@ -95,6 +118,16 @@ impl CourierSession {
             }
             SessionKind::OneWayPass => {}
         }
+    }
+
+    /// Schedules an update of each of `targets` whose last blocking cancellation has left the queue.
+    fn release_targets(&mut self, mut targets: BTreeSet<NodeId>) {
+        for queued in self.queue.list_items() {
+            if matches!(queued.item, Item::Cancellation { is_blocking: true, .. }) {
+                targets.remove(&queued.satellite);
+            }
+        }
+        self.stale_targets.extend(targets);
     }
 
     fn charge_budget(&mut self, byte_count: usize) {
@@ -116,7 +149,10 @@ impl CourierSession {
 
 impl Courier {
     pub fn open_session(&mut self, now: MissionTime, peer: NodeId, kind: SessionKind) {
-        self.pass_histories.entry(peer).or_default().record_pass(now);
+        let passes = &mut self.peers.entry(peer).or_default().passes;
+        passes.record_pass(now);
+        let signer_index = (passes.get_pass_count() - 1) % self.outcomes.reports.len().max(1);
+        let first_report_signer = self.outcomes.reports.keys().nth(signer_index).map_or(peer, |id| id.satellite);
         let session = CourierSession {
             kind,
             is_inventory_due: kind != SessionKind::OneWayPass,
@@ -128,8 +164,13 @@ impl Courier {
             known: BTreeSet::new(),
             blob_requests: Vec::new(),
             announced_blobs: Vec::new(),
+            announced_revision: None,
             queue: SendQueue::default(),
-            triggers: WithheldTriggers::default(),
+            outgoing: VecDeque::new(),
+            blocked_targets: BTreeSet::new(),
+            stale_targets: BTreeSet::new(),
+            barriers: BTreeMap::new(),
+            first_report_signer,
             is_chunk_turn: false,
             queue_revision: None,
             routes: None,
@@ -143,7 +184,7 @@ impl Courier {
 
     /// Lists, per target and image, the bytes that were not sent in the open or last two-way pass.
     pub fn list_unsent_image_bytes(&self) -> Vec<(NodeId, BlobId, u32)> {
-        let mut counts = self.unsent_chunk_counts.clone();
+        let mut counts = self.images.unsent_chunk_counts.clone();
         counts.extend(self.sessions.keys().flat_map(|peer| self.list_unsent_chunk_counts(*peer)));
         let convert_count = |((target, image), count): ((NodeId, BlobId), u32)| {
             (target, image, count.saturating_mul(CHUNK_BYTES as u32).min(image.size))
@@ -157,23 +198,25 @@ impl Courier {
         };
         // A target that has answered lists every image that it lacks, so an earlier count that it omits is now 0.
         let is_outdated = |(target, _): &&(NodeId, BlobId)| *target == peer && session.peer_inventory_time.is_some();
-        let mut counts = BTreeMap::from_iter(self.unsent_chunk_counts.keys().filter(is_outdated).map(|key| (*key, 0)));
+        let mut counts =
+            BTreeMap::from_iter(self.images.unsent_chunk_counts.keys().filter(is_outdated).map(|key| (*key, 0)));
         let own_requests = session.blob_requests.iter().filter(|(image, _)| self.bundles.has_load(peer, *image));
         counts.extend(own_requests.map(|&(image, count)| ((peer, image), count)));
         counts.into_iter().collect()
     }
 
     pub fn close_session(&mut self, peer: NodeId) {
-        self.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
+        self.images.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
         if let Some(session) = self.sessions.remove(&peer)
             && session.kind == SessionKind::OneWayPass
         {
             for (id, count) in session.blob_requests {
                 // A cursor of 0 with a greater `count` means that this pass began a new cycle.
-                let cursor = self.blind_cursors.get(&(peer, id)).copied().filter(|cursor| *cursor >= count);
+                let cursor = self.images.blind_cursors.get(&(peer, id)).copied().filter(|cursor| *cursor >= count);
                 let has_advanced =
                     count.saturating_add(BLIND_OVERLAP_CHUNK_COUNT) < cursor.unwrap_or(Blob::count_chunks(id));
-                self.blind_cursors
+                self.images
+                    .blind_cursors
                     .insert((peer, id), if has_advanced { count + BLIND_OVERLAP_CHUNK_COUNT } else { count });
             }
         }
@@ -200,26 +243,6 @@ impl Courier {
         }
     }
 
-    /// Sets whether this gateway may lack cancellations of its own center, and announces each change on the WAN.
-    pub fn set_awaiting_validators(&mut self, is_awaiting: bool) {
-        if self.is_awaiting_validators != is_awaiting {
-            self.is_awaiting_validators = is_awaiting;
-            for session in self.sessions.values_mut() {
-                session.is_inventory_due |= session.kind == SessionKind::Wan;
-            }
-        }
-    }
-
-    /// Lists the connected gateways whose last inventories show that they have the cancellations of their own centers.
-    pub fn list_confirming_gateways(&self) -> BTreeSet<NodeId> {
-        let confirming = self.sessions.iter().filter(|(_, session)| {
-            session.kind == SessionKind::Wan
-                && session.peer_inventory_time.is_some()
-                && !session.inventory.contains(&Tag::AWAITING_VALIDATORS)
-        });
-        confirming.map(|(peer, _)| *peer).collect()
-    }
-
     /// Returns the next message for `peer`, if there is one that is at least as urgent as `urgency`.
     pub fn poll_message(&mut self, now: MissionTime, peer: NodeId, urgency: Urgency) -> Option<CourierMessage> {
         let mut session = self.sessions.remove(&peer)?;
@@ -238,8 +261,9 @@ impl Courier {
         tags.truncate(session.kind.get_max_tag_count());
         if session.peer_inventory_time.replace(now).is_some() {
             session.known.clear();
+            session.barriers.clear();
         }
-        self.pass_histories.entry(peer).or_default().record_answer(now);
+        self.peers.entry(peer).or_default().passes.record_answer(now);
         session.inventory = tags.into_iter().collect();
         session.known.extend(&session.inventory);
         session.is_return_due = is_starting && peer.is_satellite();
@@ -247,17 +271,16 @@ impl Courier {
         let known = session.known.clone();
         let inventory = session.inventory.clone();
         self.record_listed_commands(peer, &inventory);
-        self.mark_listed_commands_uplinked(peer, &inventory);
         self.handle_report_tags(now, peer, &known);
     }
 
     pub(super) fn handle_blob_requests(&mut self, now: MissionTime, peer: NodeId, mut requests: Vec<(BlobId, u32)>) {
         self.record_displaced_images(peer, &requests);
-        self.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
+        self.images.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         let is_offer = |(_, missing_count): &mut (BlobId, u32)| session.kind == SessionKind::Wan && *missing_count == 0;
         for (id, _) in requests.extract_if(.., is_offer).take(MAX_UPLOAD_COUNT) {
-            self.is_dirty |= self.blobs.insert_offer(now, id);
+            self.is_dirty |= self.images.blobs.insert_offer(now, id);
         }
         // Chunks in flight are not yet reflected in a repeated request.
         let get_progress = |(id, missing_count): (BlobId, u32)| {
@@ -299,10 +322,14 @@ impl Courier {
         session: &mut CourierSession,
         urgency: Urgency,
     ) -> Option<CourierMessage> {
+        if let Some(message) = session.outgoing.pop_front() {
+            return Some(message);
+        }
         if std::mem::take(&mut session.is_inventory_due) {
             session.inventory_time = now;
             // The peer forgets the displaced images at each inventory.
             session.announced_blobs.retain(|(_, has_zero_count)| !has_zero_count);
+            session.announced_revision = None;
             session.is_head_due = session.kind == SessionKind::TwoWayPass && peer.is_center();
             return Some(self.create_inventory(now, peer, session.kind));
         }
@@ -316,18 +343,20 @@ impl Courier {
         }
         // The peer's inventory has arrived, so the link is up and the head's clock reading is not delayed.
         if session.is_head_due
-            && let Some(head) = self.chain.as_ref().and_then(|chain| chain.sign_head(now))
+            && let Some(head) = self.outcomes.chain.as_ref().and_then(|chain| chain.sign_head(now))
         {
             session.is_head_due = false;
             return Some(CourierMessage::ChainHead(head));
         }
-        if session.queue_revision.replace(self.revision) != Some(self.revision) {
-            self.build_queue(now, peer, session);
-        }
+        self.update_queue(now, peer, session);
         if urgency == Urgency::Immediate {
             let is_due = session.queue.has_urgent_cancellation()
                 && session.queue.count_sent_cancellations() < MAX_IMMEDIATE_CANCELLATION_COUNT;
             return is_due.then(|| self.pop_queued_message(now, peer, session))?;
+        }
+        if self.is_briefing_manifest_due(peer, session) {
+            self.send_manifest(session, peer);
+            return session.outgoing.pop_front();
         }
         if self.is_remaining_pass_reserved(peer, session) {
             session.charge_budget(usize::MAX);
@@ -336,6 +365,14 @@ impl Courier {
         (session.is_chunk_turn.then(|| self.select_blob_message(now, peer, session)).flatten())
             .or_else(|| self.pop_queued_message(now, peer, session))
             .or_else(|| self.select_blob_message(now, peer, session))
+    }
+
+    /// The briefing for `peer` follows its manifest, which follows its cancellations and the keys that they need.
+    fn is_briefing_manifest_due(&self, peer: NodeId, session: &CourierSession) -> bool {
+        self.needs_barrier(peer)
+            && !session.blocked_targets.contains(&peer)
+            && self.find_sent_barrier(session, peer).is_none()
+            && session.queue.list_items().all(|queued| queued.rank != Rank::KeyOperation)
     }
 
     /// Returns whether carriage must end, because the data for `peer` and from this node needs the rest of the pass's budget.
@@ -349,7 +386,7 @@ impl Courier {
             return false;
         }
         let direct_blobs = (session.blob_requests.iter())
-            .filter(|(id, _)| self.blobs.get_blob(*id).is_some() && self.is_blob_for_peer(*id, peer));
+            .filter(|(id, _)| self.images.blobs.get_blob(*id).is_some() && self.is_blob_for_peer(*id, peer));
         let chunk_bytes: u64 = direct_blobs.map(|(_, count)| u64::from(*count) * CHUNK_BYTES as u64).sum();
         let direct_bytes = chunk_bytes + session.queue.count_direct_bytes() as u64;
         direct_bytes * frame_bytes_percent / 100 >= session.remaining_pass_bytes as u64
@@ -368,14 +405,14 @@ impl Courier {
     }
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> CourierMessage {
-        let status_tag = (kind == SessionKind::Wan && self.is_awaiting_validators).then_some(Tag::AWAITING_VALIDATORS);
-        let tags = (status_tag.into_iter())
-            .chain(self.list_key_operation_tags())
+        let tags = (self.list_key_operation_tags())
+            .chain(self.cancellations.list_cancellations().map(|held| held.get_inventory_tag()))
             .chain(self.bundles.list_inventory_tags())
-            .chain(self.list_report_tags(now, peer));
+            .chain(self.list_report_tags(now, peer))
+            .chain(self.cancellations.list_retired_tags());
         CourierMessage::Inventory {
             tags: tags.take(kind.get_max_tag_count()).collect(),
-            is_starting: !self.has_returned_outcomes,
+            is_starting: !self.outcomes.has_returned_outcomes,
         }
     }
 
@@ -385,7 +422,7 @@ impl Courier {
         let images = self.order_images(now, peer).into_iter();
         for (id, received_at) in images.chain(plan.map(|plan| (plan, MissionTime::ZERO))) {
             if session.blob_requests.iter().all(|request| request.0 != id) {
-                let cursor = self.blind_cursors.get(&(peer, id)).copied();
+                let cursor = self.images.blind_cursors.get(&(peer, id)).copied();
                 let cursor = cursor.filter(|count| *count > 0 || !self.is_repetition_due(peer, session, received_at));
                 session.blob_requests.push((id, cursor.unwrap_or(Blob::count_chunks(id))));
             }
@@ -398,66 +435,82 @@ impl Courier {
         peer: NodeId,
         session: &mut CourierSession,
     ) -> Option<CourierMessage> {
-        let (rank, items) = session.queue.pop_batch()?;
-        let mut bundles = Vec::new();
-        let mut reports = Vec::new();
-        let mut inclusions = Vec::new();
-        let mut operations = Vec::new();
-        for item in &items {
-            match item {
+        let batch = session.queue.pop_batch()?;
+        let (mut cancellations, mut bundles, mut reports) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut inclusions, mut operations) = (Vec::new(), Vec::new());
+        for queued in &batch {
+            let tag = match &queued.item {
+                Item::Cancellation { id, tag, operator, cancellation, .. } => {
+                    let share = Share::Operator(*operator, Priority::Cancellation);
+                    self.report_uplink(now, peer, *id, cancellation.get_checkpoint().log.center, share);
+                    cancellations.push(cancellation);
+                    *tag
+                }
                 Item::Bundle { command, tag, bundle, .. } => {
-                    session.known.insert(*tag);
-                    if session.triggers.awaits_cancellation(&get_command(bundle).order)
-                        || (session.triggers.has_possible_trigger && rank <= Rank::CarriedCancellation)
+                    if self.config.node.is_center()
+                        && session.kind == SessionKind::TwoWayPass
+                        && queued.satellite == peer
                     {
-                        session.queue_revision = None;
+                        self.stalls.record_uplink(*command);
                     }
-                    if self.config.node.is_center() && peer.is_satellite() {
-                        if session.kind == SessionKind::TwoWayPass && get_command(bundle).order.satellite == peer {
-                            self.stalls.record_uplink(*command);
-                        }
-                        self.mark_uplinked(*command);
-                        let event = DeliveryEvent::Uplinked { satellite: peer };
-                        let delivery = Delivery { command: *command, event, time: now };
-                        let center = bundle.get_checkpoint().log.center;
-                        let share = self.get_command_share(command);
-                        self.events.push_back(Event::Delivery { center, delivery, share });
-                    }
+                    let share = self.get_command_share(command);
+                    self.report_uplink(now, peer, *command, bundle.get_checkpoint().log.center, share);
                     bundles.push(&**bundle);
+                    *tag
                 }
                 Item::Report { report, lifetime_ms } => {
-                    session.known.insert(Tag::from_report(report));
                     reports.push(ForwardedReport::new((**report).clone(), *lifetime_ms));
+                    Tag::from_report(report)
                 }
                 Item::KeyOperation { tag, signed } => {
-                    session.known.insert(*tag);
                     operations.push(signed.clone());
+                    *tag
                 }
                 Item::Proof(proof) => {
-                    session.known.insert(proof.get_tag());
                     inclusions.push(proof.inclusion.clone());
+                    proof.get_tag()
                 }
+            };
+            session.known.insert(tag);
+        }
+        let guarded_target = batch[0].is_guarded.then_some(batch[0].satellite);
+        match &batch[0].item {
+            Item::Cancellation { .. } => {
+                session.release_targets(batch.iter().map(|queued| queued.satellite).collect());
+                session.outgoing.extend(Cancellation::create_message(&cancellations));
+            }
+            Item::Bundle { .. } => self.send_payload(session, guarded_target, Payload::from_bundles(bundles)?),
+            Item::Report { .. } => self.send_payload(session, guarded_target, Payload::Reports(reports)),
+            Item::KeyOperation { .. } => session.outgoing.push_back(CourierMessage::KeyOperations(operations)),
+            Item::Proof(proof) => {
+                session.outgoing.push_back(CourierMessage::Proofs { record: proof.record.clone(), inclusions });
             }
         }
-        let message = match &items[0] {
-            Item::Bundle { .. } => CourierMessage::from_bundles(bundles)?,
-            Item::KeyOperation { .. } => CourierMessage::KeyOperations(operations),
-            Item::Report { .. } => CourierMessage::Reports(reports),
-            Item::Proof(proof) => CourierMessage::Proofs { record: proof.record.clone(), inclusions },
-        };
-        if rank.is_carriage() {
-            session.charge_budget(codec::get_encoded_size(&message));
+        if batch[0].rank.is_carriage() {
+            session.charge_budget(session.outgoing.iter().map(codec::get_encoded_size).sum());
         }
-        Some(message)
+        session.outgoing.pop_front()
+    }
+
+    /// A cancellation leaves even if its share of the gateway's outbox is exhausted, and is then not logged as sent.
+    fn report_uplink(&mut self, now: MissionTime, peer: NodeId, command: CommandId, center: NodeId, share: Share) {
+        if self.config.node.is_center() && peer.is_satellite() && !self.exhausted_shares.contains(&share) {
+            let delivery = Delivery { command, event: DeliveryEvent::Uplinked { satellite: peer }, time: now };
+            self.events.push_back(Event::Delivery { center, delivery, share });
+        }
     }
 
     fn announce_blob_requests(&self, now: MissionTime, session: &mut CourierSession) -> Option<CourierMessage> {
-        let mut requests = self.blobs.list_requests();
+        let revision = Some(self.images.blobs.get_revision());
+        if std::mem::replace(&mut session.announced_revision, revision) == revision {
+            return None;
+        }
+        let mut requests = self.images.blobs.list_requests();
         if session.kind == SessionKind::Wan {
-            requests.extend(self.blobs.list_copy_requests());
-            requests.extend(self.blobs.list_offers(now).map(|id| (id, 0)));
+            requests.extend(self.images.blobs.list_copy_requests());
+            requests.extend(self.images.blobs.list_offers(now).map(|id| (id, 0)));
         } else {
-            let displaced = self.blobs.list_displaced_images();
+            let displaced = self.images.blobs.list_displaced_images();
             requests.extend(displaced.filter(|id| self.bundles.has_load(self.config.node, *id)).map(|id| (id, 0)));
         }
         let ids: Vec<_> = requests.iter().map(|(id, missing_count)| (*id, *missing_count == 0)).collect();
@@ -474,11 +527,13 @@ impl Courier {
 
     fn select_chunk(&self, peer: NodeId, session: &mut CourierSession) -> Option<CourierMessage> {
         let is_for_peer = |id| self.is_blob_for_peer(id, peer);
+        // The peer may have a load that this node lacks.
+        let list_targets = |id| BTreeSet::from_iter(self.bundles.list_load_targets(id).chain([peer]));
         let has_budget = session.carriage_budget > 0 && !session.is_at_limit;
         let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
             let index = missing_count.checked_sub(1)?;
-            let chunk = self.blobs.get_blob(*id)?.get_chunk(index)?;
-            if (!has_budget && !is_for_peer(*id)) || session.triggers.images.contains(id) {
+            let chunk = self.images.blobs.get_blob(*id)?.get_chunk(index)?;
+            if (!has_budget && !is_for_peer(*id)) || !list_targets(*id).is_disjoint(&session.blocked_targets) {
                 return None;
             }
             *missing_count = index;
@@ -487,6 +542,7 @@ impl Courier {
         if !is_for_peer(blob) {
             session.charge_budget(CHUNK_BYTES);
         }
-        Some(CourierMessage::Chunk { blob, index, chunk })
+        self.send_payload(session, list_targets(blob), Payload::Chunk { blob, index, chunk });
+        session.outgoing.pop_front()
     }
 }

@@ -1,9 +1,9 @@
 //! Connects a satellite's own [`OutcomeChain`] to its courier.
 
 use super::chain::{ChainConfig, OutcomeChain, OutcomeChainState};
+use super::outcome_store::StoreId;
 use super::report::{Report, ReportProof, get_required_center_count};
 use super::report_store::HeldReport;
-use super::reports::StoreId;
 use super::{Courier, FORWARDING_PERIOD_MS};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -13,11 +13,11 @@ impl Courier {
     /// A satellite must call this once, before the other methods of the chain.
     pub fn start_chain(&mut self, now: MissionTime, config: ChainConfig, state: Arc<OutcomeChainState>) {
         let context = self.config.verifier.get_context().clone();
-        self.chain = Some(OutcomeChain::new(now, self.config.node, context, config, state));
+        self.outcomes.chain = Some(OutcomeChain::new(now, self.config.node, context, config, state));
         self.renew_unproven_links(now);
     }
 
-    /// Returns whether the chain can keep the outcomes of the held `command`. If not, the gate must not admit it yet.
+    /// Returns whether the chain can keep the outcomes of the held command or cancellation `command`. If not, the gate must not admit it yet.
     pub fn has_chain_capacity(&mut self, command: &CommandId) -> bool {
         let share = self.get_command_share(command);
         let held = self.bundles.find_bundle(*command);
@@ -44,7 +44,7 @@ impl Courier {
         let (replaced_keys, mut reports): (BTreeSet<_>, Vec<_>) =
             self.get_chain_mut().set_signer(signer).into_iter().unzip();
         if !replaced_keys.is_empty() {
-            let store = self.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
+            let store = self.outcomes.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
             store.remove_reports(|held| replaced_keys.contains(&held.key));
         }
         reports.extend(self.get_chain_mut().sign_links(now, incarnation));
@@ -55,11 +55,11 @@ impl Courier {
 
     /// Returns whether the chain has begun. That of a wiped satellite begins only once it has rejoined.
     pub fn has_chain_tip(&self) -> bool {
-        self.chain.as_ref().is_some_and(OutcomeChain::has_tip)
+        self.outcomes.chain.as_ref().is_some_and(OutcomeChain::has_tip)
     }
 
     pub fn is_chain_dirty(&self) -> bool {
-        self.chain.as_ref().is_some_and(OutcomeChain::is_dirty)
+        self.outcomes.chain.as_ref().is_some_and(OutcomeChain::is_dirty)
     }
 
     pub fn take_chain_state(&mut self) -> Arc<OutcomeChainState> {
@@ -71,7 +71,7 @@ impl Courier {
         let required_center_count = get_required_center_count(&self.root.registry);
         let chain = self.get_chain_mut();
         let released_keys = chain.record_finality(proof.inclusion.key, proof.get_center(), required_center_count);
-        let store = self.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
+        let store = self.outcomes.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
         for key in released_keys {
             if let Some(held) = store.get_report_mut(key) {
                 held.is_settled = true;
@@ -82,8 +82,8 @@ impl Courier {
 
     /// Makes every link that the chain keeps circulate for a full period, whatever the store has dropped.
     pub(super) fn renew_unproven_links(&mut self, now: MissionTime) {
-        let Some(chain) = &self.chain else { return };
-        let store = self.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
+        let Some(chain) = &self.outcomes.chain else { return };
+        let store = self.outcomes.reports.entry(StoreId::for_last_key(self.config.node)).or_default();
         let mut missing_reports = Vec::new();
         for unproven in chain.list_unproven_links() {
             match store.get_report_mut(unproven.key).filter(|held| !held.is_settled) {
@@ -102,6 +102,6 @@ impl Courier {
     }
 
     fn get_chain_mut(&mut self) -> &mut OutcomeChain {
-        self.chain.as_mut().expect("start_chain precedes every other use of the chain")
+        self.outcomes.chain.as_mut().expect("start_chain precedes every other use of the chain")
     }
 }

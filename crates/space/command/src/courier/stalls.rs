@@ -31,10 +31,10 @@ impl Courier {
         let listed = self.stalls.listing_counts.iter().filter(|(command, (_, count))| {
             let held = self.bundles.find_bundle(**command);
             *count >= MIN_LISTING_COUNT
-                && held.is_some_and(|held| !self.has_outcome(held.get_order().satellite, **command))
+                && held.is_some_and(|held| !self.outcomes.has_outcome(held.get_order().satellite, **command))
         });
         let unstored = self.stalls.unstored.iter().filter(|(command, (target, _))| {
-            self.bundles.find_bundle(**command).is_none() && !self.has_outcome(*target, **command)
+            self.bundles.find_bundle(**command).is_none() && !self.outcomes.has_outcome(*target, **command)
         });
         let displaced = self.stalls.displaced_loads.values().flatten();
         let displaced = displaced.filter(|command| self.bundles.find_bundle(**command).is_some());
@@ -42,7 +42,6 @@ impl Courier {
             .chain(displaced.map(|command| (*command, StallCause::ImageNotStored)))
             .chain(unstored.map(|(command, _)| (*command, StallCause::GatewayFull)))
             .chain(self.list_unverifiable_successors().map(|command| (command, StallCause::PredecessorUnverifiable)))
-            .chain(self.list_stalled_triggers().into_iter().map(|command| (command, StallCause::CancellationPending)))
             .take(LinkReport::MAX_STALLED_COUNT)
             .collect()
     }
@@ -55,9 +54,8 @@ impl Courier {
 
     /// See [`super::CourierMessage::BlobRequests`].
     pub(super) fn record_displaced_images(&mut self, peer: NodeId, requests: &[(BlobId, u32)]) {
-        let loads = self.bundles.list_entries().filter(|(_, held)| {
-            held.get_order().satellite == peer && held.get_image().is_some_and(|image| requests.contains(&(image, 0)))
-        });
+        let loads = self.bundles.list_target_entries(peer);
+        let loads = loads.filter(|(_, held)| held.get_image().is_some_and(|image| requests.contains(&(image, 0))));
         self.stalls.displaced_loads.insert(peer, loads.map(|(command, _)| *command).collect());
     }
 
@@ -67,14 +65,14 @@ impl Courier {
         }
         // A target without requests sends no list of them.
         self.stalls.displaced_loads.remove(&peer);
-        let held_for_peer = self.bundles.list_entries().filter(|(_, held)| held.get_order().satellite == peer);
+        let held_for_peer = self.bundles.list_target_entries(peer);
         for (command, tag) in BTreeMap::from_iter(held_for_peer.map(|(command, held)| (*command, held.tag))) {
             let is_listed = inventory.contains(&tag);
             let was_uplinked = self.stalls.uplinked_commands.remove(&command);
             let cause = if is_listed { StallCause::NotAdmitted } else { StallCause::NotStored };
             let previous = self.stalls.listing_counts.remove(&command).filter(|previous| previous.0 == cause);
             let count = previous.map_or(0, |(_, count)| count) + u32::from(is_listed || was_uplinked);
-            if count > 0 && !self.has_outcome(peer, command) {
+            if count > 0 && !self.outcomes.has_outcome(peer, command) {
                 self.stalls.listing_counts.insert(command, (cause, count));
             }
         }
@@ -85,7 +83,9 @@ impl Courier {
         stalls.listing_counts.retain(|command, _| self.bundles.find_bundle(*command).is_some());
         stalls.uplinked_commands.retain(|command| self.bundles.find_bundle(*command).is_some());
         stalls.unstored.retain(|command, (target, not_after)| {
-            now <= *not_after && self.bundles.find_bundle(*command).is_none() && !self.has_outcome(*target, *command)
+            now <= *not_after
+                && self.bundles.find_bundle(*command).is_none()
+                && !self.outcomes.has_outcome(*target, *command)
         });
         self.stalls = stalls;
     }

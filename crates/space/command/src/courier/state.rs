@@ -1,10 +1,9 @@
-//! What a courier keeps across restarts, besides its blobs and its own chain. Peers can replace all of it.
+//! What a courier keeps across restarts, besides its cancellations, its blobs and its own chain. Peers can replace all of it.
 
 use super::blobs::Upload;
 use super::bundles::HeldBundle;
-use super::control_records::ControlRecord;
+use super::outcome_store::StoreId;
 use super::report_store::{HeldReport, ReportStore};
-use super::reports::StoreId;
 use super::{FORWARDING_PERIOD_MS, Report, Share, Tag};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -14,12 +13,13 @@ use std::sync::Arc;
 /// The record of format version 2.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CourierState {
+    /// A gateway writes none: after a start, a stored command could be ahead of its cancellation.
     pub(super) bundles: Vec<HeldBundle>,
     pub(super) reports: BTreeMap<StoreId, ReportStore>,
     pub(super) uploads: BTreeMap<BlobId, Upload>,
-    /// Empty on a satellite, whose fallback image could not decode it.
+    /// Only a gateway of release a96668e5 or earlier has written any. They are ignored.
     #[borsh(serialize_with = "codec::serialize_suffix", deserialize_with = "codec::deserialize_suffix")]
-    pub(super) control_records: Vec<ControlRecord>,
+    pub(super) obsolete_records: Vec<(NodeId, CommandId, CommandId, PrincipalId, bool, MissionTime)>,
 }
 
 /// The record of format version 1.
@@ -47,6 +47,6 @@ impl CourierStateV1 {
             store.insert_report(HeldReport::new(now, Arc::new(Report::Unchained(signed)), FORWARDING_PERIOD_MS));
         }
         let uploads = self.uploads.into_iter().map(|(id, time)| (id, Upload { time, share: Share::Superseded }));
-        CourierState { bundles: self.bundles, reports, uploads: uploads.collect(), control_records: Vec::new() }
+        CourierState { bundles: self.bundles, reports, uploads: uploads.collect(), obsolete_records: Vec::new() }
     }
 }

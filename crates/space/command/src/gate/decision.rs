@@ -6,7 +6,6 @@ use super::{Gate, GateInputs, Hold};
 use crate::{Execution, courier::Tag};
 use orbital_protocol::*;
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 
 /// What to do with a pending command now.
 pub(super) enum Decision {
@@ -71,7 +70,7 @@ impl Gate {
             Some(decision) => return decision,
             None if inputs.is_revocation_witnessed(bundle) => return Decision::Wait,
             // The cancellation is not admitted, for example because its proof needs a newer root head.
-            None if (inputs.has_cancellation)(command, get_command(bundle)) => return Decision::Wait,
+            None if (inputs.is_cancelled)(command, get_command(bundle)) => return Decision::Wait,
             None => {}
         }
         let image = match order.action {
@@ -177,16 +176,8 @@ impl Gate {
     fn list_peers_without_cancellation(&self, inputs: &GateInputs, command: CommandId) -> Vec<NodeId> {
         let tag = Tag::from_command(self.config.satellite, command);
         let void_copies = (inputs.list_void_copies)(command);
-        let pending = self.state.get_pending_bundle(&command).map(|bundle| get_command(bundle));
-        let signers = pending.filter(|signed| signed.order.needs_two_signers(&inputs.root.registry)).map(|signed| {
-            let copies = (inputs.list_command_copies)(command);
-            let signatures = copies.iter().chain([signed]).flat_map(|copy| &copy.signatures);
-            BTreeSet::from_iter(signatures.map(|(signer, _)| *signer).chain(signed.order.extensions.owner))
-        });
-        let briefings = self.briefings.iter().filter(|(_, (briefing, _))| match &signers {
-            Some(signers) => briefing.excludes_cancellation_by_signers(tag, &void_copies, signers),
-            None => briefing.excludes_cancellation(tag, &void_copies),
-        });
+        let briefings =
+            self.briefings.iter().filter(|(_, (briefing, _))| briefing.excludes_cancellation(tag, &void_copies));
         briefings.map(|(peer, _)| *peer).collect()
     }
 

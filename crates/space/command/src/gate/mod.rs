@@ -87,8 +87,8 @@ pub struct GateInputs<'a> {
     pub list_command_copies: &'a dyn Fn(CommandId) -> Vec<SignedCommand>,
     /// See [`crate::courier::Courier::holds_bundle`].
     pub holds_bundle: &'a dyn Fn(CommandId, &CommandBundle) -> bool,
-    /// See [`crate::courier::Courier::has_cancellation`].
-    pub has_cancellation: &'a dyn Fn(CommandId, &SignedCommand) -> bool,
+    /// See [`crate::courier::Courier::is_cancelled`].
+    pub is_cancelled: &'a dyn Fn(CommandId, &SignedCommand) -> bool,
 }
 
 /// What this boot has decided about a pending command's need for a confirmation.

@@ -12,17 +12,16 @@ const GATEWAY: NodeId = NodeId::FIRST_CENTER;
 const START: MissionTime = MissionTime::ZERO;
 
 pub fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Courier {
-    restore_courier(ledger, START, node, plan, CourierState::default())
+    let config = create_config(ledger, node, plan);
+    Courier::new(START, config, Arc::new(ledger.head.state.clone()), CourierState::default(), Vec::new(), Vec::new())
 }
 
-pub fn restore_courier(
-    ledger: &Ledger,
-    now: MissionTime,
-    node: NodeId,
-    plan: ContactPlan,
-    state: CourierState,
-) -> Courier {
-    Courier::new(now, create_config(ledger, node, plan), Arc::new(ledger.head.state.clone()), state, Vec::new())
+/// The records of a courier.
+pub type Disk = (CourierState, Vec<Cancellation>);
+
+pub fn restore_courier(ledger: &Ledger, now: MissionTime, node: NodeId, (state, cancellations): Disk) -> Courier {
+    let config = create_config(ledger, node, ContactPlan::default());
+    Courier::new(now, config, Arc::new(ledger.head.state.clone()), state, cancellations, Vec::new())
 }
 
 fn create_config(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> CourierConfig {
@@ -47,10 +46,13 @@ pub fn run_pass(courier: &mut Courier, now: MissionTime, peer: NodeId) -> Vec<Co
     messages
 }
 
-/// Lists the log indexes in each message that carries bundles.
+/// Lists the log indexes in each message that carries bundles or a cancellation.
 pub fn list_sent_indexes(messages: &[CourierMessage]) -> Vec<Vec<u64>> {
     let batches = messages.iter().filter_map(|message| match message {
-        CourierMessage::Bundles { leaves, .. } => Some(leaves.iter().map(|leaf| leaf.index).collect()),
+        CourierMessage::Bundles { leaves, .. }
+        | CourierMessage::Guarded { payload: Payload::Bundles { leaves, .. }, .. } => {
+            Some(leaves.iter().map(|leaf| leaf.index).collect())
+        }
         _ => None,
     });
     batches.collect()
@@ -108,7 +110,7 @@ fn accept_bundle_once_its_key_is_known_despite_forged_copies() {
     }
     assert_eq!(target.get_status().bundle_count, 0);
     target.set_root_state(START, Arc::new(ledger.head.state.clone()));
-    assert_eq!(target.list_bundles().map(|(_, held)| held).collect::<Vec<_>>(), [&bundle]);
+    assert_eq!(target.list_bundles(TARGET).map(|(_, held)| held).collect::<Vec<_>>(), [&bundle]);
 }
 
 #[test]
@@ -149,32 +151,6 @@ fn deliver_command_although_other_satellite_claims_its_outcome() {
         .for_each(|message| gateway.handle_message(START, TARGET, message, true));
     let messages: Vec<_> = std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Normal)).collect();
     assert_eq!(list_sent_indexes(&messages), [[0]]);
-}
-
-#[test]
-fn limit_delay_of_burn_to_one_round_under_cancellation_flood() {
-    let mut ledger = Ledger::new();
-    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
-    gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&create_burn(0))).unwrap();
-    gateway.open_session(START, TARGET, SessionKind::OneWayPass);
-    let mut messages = Vec::new();
-    for nonce in 1..100 {
-        let cancellation = ledger.log_order(&create_burn(nonce).create_cancellation([0; 16]), &BOTH_OPERATORS[1..]);
-        gateway.insert_bundle(START, Source::Local, cancellation).unwrap();
-        messages.extend(gateway.poll_message(START, TARGET, Urgency::Immediate));
-    }
-    messages.extend(gateway.poll_message(START, TARGET, Urgency::Normal));
-    assert_eq!(list_sent_indexes(&messages).concat(), [1, 2, 3, 4, 5, 6, 7, 8, 0]);
-}
-
-#[test]
-fn withhold_command_whose_cancellation_is_held() {
-    let mut ledger = Ledger::new();
-    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
-    for order in [create_burn(1), create_burn(1).create_cancellation([0; 16])] {
-        gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
-    }
-    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, START, TARGET)), [[1]]);
 }
 
 #[test]
@@ -326,7 +302,7 @@ fn forward_outcome_from_a_record_of_version_1() {
     let now = from_hours(500);
     let state = codec::decode::<CourierStateV1>(&bytes).unwrap().migrate_state(now);
     for node in [TARGET, NodeId(1)] {
-        let mut courier = restore_courier(&ledger, now, node, ContactPlan::default(), state.clone());
+        let mut courier = restore_courier(&ledger, now, node, (state.clone(), Vec::new()));
         let expected =
             CourierMessage::Reports(vec![ForwardedReport { report: report.clone(), lifetime_minutes: 48 * 60 }]);
         assert!(run_pass(&mut courier, now, GATEWAY).contains(&expected));
@@ -352,54 +328,6 @@ fn repeat_the_chunks_that_the_end_of_a_one_way_pass_may_have_cut_off() {
 }
 
 #[test]
-fn exclude_cancellation_of_burn_while_other_operator_floods_commands_and_cancellations() {
-    let mut ledger = Ledger::new();
-    let flooder = &BOTH_OPERATORS[1..];
-    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
-    for nonce in 0..700 {
-        for order in [create_routine(nonce), create_routine(nonce + 1000).create_cancellation([0; 16])] {
-            gateway.insert_bundle(START, Source::Local, ledger.log_order(&order, flooder)).unwrap();
-        }
-    }
-    let burns: Vec<_> = (0..20).map(create_burn).collect();
-    for order in burns.iter().chain([&burns[0].create_cancellation([0; 16])]) {
-        gateway.insert_bundle(START, Source::Local, ledger.finalize_order(order)).unwrap();
-    }
-    let briefing = gateway.create_briefing(START, TARGET, (0, 1)).limit_size();
-    for (index, burn) in burns.iter().enumerate() {
-        assert_eq!(briefing.excludes_cancellation(Tag::from_order(burn), &[]), index > 0, "burn {index}");
-    }
-    assert!(briefing.open_commands.len() <= 21);
-    let oversized = Briefing { open_commands: vec![(GATEWAY, Tag(0)); 600], ..briefing.clone() };
-    assert_eq!(oversized.limit_size().open_commands.len(), 512);
-    assert!(codec::get_encoded_size(&Briefing { open_commands: Vec::new(), ..briefing }) < 4200);
-}
-
-#[test]
-fn list_root_final_command_as_open_in_briefing_of_gateway() {
-    let mut ledger = Ledger::new();
-    let bundle = ledger.finalize_order(&create_burn(1));
-    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
-    gateway.insert_bundle(START, Source::Local, bundle).unwrap();
-    let briefing = gateway.create_briefing(START, TARGET, (0, 1));
-    assert_eq!(briefing.open_commands, [(GATEWAY, Tag::from_order(&create_burn(1)))]);
-}
-
-#[test]
-fn brief_no_cancellation_without_authority_over_its_burn() {
-    let mut ledger = Ledger::new();
-    ledger.add_third_operator();
-    let bundle = ledger.finalize_order(&create_burn(1));
-    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
-    for bundle in [bundle, ledger.log_order(&create_burn(1).create_cancellation([0; 16]), &[THIRD_OPERATOR])] {
-        gateway.insert_bundle(START, Source::Local, bundle).unwrap();
-    }
-    assert!(
-        gateway.create_briefing(START, TARGET, (0, 1)).excludes_cancellation(Tag::from_order(&create_burn(1)), &[])
-    );
-}
-
-#[test]
 fn leave_minimum_share_after_ten_satellites_fill_theirs_in_turn() {
     let capacity = 16 << 20;
     let honest = Share::Satellite(NodeId(31));
@@ -407,31 +335,6 @@ fn leave_minimum_share_after_ten_satellites_fill_theirs_in_turn() {
     for (size, is_exhausted) in [(65_535, false), (65_536, true)] {
         let usage = ShareUsage::new(capacity, floods.clone().chain([(honest, size)]));
         assert_eq!(usage.list_exhausted_shares().any(|share| share == honest), is_exhausted, "size {size}");
-    }
-}
-
-#[test]
-fn exclude_only_received_cancellations_without_authority_from_briefing_of_peer_that_lacks_burn() {
-    let mut ledger = Ledger::new();
-    ledger.add_third_operator();
-    let burn = create_burn(1);
-    let bundle = ledger.finalize_order(&burn);
-    for peer in [GATEWAY, NodeId(1)] {
-        let [mut sender, mut target] = [peer, TARGET].map(|node| create_courier(&ledger, node, ContactPlan::default()));
-        send_bundle(&mut target, peer, &bundle);
-        for (nonce, signer, expected) in
-            [(0, THIRD_OPERATOR, true), (1, THIRD_OPERATOR, true), (0, BOTH_OPERATORS[1], false)]
-        {
-            let copy = ledger.log_order(&burn.create_cancellation([nonce; 16]), &[signer]);
-            sender.insert_bundle(START, Source::Local, copy.clone()).unwrap();
-            let briefing = sender.create_briefing(START, TARGET, (0, 1));
-            let is_excluded = |target: &Courier| {
-                briefing.excludes_cancellation(Tag::from_order(&burn), &target.list_void_copies(burn.compute_id()))
-            };
-            assert!(!is_excluded(&target), "nonce {nonce}, signer {signer:?}");
-            send_bundle(&mut target, peer, &copy);
-            assert_eq!(is_excluded(&target), expected, "nonce {nonce}, signer {signer:?}");
-        }
     }
 }
 
@@ -472,7 +375,8 @@ fn restore_image_and_its_records_after_flip_of_any_stored_bit() {
             disk.get_mut(name).unwrap()[bit_index / 8] ^= 1 << (bit_index % 8);
             let blobs = disk.values().filter_map(|bytes| codec::decode(bytes).ok()).collect();
             let config = create_config(&ledger, TARGET, ContactPlan::default());
-            let mut target = Courier::new(START, config, Arc::new(ledger.head.state.clone()), state.clone(), blobs);
+            let mut target =
+                Courier::new(START, config, Arc::new(ledger.head.state.clone()), state.clone(), Vec::new(), blobs);
             assert_eq!(target.read_blob(image).as_deref(), Some(&b"image"[..]), "bit_index {bit_index}");
             for (name, blob) in target.take_blob_changes() {
                 disk.remove(&name);

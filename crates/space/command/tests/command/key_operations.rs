@@ -67,7 +67,7 @@ fn store_cancellation_of_skipped_key_whether_the_head_arrives_first_or_last() {
 }
 
 #[test]
-fn send_key_operations_once_and_not_to_earlier_releases() {
+fn send_key_operations_once_and_only_on_request() {
     let mut ledger = Ledger::new();
     let [mut gateway, mut target] = create_couriers(&mut ledger);
     target.set_root_state(START, Arc::new(ledger.head.state.clone()));

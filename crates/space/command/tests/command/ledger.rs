@@ -1,5 +1,6 @@
 //! One center's log and the root chain over it.
 
+use orbital_command::courier::Cancellation;
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -54,6 +55,10 @@ impl Ledger {
 
     pub fn log_order(&mut self, order: &CommandOrder, operators: &[PrincipalId]) -> Arc<CommandBundle> {
         self.log_command(self.keys.sign_command(order.clone(), operators))
+    }
+
+    pub fn log_cancellation(&mut self, orders: &[CommandOrder], signers: &[PrincipalId]) -> Cancellation {
+        Cancellation::Order(self.log_order(&orders[0].create_cancellation([0; 16]), signers))
     }
 
     /// Returns the bundle with a root-final proof.

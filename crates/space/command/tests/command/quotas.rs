@@ -344,7 +344,7 @@ fn keep_accepted_recovery_command_in_a_full_store() {
         }
     }
     let briefing = gateway.create_briefing(MissionTime::ZERO, TARGET, (0, 1));
-    assert_eq!(briefing.open_commands, [(GATEWAY, Tag::from_order(&create_routine(0)))]);
+    assert_eq!(briefing.0.open_commands, [(GATEWAY, Tag::from_order(&create_routine(0)))]);
 }
 
 fn list_sent_orders<const COUNT: usize>(orders: [CommandOrder; COUNT]) -> Vec<u64> {

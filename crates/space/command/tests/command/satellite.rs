@@ -1,7 +1,7 @@
 //! A gate with a disk and a clock, and flight software that always succeeds.
 
 use crate::ledger::*;
-use orbital_command::courier::{Briefing, CommandList};
+use orbital_command::courier::{Briefing, CommandList, Courier};
 use orbital_command::{
     ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateLimits, GateState, GateWrite,
 };
@@ -153,6 +153,18 @@ impl TestSatellite {
         self.call_gate(|gate, inputs| gate.handle_bundle(inputs, bundle))
     }
 
+    /// Gives the gate what its own `courier` holds, as the satellite node does.
+    pub fn admit_from_courier(&mut self, courier: &mut Courier) {
+        let mut bundles =
+            Vec::from_iter(courier.list_bundles(TARGET).map(|(command, bundle)| (*command, bundle.clone())));
+        bundles.sort_by_key(|(_, bundle)| (bundle.get_command().unwrap().order.action.is_control(), bundle.index));
+        for (command, bundle) in bundles {
+            if self.gate.is_new_copy(&command, bundle.get_command().unwrap()) && self.receive_bundle(&bundle).is_ok() {
+                courier.record_admission(&bundle);
+            }
+        }
+    }
+
     pub fn uplink_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
         let result = self.receive_bundle(bundle);
         self.run_gate_at(self.now);
@@ -204,7 +216,7 @@ impl TestSatellite {
             list_void_copies: &|_| Vec::new(),
             list_command_copies: &|_| Vec::new(),
             holds_bundle: &|_, _| false,
-            has_cancellation: &|_, _| false,
+            is_cancelled: &|_, _| false,
         };
         call_method(&mut self.gate, &inputs)
     }

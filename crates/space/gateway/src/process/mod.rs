@@ -24,11 +24,8 @@ use orbital_storage::Directory;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tokio::sync::{oneshot, watch};
-
-/// A longer interval between two checks is a pause. An idle gateway checks once per second of wall time.
-const MIN_PAUSE_WALL_TIME: Duration = Duration::from_secs(5);
 
 /// What the modem thread and the network tasks report to the node's thread.
 enum Input {
@@ -107,7 +104,6 @@ pub struct GatewayProcess<Node> {
     addresses: watch::Sender<PeerAddresses>,
     ledger_writer: LedgerWriter,
     uptime: UptimeClock,
-    last_check_uptime_ms: u64,
     _runtime: tokio::runtime::Runtime,
 }
 
@@ -147,7 +143,6 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         tracing::info!(center = %config.center, "started");
         Ok(Self {
             uptime: UptimeClock::start(host.clock),
-            last_check_uptime_ms: 0,
             host,
             node,
             head,
@@ -166,16 +161,11 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
     pub fn run_iteration(&mut self) -> anyhow::Result<()> {
         self.node.get_radio_mut().handle_uptime(self.host.clock.get_time(), self.uptime.get_uptime_ms());
-        self.recover_from_pause();
         let poll_start = Instant::now();
-        let GatewayEffects { writes, mut transmits, wan_messages, validator_messages, log_requests, events } =
+        let GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events } =
             self.node.poll_effects(self.host.clock.get_time());
         let poll_cost = poll_start.elapsed();
-        self.host.commit_writes(writes)?;
-        if self.recover_from_pause() {
-            transmits.clear();
-        }
-        self.host.commit_effects(Vec::new(), transmits, &events)?;
+        self.host.commit_effects(writes, transmits, &events)?;
         let dispatch_start = Instant::now();
         if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
             self.head.send_replace(self.node.get_snapshot());
@@ -192,25 +182,6 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             self.handle_input(self.host.clock.get_time(), input);
         }
         Ok(())
-    }
-
-    /// Returns whether the thread has paused since the last call, and then lets the node catch up as after a start. On an old
-    /// connection a cancellation follows the whole backlog, whereas a new one begins with the cancellations and confirms them.
-    fn recover_from_pause(&mut self) -> bool {
-        let uptime_ms = self.uptime.get_uptime_ms();
-        let interval = Duration::from_millis(uptime_ms.saturating_sub(self.last_check_uptime_ms));
-        self.last_check_uptime_ms = uptime_ms;
-        let wall_time = self.host.clock.convert_to_wall_duration(interval);
-        if wall_time <= MIN_PAUSE_WALL_TIME {
-            return false;
-        }
-        tracing::warn!(?wall_time, "the gateway has paused, and catches up before it sends commands");
-        self.validators.clear();
-        for peer in Vec::from_iter(self.gateways.keys().copied()) {
-            self.close_wan_session(peer);
-        }
-        self.node.handle_pause();
-        true
     }
 
     fn set_addresses(&mut self, config: &GatewayConfig) {

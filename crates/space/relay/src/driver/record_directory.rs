@@ -15,11 +15,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const STORE_NAMES: [(RecordName, &str); 7] = [
+const STORE_NAMES: [(RecordName, &str); 8] = [
     (RecordName::Votes, "votes"),
     (RecordName::Outbox, "outbox"),
     (RecordName::Sequencer, "sequencer"),
     (RecordName::PrincipalKeys, "key-history"),
+    (RecordName::Cancellations, "cancellations"),
     (RecordName::Courier, "courier"),
     (RecordName::PlanChanges, "plan-changes"),
     (RecordName::Passes, "passes"),

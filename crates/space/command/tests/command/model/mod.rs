@@ -1,5 +1,7 @@
 //! Explores every sequence of events up to a bound on the production gate, and checks [`properties`] after each event.
+//! [`delivery`] draws sequences of events on a network of production couriers.
 
+mod delivery;
 mod properties;
 mod world;
 

@@ -339,7 +339,7 @@ impl World {
                 list_void_copies: &|_| Vec::from_iter(has_void_copy.then_some(Tag(Signer::Unrelated as u64))),
                 list_command_copies: &|_| Vec::new(),
                 holds_bundle: &|_, _| false,
-                has_cancellation: &|_, _| false,
+                is_cancelled: &|_, _| false,
             };
             for name in &self.inbox {
                 let _ignored = gate.handle_bundle(&inputs, &fixture.bundles[name]);

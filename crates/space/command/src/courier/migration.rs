@@ -1,0 +1,155 @@
+//! Cancellation orders, and peers that know no barrier: all that only a fleet in format 3 needs.
+//!
+//! Such a fleet cancels with one order per command, and orders that were logged before the switch to format 4 still count.
+//! Unless its owner or two people have signed an order, only its command shows whether it has authority. The target then
+//! needs the cancelled command as evidence, and a briefing must let it tell the void orders from the others.
+
+use super::cancellation_store::{Authority, Cancellation, HeldCancellation};
+use super::session::CourierSession;
+use super::{Courier, Tag};
+use crate::gate::get_command;
+use orbital_protocol::*;
+use std::sync::Arc;
+
+impl Cancellation {
+    /// An order with a time or a predecessor does not act on arrival, and travels as a command.
+    pub fn from_order(bundle: &Arc<CommandBundle>) -> Option<Self> {
+        let order = &bundle.get_command().ok()?.order;
+        (order.compute_cancelled_id().is_some() && order.is_unconditional()).then(|| Self::Order(bundle.clone()))
+    }
+
+    pub(super) fn get_order_bundle(&self) -> Option<&Arc<CommandBundle>> {
+        match self {
+            Self::Order(bundle) => Some(bundle),
+        }
+    }
+}
+
+impl Courier {
+    /// Lists the tags of the stored orders for `command` whose signers have no authority over it.
+    pub fn list_void_copies(&self, command: CommandId) -> Vec<Tag> {
+        let orders = self.cancellations.list_for_command(command);
+        orders.filter(|held| held.authority == Authority::Void).map(|held| held.tag).collect()
+    }
+
+    pub(super) fn count_void_orders(&self, target: NodeId) -> usize {
+        self.cancellations.list_for_target(target).filter(|held| held.authority == Authority::Void).count()
+    }
+
+    /// Returns whether every peer decodes format 4. A logged entry proves that as well as the registry does.
+    pub(super) fn has_barriers(&self) -> bool {
+        self.root.registry.get_format() >= FleetFormat::V4
+    }
+
+    /// Returns whether peers can use `held`. Release a96668e5 counts an order without a valid proof as a forgery.
+    pub(super) fn is_forwardable(&self, held: &HeldCancellation) -> bool {
+        self.has_barriers() || (held.is_proven && held.cancellation.get_order_bundle().is_some())
+    }
+
+    /// Returns whether data for the target of `held` waits until that is sent. Without barriers, the orders for unknown
+    /// commands only take their turns, since no validator limits their number.
+    pub(super) fn is_blocking(&self, held: &HeldCancellation) -> bool {
+        let is_open = |command: &CommandId| {
+            self.bundles.find_bundle(*command).is_some() || self.outcomes.is_accepted(held.target, *command)
+        };
+        self.has_barriers() || held.commands.iter().any(is_open)
+    }
+
+    /// Without barriers, returns whether `peer` has answered this pass, and has yet to sign for the cancellation of a command
+    /// that it holds. The frame with that cancellation may be lost.
+    pub(super) fn awaits_signature(&self, peer: NodeId, session: &CourierSession) -> bool {
+        let is_on_board = |command: &CommandId| {
+            session.inventory.contains(&Tag::from_command(peer, *command)) && !self.outcomes.has_ended(peer, *command)
+        };
+        !self.has_barriers()
+            && self.cancellations.list_active(peer).any(|held| {
+                self.is_forwardable(held)
+                    && held.commands.iter().any(is_on_board)
+                    && !session.inventory.contains(&held.tag)
+                    && held.authority == Authority::Sufficient
+                    && !self.outcomes.has_outcome(peer, held.id)
+            })
+    }
+
+    pub(super) fn verify_order(
+        &self,
+        now: MissionTime,
+        bundle: &Arc<CommandBundle>,
+    ) -> Result<HeldCancellation, CommandError> {
+        let signed = bundle.get_command()?;
+        let verifier = &self.config.verifier;
+        let registry = self.resolve_registry(signed);
+        let is_proven = bundle.verify_with_key_history(verifier, &self.root, &self.key_history, false).is_ok();
+        if !is_proven {
+            // A replaced key counts only with a proof that a center has logged the order.
+            signed.authorize(verifier.get_context(), &self.root.registry)?;
+        }
+        Ok(HeldCancellation {
+            cancellation: Cancellation::Order(bundle.clone()),
+            id: signed.order.compute_id(),
+            tag: self.compute_copy_tag(signed),
+            target: signed.order.satellite,
+            commands: signed.order.compute_cancelled_id().into_iter().collect(),
+            not_after: signed.order.not_after,
+            operator: signed.find_operator(verifier.get_context(), &registry)?,
+            authority: self.judge_order(signed),
+            is_proven,
+            size: codec::get_encoded_size(bundle),
+            received_at: now,
+        })
+    }
+
+    /// Call it whenever a copy of `command` has arrived or left.
+    pub(super) fn judge_cancellation_orders(&mut self, command: CommandId) {
+        let orders = self.cancellations.list_for_command(command).filter_map(|held| {
+            let authority = self.judge_order(get_command(held.cancellation.get_order_bundle()?));
+            (authority != held.authority).then(|| HeldCancellation { authority, ..held.clone() })
+        });
+        Vec::from_iter(orders).into_iter().for_each(|held| self.cancellations.insert_cancellation(held));
+    }
+
+    /// Returns whether the order in `held` has authority over `signed`, which need not be stored.
+    pub(super) fn may_order_cancel(&self, held: &HeldCancellation, signed: &SignedCommand) -> bool {
+        held.cancellation.get_order_bundle().map(|bundle| get_command(bundle)).is_some_and(|order| {
+            order.may_cancel(signed, self.config.verifier.get_context(), &self.resolve_registry(order))
+        })
+    }
+
+    /// Returns whether the cancelled copy `signed` of `command` may leave as evidence: the target has signed that an order
+    /// waits for it. After a restart of the target, the peer must also have listed that order.
+    pub(super) fn is_evidence_due(&self, session: &CourierSession, command: CommandId, signed: &SignedCommand) -> bool {
+        let target = signed.order.satellite;
+        self.cancellations.list_for_command(command).any(|held| {
+            let Some(order) = held.cancellation.get_order_bundle().map(|bundle| get_command(bundle)) else {
+                return false;
+            };
+            // Of the copies that it cannot judge yet, a gate signs for only the first.
+            let is_listed = session.inventory.contains(&held.tag)
+                && (self.outcomes.has_outcome(target, held.id) || self.outcomes.is_accepted(target, command));
+            (is_listed || self.outcomes.find_copy_kind(held.id, order).is_some()) && self.may_order_cancel(held, signed)
+        })
+    }
+
+    /// Lists what a briefing without a barrier must name: each cancelled command, with the tag of its order if that may be void.
+    pub(super) fn list_announced_cancellations(&self, target: NodeId) -> Vec<(CommandId, Option<Tag>)> {
+        let cancellations = self.cancellations.list_active(target).filter(|_| !self.has_barriers());
+        let announced = cancellations.flat_map(|held| {
+            let tag = (held.authority == Authority::Unknown).then_some(held.tag);
+            held.commands.iter().map(move |command| (*command, tag))
+        });
+        announced.collect()
+    }
+
+    fn judge_order(&self, order: &SignedCommand) -> Authority {
+        let has_command = order.order.compute_cancelled_id().is_some_and(|id| self.bundles.find_bundle(id).is_some());
+        if self.lacks_authority(order) {
+            Authority::Void
+        } else if has_command
+            || order.may_cancel_unseen(self.config.verifier.get_context(), &self.resolve_registry(order))
+        {
+            Authority::Sufficient
+        } else {
+            Authority::Unknown
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Cancellation orders: how they travel in a fleet of format 3, and that they count after its switch.
+
+use crate::cancellation_delivery::*;
+use crate::courier::{restore_courier, run_pass, send_bundle};
+use crate::ledger::*;
+use crate::satellite::GATEWAY;
+use orbital_command::courier::*;
+use orbital_protocol::*;
+use std::sync::Arc;
+
+const CARRIER: NodeId = NodeId(1);
+const START: MissionTime = MissionTime::ZERO;
+const OWNER: PrincipalId = BOTH_OPERATORS[0];
+const APPROVER: PrincipalId = BOTH_OPERATORS[1];
+
+fn create_ledger() -> Ledger {
+    let mut ledger = Ledger::from_spec(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(4, 2) });
+    ledger.add_third_operator();
+    ledger
+}
+
+fn log_cancellation(ledger: &mut Ledger, order: &CommandOrder, signer: PrincipalId) -> Arc<CommandBundle> {
+    ledger.log_order(&order.create_cancellation([0; 16]), &[signer])
+}
+
+#[test]
+fn send_order_first_with_a_barrier_only_after_the_switch() {
+    let mut ledger = create_ledger();
+    let [cancelled, burn] = [1, 2].map(|nonce| ledger.finalize_order(&create_burn(nonce)));
+    let order = log_cancellation(&mut ledger, &create_burn(1), OWNER);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&cancelled, &burn, &order]);
+    for has_barrier in [false, true] {
+        assert_eq!(list_indexes_of_pass(&mut gateway, TARGET), [order.index, burn.index]);
+        // Release a96668e5 decodes the first 9 variants.
+        let variants =
+            Vec::from_iter(run_pass(&mut gateway, START, TARGET).iter().map(|message| codec::encode(message)[0]));
+        assert_eq!(variants.iter().any(|variant| *variant >= 9), has_barrier);
+        assert_eq!(gateway.get_briefing_version(TARGET).is_none(), has_barrier);
+        ledger.change_state(|state| state.registry = Ledger::new().head.state.registry);
+        gateway.set_root_state(START, Arc::new(ledger.head.state.clone()));
+    }
+}
+
+#[test]
+fn send_nothing_to_a_target_until_it_signs_for_the_cancellation_of_a_command_on_board() {
+    let mut ledger = create_ledger();
+    let successor_order = CommandOrder { predecessor: Some(create_burn(1).compute_id()), ..create_burn(2) };
+    let [burn, successor] = [&create_burn(1), &successor_order].map(|order| ledger.finalize_order(order));
+    let order = log_cancellation(&mut ledger, &successor_order, OWNER);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &successor, &order]);
+    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, vec![Tag::from_order(&successor_order)]);
+    assert_eq!(poll_indexes(&mut gateway, TARGET), [order.index]);
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&order]);
+    assert_eq!(poll_indexes(&mut gateway, TARGET), [burn.index]);
+}
+
+#[test]
+fn send_cancelled_command_as_evidence_once_its_target_has_the_order() {
+    let mut ledger = create_ledger();
+    let first_copy = ledger.finalize_order(&create_burn(1));
+    let second_copy = ledger.log_order(&create_burn(1), &[THIRD_OPERATOR, APPROVER]);
+    let second_copy = ledger.finalize_bundle(&second_copy);
+    let order = log_cancellation(&mut ledger, &create_burn(1), THIRD_OPERATOR);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&first_copy, &second_copy, &order]);
+    assert_eq!(list_indexes_of_pass(&mut gateway, TARGET), [order.index]);
+    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&order]);
+    assert_eq!(list_indexes_of_pass(&mut gateway, TARGET), [order.index, second_copy.index]);
+    // The next boot may have lost the order.
+    report_acceptances(&ledger, &mut gateway, BootId::derive(&[1; 32]), &[]);
+    assert_eq!(list_indexes_of_pass(&mut gateway, TARGET), [order.index]);
+    let tag = Tag::from_signers(&order.get_command().unwrap().order, &[THIRD_OPERATOR].into());
+    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, vec![tag]);
+    assert_eq!(poll_indexes(&mut gateway, TARGET), [second_copy.index]);
+}
+
+#[test]
+fn delay_burn_by_one_round_for_a_flood_of_orders_that_name_unknown_commands() {
+    let mut ledger = create_ledger();
+    let burn = ledger.finalize_order(&create_burn(0));
+    let orders =
+        Vec::from_iter((1..600).map(|nonce| log_cancellation(&mut ledger, &create_burn(nonce), THIRD_OPERATOR)));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &Vec::from_iter(orders.iter().chain([&burn])));
+    assert_eq!(list_indexes_of_pass(&mut gateway, TARGET)[8], burn.index);
+    let (briefing, _) = gateway.create_briefing(START, TARGET, (0, 1));
+    assert!(briefing.excludes_cancellation(Tag::from_order(&create_burn(0)), &[]));
+}
+
+#[test]
+fn announce_each_order_in_a_briefing_until_its_target_finds_it_void() {
+    let mut ledger = create_ledger();
+    let burn = create_burn(1);
+    let bundle = ledger.finalize_order(&burn);
+    let mut carrier = create_filled_courier(&ledger, CARRIER, &[]);
+    let mut target = create_filled_courier(&ledger, TARGET, &[&bundle]);
+    for (signer, is_void) in [(THIRD_OPERATOR, true), (APPROVER, false)] {
+        let order = log_cancellation(&mut ledger, &burn, signer);
+        carrier.insert_bundle(START, Source::Local, order.clone()).unwrap();
+        let (briefing, _) = carrier.create_briefing(START, TARGET, (0, 1));
+        let is_excluded = |target: &Courier| {
+            briefing.excludes_cancellation(Tag::from_order(&burn), &target.list_void_copies(burn.compute_id()))
+        };
+        assert!(!is_excluded(&target), "{signer:?}");
+        send_bundle(&mut target, CARRIER, &order);
+        assert_eq!(is_excluded(&target), is_void, "{signer:?}");
+    }
+}
+
+#[test]
+fn withhold_command_whose_order_is_of_an_unknown_epoch() {
+    let mut ledger = create_ledger();
+    let burn = ledger.finalize_order(&create_burn(1));
+    let mut order = (*log_cancellation(&mut ledger, &create_burn(1), OWNER)).clone();
+    let CommandFinality::GroundFinal(receipt) = &mut order.finality else { unreachable!() };
+    receipt.checkpoint.log.epoch += 1;
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &Arc::new(order)]);
+    assert_eq!(list_indexes_of_pass(&mut gateway, TARGET), [0; 0]);
+}
+
+/// Such a record starts with the bundles, each with its tag, operator, priority, size, arrival time and expiry flag.
+#[test]
+fn move_orders_from_a_record_of_release_a96668e5_to_the_cancellations() {
+    let mut ledger = create_ledger();
+    let [cancelled, burn] = [1, 2].map(|nonce| ledger.finalize_order(&create_burn(nonce)));
+    let order = log_cancellation(&mut ledger, &create_burn(1), OWNER);
+    let bundles = Vec::from_iter(
+        [&cancelled, &burn, &order].map(|bundle| (bundle, Tag(0), OWNER, Priority::Hazardous, 1000u64, START, false)),
+    );
+    let id = create_burn(9).compute_id();
+    let control_records = vec![(TARGET, id, id, OWNER, true, START)];
+    let state: CourierState = codec::decode(&codec::encode(&(bundles, 0u32, 0u32, control_records))).unwrap();
+    for (node, expected_count) in [(GATEWAY, 1), (CARRIER, 2)] {
+        let mut courier = restore_courier(&ledger, START, node, (state.clone(), Vec::new()));
+        assert_eq!(courier.take_cancellations(), Some(vec![Cancellation::Order(order.clone())]));
+        assert_eq!(list_indexes_of_pass(&mut courier, TARGET), [order.index, burn.index][..expected_count]);
+    }
+}
