@@ -23,7 +23,7 @@ from .orders import Campaign, OrderCodec, OrderReview
 from .proof import Verifier
 from .reader import RULED_STATUSES, LogReader
 from .submitter import Submitter
-from .transport import RETRY_DELAY_S, Json, Transport, is_temporary
+from .transport import RETRY_DELAY_S, Json, Transport, create_http_client, is_temporary
 
 TOKEN_LIFETIME_S = 900
 LONG_POLL_S = 20
@@ -101,7 +101,7 @@ class Client:
         self.verifier = Verifier(genesis)
         self._key = key._native
         self._genesis = genesis._native
-        self._http = httpx.Client(base_url=url, timeout=timeout_s + LONG_POLL_S, verify=tls or True)
+        self._http = create_http_client(url, timeout_s + LONG_POLL_S, tls)
         self._transport = Transport(self._http, self.create_token, timeout_s)
         self._reader = LogReader(self._transport, self.verifier, center)
         self._orders = OrderCodec(self._transport, self._genesis, self.verifier._native)

@@ -1,6 +1,8 @@
 """Authenticated HTTP requests. Nothing that they return is verified yet."""
 
+import ipaddress
 import json
+import ssl
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -12,6 +14,22 @@ from .errors import ApiError
 RETRY_DELAY_S = 0.25
 
 Json = dict[str, Any]
+
+
+def create_http_client(url: str, timeout_s: float, tls: ssl.SSLContext | None) -> httpx.Client:
+    """The environment's proxy is used only for HTTPS to another host, where it cannot read the token."""
+    address = httpx.URL(url)
+    is_direct = address.scheme != "https" or _is_loopback(address.host)
+    # With an explicit transport, httpx ignores the proxy variables but still reads SSL_CERT_FILE.
+    transport = httpx.HTTPTransport(verify=tls or True) if is_direct else None
+    return httpx.Client(base_url=url, timeout=timeout_s, verify=tls or True, transport=transport)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.rstrip(".").rpartition(".")[2] == "localhost"
 
 
 class Transport:

@@ -56,6 +56,14 @@ fn back_up_to_server(router: axum::Router, options: &[&str]) -> std::process::Ou
     let mut command =
         data.create_command("store backup --config cluster/validator-1002-1/node.toml --to s3://bucket/prefix");
     command.args(options).envs([("AWS_ENDPOINT", &*endpoint), ("AWS_ALLOW_HTTP", "true")]);
+    // No request may go to the environment's proxy, which would read the credentials in cleartext.
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy_url = format!("http://{}", proxy.local_addr().unwrap());
+    std::thread::spawn(move || proxy.incoming().for_each(drop));
+    command
+        .env_remove("no_proxy")
+        .env_remove("NO_PROXY")
+        .envs([("http_proxy", &proxy_url), ("HTTP_PROXY", &proxy_url)]);
     command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]).output().unwrap()
 }
 

@@ -117,8 +117,24 @@ fn open_bucket(bucket_and_prefix: &str, policy: RetryPolicy) -> Result<Arc<dyn o
     if std::env::var_os("AWS_TIMEOUT").is_none() {
         builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
     }
-    let store = builder.with_bucket_name(bucket).with_retry(create_retry_config(policy)).build()?;
+    let store =
+        bypass_proxy_for_cleartext(builder).with_bucket_name(bucket).with_retry(create_retry_config(policy)).build()?;
     Ok(Arc::new(PrefixStore::new(store, Path::parse(prefix)?)))
+}
+
+/// Keeps the signed requests and the session token of a plain HTTP endpoint from `http_proxy`. `AWS_PROXY_URL` still applies.
+fn bypass_proxy_for_cleartext(builder: AmazonS3Builder) -> AmazonS3Builder {
+    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+        .iter()
+        .find_map(|key| builder.get_config_value(key));
+    let has_explicit_proxy = builder.get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::ProxyUrl)).is_some();
+    match endpoint {
+        // The library ignores the proxy variables only if it has a proxy, so it gets one that excludes every host.
+        Some(endpoint) if endpoint.to_lowercase().starts_with("http://") && !has_explicit_proxy => {
+            builder.with_proxy_url(endpoint).with_proxy_excludes("*,0.0.0.0/0,::/0")
+        }
+        _ => builder,
+    }
 }
 
 fn create_retry_config(policy: RetryPolicy) -> RetryConfig {
