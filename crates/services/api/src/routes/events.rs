@@ -15,9 +15,11 @@ use axum::{
     Extension,
     extract::State,
     http::HeaderMap,
-    response::sse::{Event, KeepAlive, Sse},
+    response::{
+        IntoResponse,
+        sse::{Event, KeepAlive, Sse},
+    },
 };
-use futures::Stream;
 use orbital_client::{ClientError, EntryLocation, Subscription, SubscriptionCursor, VerifiedBatch};
 use orbital_protocol::{AccessToken, BatchProof, NodeId};
 use orbital_search::Filter;
@@ -48,7 +50,7 @@ pub(super) async fn subscribe_entries(
     Path(center): Path<NodeId>,
     Query(parameters): Query<SearchParameters<String>>,
     headers: HeaderMap,
-) -> ApiResult<Sse<impl Stream<Item = Result<Event, Infallible>>>> {
+) -> ApiResult<impl IntoResponse> {
     state.get_current_log(center)?;
     let last_event_id =
         headers.get("last-event-id").map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
@@ -70,12 +72,13 @@ pub(super) async fn subscribe_entries(
             let result = source.receive_events().await;
             source.state.heads.saver.save_changes().await;
             match result {
-                Ok(events) => for event in events { yield Ok(event) },
+                Ok(events) => for event in events { yield Ok::<_, Infallible>(event) },
                 Err(error) => break yield Ok(create_event("error", error)),
             }
         }
     };
-    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+    // By default nginx buffers a response, and would withhold events until its buffer is full.
+    Ok(([("x-accel-buffering", "no")], Sse::new(events).keep_alive(KeepAlive::default())))
 }
 
 struct EventSource {
