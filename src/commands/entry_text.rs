@@ -2,7 +2,7 @@
 
 use super::order_text::TextContext;
 use orbital_client::CommandStage;
-use orbital_contact_plan::{PlanDifference, UtcScale};
+use orbital_contact_plan::{NodePeriod, Notice, PlanDifference, UtcScale};
 use orbital_protocol::{
     ChainEvent, ChainLink, DeliveryEvent, Entry, Outcome, PlanChange, PrincipalId, VerifiedEntry, escape_text,
     quote_text,
@@ -87,6 +87,9 @@ fn format_link(link: &ChainLink, utc: UtcScale) -> String {
 }
 
 fn format_plan_change(change: &PlanChange, utc: UtcScale) -> String {
+    if let Some((notice, _)) = Notice::from_change(change) {
+        return format!("plan-change of planner {}: {}", change.planner, format_notice(&notice, utc));
+    }
     let title = format!("plan-change {} of planner {}", change.sequence, change.planner);
     let PlanDifference { cleared_starts, removed, added } = match PlanDifference::decode(&change.difference) {
         Ok(difference) => difference,
@@ -99,10 +102,28 @@ fn format_plan_change(change: &PlanChange, utc: UtcScale) -> String {
     format!("{title}: {cleared}{added_count} passes added and {removed_count} removed")
 }
 
+fn format_notice(notice: &Notice, utc: UtcScale) -> String {
+    let format_period = |&NodePeriod { node, start, end }| {
+        format!("node {node} from {} to {}", utc.format_time(start), utc.format_time(end))
+    };
+    match notice {
+        Notice::Outage(period) => format!("outage of {}", format_period(period)),
+        Notice::OutageWithdrawal(period) => format!("withdrawal of the outages of {}", format_period(period)),
+        Notice::Book(passes) => format!("request to book {} passes", passes.len()),
+        Notice::Cancel(passes) => format!("request to cancel {} passes", passes.len()),
+        Notice::UrgentBookings(passes) => format!("{} urgent passes booked", passes.len()),
+        Notice::Heartbeat(heartbeat) => {
+            let role = heartbeat.term.map_or("standby".to_owned(), |term| format!("term {term}"));
+            let end = utc.format_time(heartbeat.expires_at);
+            format!("heartbeat of instance {} ({role}), valid until {end}", quote_text(&heartbeat.instance))
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use orbital_contact_plan::{Contact, ContactPlan};
+    use orbital_contact_plan::{Contact, ContactPlan, Heartbeat};
     use orbital_protocol::{Hash, MissionTime, NodeId};
 
     fn format_difference(difference: Vec<u8>) -> String {
@@ -121,6 +142,25 @@ mod tests {
         difference.cleared_starts = start..end;
         let text = format_difference(difference.encode());
         assert!(text.contains("passes from 1970-01-01T00:01:00Z to 1970-01-01T00:02:00Z cleared"), "{text}");
+    }
+
+    #[test]
+    fn summarize_each_notice() {
+        let period = NodePeriod { node: NodeId(1001), start: MissionTime::ZERO, end: MissionTime::from_seconds(60) };
+        let heartbeat =
+            Heartbeat { instance: "a".into(), term: Some(3), expires_at: period.end, report: Default::default() };
+        for (notice, expected) in [
+            (Notice::Outage(period), "outage of node 1001 from 1970-01-01T00:00:00Z to 1970-01-01T00:01:00Z"),
+            (Notice::OutageWithdrawal(period), "withdrawal of the outages of node 1001"),
+            (Notice::Book(Vec::new()), "request to book 0 passes"),
+            (Notice::Cancel(Vec::new()), "request to cancel 0 passes"),
+            (Notice::UrgentBookings(Vec::new()), "0 urgent passes booked"),
+            (Notice::Heartbeat(heartbeat), "(term 3), valid until 1970-01-01T00:01:00Z"),
+        ] {
+            let change = notice.create_change(PrincipalId(9), Hash::default(), MissionTime::ZERO);
+            let text = format_plan_change(&change, UtcScale::new(0));
+            assert!(text.contains(expected), "{text}");
+        }
     }
 
     #[test]
