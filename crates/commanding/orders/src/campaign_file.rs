@@ -1,8 +1,10 @@
 //! The TOML or CSV file of a campaign.
 
+use crate::campaign_table::TIME_FIELDS;
 use crate::campaign_table::{RowArguments, split_row};
 use crate::{Dictionaries, DraftContext, OrderError, Schedule, check_packet, parse_time};
 use itertools::Itertools;
+use orbital_contact_plan::StatedZone;
 use orbital_contact_plan::parse_duration;
 use orbital_contact_plan::table::{Row, Table, parse_integer};
 use orbital_protocol::*;
@@ -62,7 +64,8 @@ impl CampaignFile {
         }
         let table = Table::parse(text, &["satellite", "satellites"])?;
         let table = table.ok_or_else(|| "expected a header with the columns satellite and command".to_owned())?;
-        let steps = table.parse_rows(|row| Step::from_row(&table, row))?;
+        let stated_zones = StatedZone::list_in_titles(&table);
+        let steps = table.parse_rows(|row| Step::from_row(&table, row, &stated_zones))?;
         Ok(Self { name: name.into(), steps, ..Self::default() })
     }
 
@@ -142,8 +145,12 @@ impl CampaignFile {
 }
 
 impl Step {
-    fn from_row(table: &Table, row: &Row) -> Result<Self, String> {
+    fn from_row(table: &Table, row: &Row, stated_zones: &[StatedZone]) -> Result<Self, String> {
         let (fields, arguments) = split_row(table, row)?;
+        let times = TIME_FIELDS.iter().filter_map(|name| fields.get(*name)?.as_str());
+        for time in times.filter(|time| time.contains(':')) {
+            stated_zones.iter().try_for_each(|zone| zone.check_time(time))?;
+        }
         if !fields.contains_key("satellites")
             || !["command", "packet", "image"].iter().any(|key| fields.contains_key(*key))
         {

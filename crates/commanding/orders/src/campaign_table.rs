@@ -7,6 +7,7 @@ use orbital_xtce::ArgumentSummary;
 use std::ops::Range;
 use toml::Value;
 
+pub(crate) const TIME_FIELDS: [&str; 3] = ["not_before", "not_after", "execute_at"];
 const FIELDS: [&str; 11] = [
     "satellites",
     "command",
@@ -88,7 +89,7 @@ fn find_field(column: &str) -> Option<&'static str> {
 }
 
 fn parse_field(field: &str, unit: Option<&str>, text: &str) -> Result<Value, String> {
-    let is_time = ["not_before", "not_after", "execute_at"].contains(&field);
+    let is_time = TIME_FIELDS.contains(&field);
     if let Some(unit) = unit
         && !(is_time && unit.eq_ignore_ascii_case("UTC"))
     {

@@ -252,3 +252,11 @@ fn refuse_step_whose_predecessor_its_satellite_has_forgotten() {
     let message = draft_campaign("not_before = '+100d'").unwrap_err().to_string();
     assert!(message.contains("step 2") && message.contains("over 60 days"), "{message}");
 }
+
+#[test]
+fn refuse_time_under_title_that_states_another_time_system() {
+    let table = "satellite,packet,execute_at\n1,1100c00000000f,2030-01-02T00:00:00Z\n";
+    let parse_table = |title| CampaignFile::parse_named("raise.csv", &format!("{title}\n{table}")).map(drop);
+    assert!(parse_table("Time system: GPS").unwrap_err().to_string().contains("differs from UTC"));
+    parse_table("Time zone: America/Denver").unwrap();
+}

@@ -144,12 +144,24 @@ pub fn read_contact_plan(path: &Path) -> Result<ContactPlan, ConfigError> {
 
 /// Reads a table that [`NodeNames::parse_table`] accepts.
 pub fn read_node_names(path: &Path) -> Result<NodeNames, ConfigError> {
-    NodeNames::parse_table(&read_text(path)?).map_err(|reason| ConfigError::from_reason(path, reason))
+    let names = NodeNames::parse_table(&read_text(path)?).map_err(|reason| ConfigError::from_reason(path, reason))?;
+    if names.is_empty() {
+        // Without names, satellites would be numbered in file order.
+        return Err(ConfigError::from_reason(path, "the table of names has a header but no row"));
+    }
+    Ok(names)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refuse_names_table_without_rows() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "node,name\n,\n").unwrap();
+        assert!(read_node_names(file.path()).unwrap_err().to_string().contains("no row"));
+    }
 
     fn read_bytes_as_text(bytes: &[u8]) -> Result<String, ConfigError> {
         let file = tempfile::NamedTempFile::new().unwrap();

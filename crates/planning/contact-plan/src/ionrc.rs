@@ -6,7 +6,7 @@ use crate::file::{
     Booking, FileTime, MAX_TIME_MS, ParseError, PlanBuilder, PlanContext, PlanFile, PlanFormat, check_interval,
     convert_to_milliseconds,
 };
-use crate::{NodeNames, parse_timestamp};
+use crate::{NodeNames, StatedZone, parse_timestamp};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -20,7 +20,16 @@ pub(crate) fn parse(text: &str, context: &PlanContext) -> Result<PlanFile, Parse
     let declared_epoch = text.lines().find_map(parse_epoch_comment).and_then(Result::ok);
     let mut builder = PlanBuilder::new(PlanFormat::Ionrc, context, declared_epoch);
     let reference_ms = builder.convert_time(FileTime::Relative(0));
-    let mut parser = Parser { builder, names: &context.names, reference_ms, contacts: BTreeMap::new(), line_number: 0 };
+    let comments = text.lines().filter_map(|line| Some(line.split_once('#')?.1));
+    let stated_zones = comments.filter_map(StatedZone::find_in_comment).collect();
+    let mut parser = Parser {
+        builder,
+        names: &context.names,
+        stated_zones,
+        reference_ms,
+        contacts: BTreeMap::new(),
+        line_number: 0,
+    };
     for (line, line_number) in text.lines().zip(1..) {
         let create_error = |reason| ParseError::Line { line_number, reason };
         // Concatenated files each declare their own epoch.
@@ -53,6 +62,7 @@ fn parse_epoch_comment(line: &str) -> Option<Result<jiff::Timestamp, String>> {
 struct Parser<'a> {
     builder: PlanBuilder,
     names: &'a NodeNames,
+    stated_zones: Vec<StatedZone>,
     /// The time that `+0` stands for. `@` commands move it.
     reference_ms: i64,
     /// The end in milliseconds and the rate of each contact.
@@ -149,6 +159,7 @@ impl Parser<'_> {
         if !token.contains(['/', ':']) {
             return Err(format!("time `{token}` is neither +SECONDS nor yyyy/mm/dd-hh:mm:ss"));
         }
+        self.stated_zones.iter().try_for_each(|zone| zone.check_time(token))?;
         Ok(self.builder.convert_time(FileTime::Utc(parse_timestamp(token)?)))
     }
 

@@ -5,6 +5,8 @@ use crate::table::{Table, TableWriter, escape_formula, parse_integer};
 use std::collections::{BTreeMap, BTreeSet};
 
 const NODE_COLUMNS: [&str; 3] = ["node", "satellite", "center"];
+const CATALOG_COLUMNS: [&str; 7] =
+    ["catalog_number", "norad_cat_id", "norad_id", "norad", "norad_number", "catalog_id", "catnr"];
 
 /// Names match in any case, and a space, a hyphen and an underscore match each other.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -16,15 +18,24 @@ pub struct NodeNames {
 
 impl NodeNames {
     /// Parses a CSV table with the columns `name` and one of `node`, `satellite` and `center`.
+    /// A row with an empty name takes its catalog number as the name.
     pub fn parse_table(text: &str) -> Result<Self, String> {
         let table = Table::parse(text, &NODE_COLUMNS)?
             .ok_or("expected CSV with the header node,name, as `orbital plan predict --names-output` writes it")?;
         let node = table.require_column(&NODE_COLUMNS)?;
         let name = table.require_column(&["name", "station"])?;
+        let catalog_number = table.find_column(&CATALOG_COLUMNS)?;
         let rows = table.parse_rows(|row| {
             let field = row.get_field(node);
             let number = parse_integer(field).ok_or_else(|| format!("node `{field:.40}` is not a node number"))?;
-            Ok((NodeId(number), row.get_field(name).to_owned()))
+            match (row.get_field(name), row.get_field(catalog_number)) {
+                (name, _) if !normalize_node_name(name).is_empty() => Ok((NodeId(number), name.to_owned())),
+                (_, catalog) if !normalize_node_name(catalog).is_empty() => {
+                    let integer = parse_integer::<u64>(catalog).map(|integer| integer.to_string());
+                    Ok((NodeId(number), integer.unwrap_or_else(|| catalog.to_owned())))
+                }
+                _ => Err(format!("node {number} has no name; write its name or catalog number in the column name")),
+            }
         })?;
         let mut names = Self::default();
         for (node, name) in rows {

@@ -2,45 +2,42 @@
 
 use crate::file::{Booking, FileTime, PlanBuilder, PlanContext, PlanFile, PlanFormat, convert_to_milliseconds};
 use crate::table::{Column, Qualifier, Row, Table, normalize_name, parse_flag};
-use crate::{NodeId, NodeNames, parse_timestamp};
+use crate::{NodeId, NodeNames, TableZones, parse_timestamp};
 use jiff::{SignedDuration, Timestamp};
 
 /// The rate of a pass whose row names none: 16 kbit/s.
 pub const DEFAULT_BYTES_PER_S: u32 = 2000;
 
+/// The names that state UTC come first, since a schedule may have the same times in a local zone too.
 const START_UTC: [&str; 9] = [
     "start_utc",
-    "start",
-    "start_time",
     "start_time_utc",
     "start_time_utcg",
-    "aos",
     "aos_utc",
-    "aos_time",
     "aos_time_utc",
+    "start",
+    "start_time",
+    "aos",
+    "aos_time",
 ];
 const END_UTC: [&str; 13] = [
     "end_utc",
-    "end",
-    "end_time",
     "end_time_utc",
-    "stop",
     "stop_utc",
-    "stop_time",
     "stop_time_utc",
     "stop_time_utcg",
-    "los",
     "los_utc",
-    "los_time",
     "los_time_utc",
+    "end",
+    "end_time",
+    "stop",
+    "stop_time",
+    "los",
+    "los_time",
 ];
 /// A row's two notations of one time may differ by the rounding to seconds.
 const MAX_EPOCH_DIFFERENCE: SignedDuration = SignedDuration::from_secs(1);
 const STATUS: [&str; 6] = ["status", "contact_status", "pass_status", "booking_status", "reservation_status", "state"];
-const TIME_ZONE: [&str; 6] = ["time_zone", "tz", "utc_offset", "time_system", "time_scale", "zone"];
-const UTC_NAMES: [&str; 10] = ["", "utc", "utcg", "etcperutc", "gmt", "z", "zulu", "0", "00", "0000"];
-/// In a title, these words state that times are not in UTC.
-const LOCAL_TIME_WORDS: &str = "Local local LOCAL TAI EST EDT CST CDT MST MDT PST PDT CET CEST BST IST JST AEST AEDT";
 const SCHEDULED_STATUSES: [&str; 15] = [
     "scheduled",
     "confirmed",
@@ -72,16 +69,11 @@ const CANCELLED_STATUSES: [&str; 12] = [
     "awsfailed",
     "failedtoschedule",
 ];
-const QUALIFIERS: [Qualifier; 3] = [
+const QUALIFIERS: [Qualifier; 2] = [
     Qualifier {
         words: &["status", "cancel", "cancelled", "canceled", "deleted"],
         neutral_values: &["false", "no", "n", "0"],
         remedy: "name it status if it tells whether the pass occurs, and otherwise remove it",
-    },
-    Qualifier {
-        words: &["zone", "timezone", "tz"],
-        neutral_values: &UTC_NAMES,
-        remedy: "write the times in UTC or with an offset, and remove the column",
     },
     Qualifier {
         words: &["rate", "datarate", "bitrate", "bps", "kbps", "mbps", "kbit", "mbit", "baud"],
@@ -100,9 +92,7 @@ struct Columns {
     direction: Column,
     fixed: Column,
     status: Column,
-    time_zone: Column,
-    /// A time zone other than UTC that a title row names.
-    title_time_zone: Option<String>,
+    time_zones: TableZones,
 }
 
 struct Pass {
@@ -174,29 +164,15 @@ impl Columns {
         let (bytes_per_s, bits_per_s) =
             find_pair(&["bytes_per_s", "rate_bytes_per_s"], &["bits_per_s", "rate_bits_per_s", "rate_bit_per_s"])?;
         let (direction, fixed) = find_pair(&["link_direction"], &["fixed"])?;
-        let (status, time_zone) = find_pair(&STATUS, &TIME_ZONE)?;
-        table.reject_qualifiers(&[bytes_per_s, bits_per_s, status, time_zone], &QUALIFIERS)?;
-        let title_time_zone = table.title_rows.iter().flat_map(Row::list_fields).find_map(find_local_time_zone);
-        Ok(Self { times, nodes, bytes_per_s, bits_per_s, direction, fixed, status, time_zone, title_time_zone })
+        let status = table.find_column(&STATUS)?;
+        table.reject_qualifiers(&[bytes_per_s, bits_per_s, status], &QUALIFIERS)?;
+        let time_zones = TableZones::find_in_table(table)?;
+        Ok(Self { times, nodes, bytes_per_s, bits_per_s, direction, fixed, status, time_zones })
     }
 
-    /// Refuses a time without an offset if the row or a title states another time zone than UTC.
     fn check_time_zone(&self, row: &Row) -> Result<(), String> {
-        let zone = match row.get_field(self.time_zone) {
-            "" => self.title_time_zone.as_deref().unwrap_or_default(),
-            zone => zone,
-        };
-        if UTC_NAMES.contains(&normalize_name(zone).as_str()) {
-            return Ok(());
-        }
-        let mut times = self.times.iter().map(|(_, utc)| row.get_field(*utc));
-        match times.find(|time| !time.is_empty() && time.parse::<Timestamp>().is_err()) {
-            Some(time) => Err(format!(
-                "the file states the time zone `{zone:.40}` for `{time:.40}`; write the time in UTC or with its offset, \
-                 as in 2031-05-04T08:00:00-04:00"
-            )),
-            None => Ok(()),
-        }
+        let times = self.times.iter().map(|(_, utc)| row.get_field(*utc));
+        times.filter(|time| !time.is_empty()).try_for_each(|time| self.time_zones.check_time(row, time))
     }
 
     fn parse_booking(&self, row: &Row) -> Result<Booking, String> {
@@ -253,14 +229,6 @@ impl Columns {
         let booking = self.parse_booking(row)?;
         Ok(Pass { times: [start, end], epoch: start_epoch.or(end_epoch), nodes, bytes_per_s, directions, booking })
     }
-}
-
-fn find_local_time_zone(title: &str) -> Option<String> {
-    let is_local = |word: &&str| {
-        let offset = word.strip_prefix("UTC").or(word.strip_prefix("GMT")).unwrap_or_default();
-        offset.parse::<i16>().is_ok_and(|offset| offset != 0) || LOCAL_TIME_WORDS.split(' ').any(|known| known == *word)
-    };
-    title.split(|letter: char| !letter.is_alphanumeric() && !"+-".contains(letter)).find(is_local).map(str::to_owned)
 }
 
 /// Returns the time, and the epoch if the row has both notations.

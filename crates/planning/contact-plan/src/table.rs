@@ -122,6 +122,12 @@ impl Table {
             .collect()
     }
 
+    /// Lists the names of the columns that are empty in every row.
+    pub fn list_empty_columns(&self) -> impl Iterator<Item = &str> {
+        let is_empty = |index| self.rows.iter().all(|row| row.record.get(index).unwrap_or_default().trim().is_empty());
+        self.header.iter().enumerate().filter(move |(index, _)| is_empty(*index)).map(|(_, name)| name)
+    }
+
     /// Returns each column's name with the field of `row`.
     pub fn list_fields<'a>(&'a self, row: &'a Row) -> impl Iterator<Item = (&'a str, &'a str)> {
         self.header.iter().map(str::trim).zip(row.list_fields())

@@ -202,3 +202,86 @@ fn name_missing_column() {
         "the header has no column satellite or satellite_name"
     );
 }
+
+const LOCAL_PASS: &str = "start,end,satellite,center\n2027-03-01 00:01:00,2027-03-01 00:09:00,7,1001\n";
+
+#[test]
+fn refuse_time_without_offset_under_any_stated_zone() {
+    for title in [
+        "Time zone: America/Denver",
+        "Time zone,Denver",
+        "Timezone=Kolkata",
+        "Schedule (Europe/Oslo)",
+        "TZ: W. Europe Standard Time",
+        "All times are Mountain Time",
+        "Times are shown in Perth time",
+        "Week 9 (UTC+05:30)",
+        "GMT \u{2212}7",
+        "UTC + 2",
+        "Passes (-0600)",
+        "UTC offset: -6",
+        "Passes in NZDT",
+        "Passes (cet)",
+        "Alle Zeiten MESZ",
+        "Ortszeit",
+        "# station local time",
+        "Time zone: UTC\nTimes in SGT",
+    ] {
+        let message = convert_to_ionrc(&format!("{title}\n{LOCAL_PASS}")).expect_err(title);
+        assert!(message.contains("states the time zone"), "{title}: {message}");
+        for suffix in ["Z", "+00:00", " UTC"] {
+            let text = format!("{title}\n{}", LOCAL_PASS.replace(":00,", &format!(":00{suffix},")));
+            assert_eq!(convert_to_ionrc(&text).as_deref(), Ok(PASS), "{text}");
+        }
+    }
+    assert!(convert_with_column("All times MDT", "").unwrap_err().contains("time zone `MDT`"));
+}
+
+#[test]
+fn refuse_other_time_system_despite_offset() {
+    for title in ["Time system: GPS", "Time scale,TT", "GPS time", "Passes (TAI)", "times in tai", "TDB"] {
+        let message = convert_to_ionrc(&format!("{title}\n{}", LOCAL_PASS.replace(":00,", ":00Z,"))).expect_err(title);
+        assert!(message.contains("differs from UTC"), "{title}: {message}");
+    }
+}
+
+#[test]
+fn read_utc_under_title_that_states_no_other_zone() {
+    for title in [
+        "Time zone: UTC",
+        "Time zone,Etc/UTC",
+        "Time zone: (UTC+00:00) Coordinated Universal Time",
+        "All times in GMT",
+        "Times are in Zulu",
+        "Passes of GPS IIF-3 over the Pacific, 2027-03-01 - 2027-03-08",
+        "Generated 2027-02-28T08:00:00-04:00",
+        "Times in UTC - 1 March 2027",
+    ] {
+        assert_eq!(convert_to_ionrc(&format!("{title}\n{LOCAL_PASS}")).as_deref(), Ok(PASS), "{title}");
+    }
+}
+
+#[test]
+fn prefer_utc_columns_to_local_ones() {
+    let text = "AOS,LOS,AOS (UTC),LOS (UTC),satellite,center\n\
+                2027-03-01 02:01:00,2027-03-01 02:09:00,2027-03-01 00:01:00,2027-03-01 00:09:00,7,1001";
+    assert_eq!(convert_to_ionrc(text).as_deref(), Ok(PASS));
+}
+
+#[test]
+fn refuse_absolute_ionrc_time_under_comment_that_states_a_zone() {
+    let contacts = PASS.replace("+60", "2027/03/01-00:01:00").replace("+540", "2027/03/01-00:09:00");
+    assert!(convert_to_ionrc(&format!("# times in PST\n{contacts}")).unwrap_err().contains("time zone `PST`"));
+    assert_eq!(convert_to_ionrc(&format!("# times in PST\n{PASS}")).as_deref(), Ok(PASS));
+    assert_eq!(convert_to_ionrc(&format!("# the local node is 7\n{contacts}")).as_deref(), Ok(PASS));
+}
+
+#[test]
+fn drop_no_row_of_names_table() {
+    let names = NodeNames::parse_table("node,name,NORAD ID\n7,,41967.0\n8,Dove,41968\n").unwrap();
+    assert_eq!(names, NodeNames::parse_table("node,name\n7,41967\n8,Dove\n").unwrap());
+    for row in ["7,", "7", "7, - ", "1001,"] {
+        let message = NodeNames::parse_table(&format!("node,name\n8,Dove\n{row}\n")).unwrap_err();
+        assert!(message.starts_with("line 3: ") && message.contains("has no name"), "{message}");
+    }
+}

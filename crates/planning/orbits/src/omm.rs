@@ -2,8 +2,8 @@
 
 use crate::ElementSet;
 use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type};
-use orbital_contact_plan::parse_timestamp;
 use orbital_contact_plan::table::{MINUS_SIGN, Table, normalize_name, parse_integer, split_unit};
+use orbital_contact_plan::{TableZones, parse_timestamp};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
@@ -45,10 +45,13 @@ fn parse_table(table: &Table) -> Result<Vec<ParsedElementSet>, String> {
         }
         (keyword, _) => (keyword.to_owned(), value.to_owned()),
     };
+    let time_zones = TableZones::find_in_table(table)?;
     table.parse_rows(|row| {
         let message = OmmMessage::new(table.list_fields(row).map(convert_field).collect());
         // This tells a message from a title row.
-        parse_timestamp(message.get_value("EPOCH")?)?;
+        let epoch = message.get_value("EPOCH")?;
+        parse_timestamp(epoch)?;
+        time_zones.check_time(row, epoch)?;
         Ok(message.parse_elements(&format!("line {}", row.line_number)))
     })
 }

@@ -391,3 +391,11 @@ fn read_station_headers_with_units_and_hemispheres() {
     assert_eq!(parse_table("Name,Latitude (°N),Longitude (°E),Elevation (m),Min elevation (°)").unwrap(), expected);
     assert!(parse_table("Name,Latitude (°N),Longitude (°W),Elevation (m),Min elevation (°)").is_err());
 }
+
+#[test]
+fn refuse_epoch_under_title_that_states_a_zone() {
+    let [header, row] = [FIELDS.map(|field| field.0), FIELDS.map(|field| field.1)].map(|fields| fields.join(","));
+    let table = format!("{header}\n{row}").replace("TIME_SYSTEM,", "").replace("UTC,", "");
+    assert!(parse_elements(&format!("Epochs in Asia/Tokyo\n{table}")).unwrap_err().contains("zone `Asia/Tokyo`"));
+    assert_eq!(parse_elements(&format!("Epochs in UTC\n{table}")).unwrap(), parse_elements(&table).unwrap());
+}
