@@ -334,7 +334,7 @@ impl Simulation {
                 head.state.chain.logs[&log].dispute.get_claims().iter().map(|claim| &claim.statement.checkpoint);
             ruled_size <= base.size
                 || claims.any(|claim| claim.size >= ruled_size && is_on_branch(claim))
-                || sizes.iter().filter(|&&size| size >= ruled_size).count() > committee.get_fault_count()
+                || sizes.iter().filter(|&&size| size >= ruled_size).count() > committee.get_byzantine_count()
         };
         let mut certificates = locks.iter().flatten().filter_map(|lock| lock.get_certificate());
         !has_quorum(&|_| false)

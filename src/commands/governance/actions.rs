@@ -197,9 +197,9 @@ async fn upload_plan(
     registry: &Registry,
     plan: &ContactPlan,
 ) -> anyhow::Result<GovernanceAction> {
-    let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
+    let satellites = registry.list_satellites();
     let centers: Vec<_> = registry.list_active_centers().collect();
-    plan.check_usability(&satellites, &centers, registry.parameters.has_wan, session.get_time()?)
+    plan.check_fleet_usability(registry, session.get_time()?)
         .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
     if let Some(overlap) = crate::commands::plan::update::describe_overlap(plan, plan, session.utc) {
         eprintln!("warning: {overlap}");

@@ -109,11 +109,12 @@ pub fn check_satellite_numbers(
     let session = session.client.get_session();
     let verifier = session.get_verifier();
     let committees = Vec::from_iter((0..).map_while(|epoch| verifier.get_committee(epoch).ok()));
-    for Satellite { id, keys } in &after.committee.members {
-        let present_keys = before.committee.get_keys(*id);
+    for Satellite { id, keys } in after.committee.list_satellites() {
+        let present_keys = before.get_satellite_keys(*id);
         let is_rotation =
             present_keys.is_some() && !operation.actions.contains(&GovernanceAction::RetireSatellite { id: *id });
-        let last_keys = present_keys.or_else(|| committees.iter().rev().find_map(|committee| committee.get_keys(*id)));
+        let last_keys =
+            present_keys.or_else(|| committees.iter().rev().find_map(|committee| committee.get_satellite_keys(*id)));
         ensure!(
             is_rotation || last_keys.is_none_or(|last_keys| last_keys == keys),
             "satellite {id} is retired, or its retirement is pending, and can return only with its last key; a replacement \

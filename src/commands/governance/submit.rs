@@ -253,7 +253,7 @@ async fn wait_for_effect(
         let state = &client.get_session().get_head().state;
         match state.registry.find_operation_record(id.hash).map(|record| record.result) {
             Some(result) => return check_operation_result(result),
-            None if state.registry == *expected_registry => return Ok(()),
+            None if state.registry.is_equal_except_admissions(expected_registry) => return Ok(()),
             None if id.is_expired(&state.registry) => bail!(orbital_protocol::GovernanceError::Expired),
             None if !governance.operation.is_queued()
                 && state.registry.get_operation_record(id.order.sequence).is_some() =>

@@ -17,7 +17,7 @@ async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeI
         eprintln!("warning: {log} was not read, and may hold newer statements of satellites: {reason}");
     }
     let mut versions = Vec::new();
-    for member in &state.registry.committee.members {
+    for member in state.registry.committee.list_satellites() {
         versions.push((member.id, follower.find_version(member.id).await));
     }
     versions

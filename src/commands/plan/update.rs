@@ -66,12 +66,10 @@ async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::
     let target = target.select_unfinished_contacts(now);
     let added = target.subtract_plan(&previous);
     let removed = previous.subtract_plan(&target);
-    let satellites: Vec<_> = registry.committee.members.iter().map(|member| member.id).collect();
-    let centers: Vec<_> = registry.list_active_centers().collect();
     // The plan may still have passes of a retired node, but a change adds none.
     select_active_contacts(&target, registry)
         .merge_plan(&added)
-        .check_usability(&satellites, &centers, registry.parameters.has_wan, now)
+        .check_fleet_usability(registry, now)
         .map_err(|error| anyhow::Error::msg(error.format_message(session.utc)))?;
     if !arguments.allow_overlaps
         && let Some(overlap) = describe_overlap(&target, &added, session.utc)

@@ -137,14 +137,13 @@ impl FleetKeys<'_> {
     fn select_registry(&self, copy: &LoggedCopy<'_>, scope: RegistryScope, distance: usize) -> Cow<'_, Registry> {
         let head_registry = self.registries.get_head_registry();
         // The head says nothing about the commands of a retired satellite.
-        let is_member = head_registry.committee.get_keys(copy.command.order.satellite).is_some();
+        let is_member = head_registry.has_satellite(copy.command.order.satellite);
         match scope {
             RegistryScope::Head if is_member => Cow::Borrowed(head_registry),
             RegistryScope::HeadWithReplacedKeys if is_member => self.resolve_head_registry(copy.command),
             _ => {
                 // A retirement is pending for hours, in which commands for that satellite are still logged.
-                let has_target =
-                    |registry: &Hashed<Registry>| registry.committee.get_keys(copy.command.order.satellite).is_some();
+                let has_target = |registry: &Hashed<Registry>| registry.has_satellite(copy.command.order.satellite);
                 let first_distance = self.registries.list_registries_until(copy.logged_at).position(has_target);
                 let distance = distance.max(first_distance.unwrap_or(0));
                 let registry = self.registries.list_registries_around(copy.logged_at).nth(distance);

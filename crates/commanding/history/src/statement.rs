@@ -14,7 +14,7 @@ pub(crate) enum KeyValidity {
 pub(crate) fn verify_statement(keys: FleetKeys<'_>, satellite: NodeId, leaf: &Leaf) -> Option<KeyValidity> {
     let context = keys.verifier.get_context();
     let is_signer = |registry: &Hashed<Registry>| {
-        registry.committee.get_keys(satellite).is_some_and(|NodeKeys { ed25519: key, .. }| match &leaf.entry {
+        registry.get_satellite_keys(satellite).is_some_and(|NodeKeys { ed25519: key, .. }| match &leaf.entry {
             Entry::Outcome(signed) => context.verify_ed25519(key, &signed.outcome, &signed.signature),
             Entry::ChainHead(head) => context.verify_ed25519(key, &head.signed.head, &head.signed.signature),
             entry => {
@@ -26,7 +26,7 @@ pub(crate) fn verify_statement(keys: FleetKeys<'_>, satellite: NodeId, leaf: &Le
         return Some(KeyValidity::Valid);
     }
     let mut registries: Vec<_> = keys.registries.list_registries_around(leaf.time).collect();
-    registries.dedup_by_key(|registry| registry.committee.get_keys(satellite).map(|keys| keys.ed25519));
+    registries.dedup_by_key(|registry| registry.get_satellite_keys(satellite).map(|keys| keys.ed25519));
     registries.into_iter().any(is_signer).then_some(KeyValidity::Removed)
 }
 

@@ -133,7 +133,7 @@ impl CampaignFile {
             execute_at: parse_time_field("execute_at", step.execute_at.as_ref())?,
             tolerance: parse_duration_field("tolerance", &step.tolerance)?,
         };
-        let fleet = context.state.registry.committee.members.iter().map(|member| member.id).collect();
+        let fleet = context.state.registry.list_satellites().into_iter().collect();
         let satellites = step.satellites.as_ref().or(self.satellites.as_ref());
         let satellites = parse_satellites(&satellites.map(format_plain).unwrap_or_default(), fleet)?;
         let reason = step.reason.as_ref().or(self.reason.as_ref());

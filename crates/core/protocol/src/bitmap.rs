@@ -12,6 +12,11 @@ pub const fn compute_quorum_size(member_count: usize) -> usize {
     2 * member_count / 3 + 1
 }
 
+/// Returns the greatest number that is less than a third of `member_count`.
+pub const fn compute_fault_count(member_count: usize) -> usize {
+    member_count.saturating_sub(1) / 3
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
     #[error("signer_count {signer_count} is less than quorum_size {quorum_size}")]

@@ -200,7 +200,7 @@ impl ReceivedChainHead {
 #[serde(rename_all = "kebab-case")]
 pub enum KeyStatus {
     Current,
-    /// The last key of a satellite that has left the committee.
+    /// The last key of a satellite that has left the fleet.
     Retired,
     /// Governance has replaced the key, possibly because it leaked. The statement may be older than that, or forged.
     Replaced,
@@ -230,7 +230,8 @@ pub fn verify_satellite_statement(
     signature: &Ed25519Signature,
 ) -> Result<KeyStatus, ChainError> {
     let committees = (0..).map_while(|epoch| verifier.get_committee(epoch).ok());
-    let keys_by_epoch: Vec<_> = committees.map(|committee| Some(committee.get_keys(satellite)?.ed25519)).collect();
+    let keys_by_epoch: Vec<_> =
+        committees.map(|committee| Some(committee.get_satellite_keys(satellite)?.ed25519)).collect();
     let is_member = keys_by_epoch.last().is_some_and(Option::is_some);
     let mut keys: Vec<_> = keys_by_epoch.into_iter().rev().flatten().collect();
     keys.dedup();

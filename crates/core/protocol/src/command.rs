@@ -163,7 +163,7 @@ impl SignedCommand {
         let max_validity_ms = registry.parameters.max_command_validity_ms;
         // A retired satellite may hold commands until it learns of its retirement.
         let is_cancellation = satellite.is_satellite() && matches!(action, CommandAction::Cancel { .. });
-        if registry.committee.get_index(satellite).is_none() && !is_cancellation {
+        if !registry.has_satellite(satellite) && !is_cancellation {
             return Err(CommandError::UnknownSatellite(satellite));
         }
         if not_after <= not_before || not_after.get_ms_since(not_before) > max_validity_ms {
@@ -391,7 +391,7 @@ impl Outcome {
 impl SignedOutcome {
     pub fn verify(&self, context: &CryptoContext, registry: &Registry) -> Result<(), CommandError> {
         let satellite = self.outcome.satellite;
-        let keys = registry.committee.get_keys(satellite).ok_or(CommandError::UnknownSatellite(satellite))?;
+        let keys = registry.get_satellite_keys(satellite).ok_or(CommandError::UnknownSatellite(satellite))?;
         if !registry.centers.contains_key(&self.outcome.center) {
             return Err(CommandError::UnknownCenter(self.outcome.center));
         }

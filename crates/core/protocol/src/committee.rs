@@ -1,4 +1,4 @@
-//! The satellites that vote, and the sizes of their quorums.
+//! The satellites that vote or wait to, and the sizes of their quorums.
 
 use crate::{codec::Statement, derive::*, extension::EXTENSION_MARKER, *};
 use borsh::io;
@@ -121,15 +121,19 @@ impl BorshDeserialize for FinalityMode {
     }
 }
 
-/// The satellites that vote. Bitmaps index `members`.
+/// Every satellite of the fleet. The chain of committees in a proof thus holds each key that a satellite has had.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "CommitteeJson", into = "CommitteeJson")]
 pub struct Committee {
     pub epoch: u32,
     /// It is part of the committee, so that the chain of committees in a proof determines it.
     pub finality: FinalityMode,
-    /// In strictly ascending order of `id`.
+    /// The voters with their voting keys, in strictly ascending order of `id`. The bitmaps of certificates index it.
     pub members: Vec<Satellite>,
+    /// The registered keys that do not vote yet, in the same order: those of a new satellite, or the next ones of a member.
+    pub candidates: Vec<Satellite>,
+    /// How many more than a third of the members may be Byzantine, because only a part of a launch was admitted.
+    pub excess_fault_count: u16,
 }
 
 impl Statement for Committee {
@@ -137,11 +141,22 @@ impl Statement for Committee {
 }
 
 impl Committee {
-    pub fn get_quorum_size(&self) -> usize {
-        compute_quorum_size(self.members.len())
+    pub fn new(epoch: u32, finality: FinalityMode, members: Vec<Satellite>) -> Self {
+        Self { epoch, finality, members, candidates: Vec::new(), excess_fault_count: 0 }
     }
 
-    /// Returns how many members may be Byzantine.
+    /// Returns more than two thirds of the members, and enough for two quorums to share an honest one.
+    pub fn get_quorum_size(&self) -> usize {
+        let member_count = self.members.len();
+        compute_quorum_size(member_count).max((member_count + self.get_byzantine_count()) / 2 + 1)
+    }
+
+    /// Returns how many members may be Byzantine without a loss of safety.
+    pub fn get_byzantine_count(&self) -> usize {
+        compute_fault_count(self.members.len()) + usize::from(self.excess_fault_count)
+    }
+
+    /// Returns how many members a quorum can do without.
     pub fn get_fault_count(&self) -> usize {
         self.members.len().saturating_sub(self.get_quorum_size())
     }
@@ -165,9 +180,10 @@ impl Committee {
     }
 
     pub fn get_index(&self, satellite: NodeId) -> Option<usize> {
-        self.members.binary_search_by_key(&satellite, |member| member.id).ok()
+        membership::find_satellite(&self.members, satellite).ok()
     }
 
+    /// Returns the voting keys of a member. See [`Self::get_satellite_keys`] for any satellite.
     pub fn get_keys(&self, satellite: NodeId) -> Option<&NodeKeys> {
         Some(&self.members[self.get_index(satellite)?].keys)
     }
@@ -195,6 +211,10 @@ struct CommitteeJson {
     #[serde(default, skip_serializing_if = "extension::is_default")]
     has_witness_votes: bool,
     members: Vec<Satellite>,
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    candidates: Vec<Satellite>,
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    excess_fault_count: u16,
 }
 
 impl From<Committee> for CommitteeJson {
@@ -204,6 +224,8 @@ impl From<Committee> for CommitteeJson {
             fast_quorum: committee.finality.get_fast_quorum(),
             has_witness_votes: committee.has_witness_votes(),
             members: committee.members,
+            candidates: committee.candidates,
+            excess_fault_count: committee.excess_fault_count,
         }
     }
 }
@@ -217,14 +239,18 @@ impl TryFrom<CommitteeJson> for Committee {
             (true, FastQuorum::Off) => FinalityMode::Witness,
             (true, _) => return Err("a committee with has_witness_votes must have no fast_quorum"),
         };
-        Ok(Self { epoch: json.epoch, finality, members: json.members })
+        let CommitteeJson { epoch, members, candidates, excess_fault_count, .. } = json;
+        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
     }
 }
 
-/// With two phases the encoding is that of the first format. Otherwise, [`EXTENSION_MARKER`] and the mode precede
-/// the member count, which never equals the marker.
+/// With two phases and no candidate the encoding is that of the first format. Another mode precedes the member count,
+/// and the candidates precede the epoch, each after [`EXTENSION_MARKER`], which neither of those ever equals.
 impl BorshSerialize for Committee {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.candidates.is_empty() || self.excess_fault_count != 0 {
+            BorshSerialize::serialize(&(EXTENSION_MARKER, &self.candidates, self.excess_fault_count), writer)?;
+        }
         BorshSerialize::serialize(&self.epoch, writer)?;
         if self.finality != FinalityMode::TwoPhase {
             BorshSerialize::serialize(&(EXTENSION_MARKER, self.finality), writer)?;
@@ -235,8 +261,10 @@ impl BorshSerialize for Committee {
 
 impl BorshDeserialize for Committee {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let epoch = u32::deserialize_reader(reader)?;
-        let (finality, mut reader) = extension::read_extension(reader, "committee")?;
-        Ok(Self { epoch, finality, members: BorshDeserialize::deserialize_reader(&mut reader)? })
+        let ((candidates, excess_fault_count), mut reader) = extension::read_extension(reader, "committee")?;
+        let epoch = u32::deserialize_reader(&mut reader)?;
+        let (finality, mut reader) = extension::read_extension(&mut reader, "committee")?;
+        let members = BorshDeserialize::deserialize_reader(&mut reader)?;
+        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
     }
 }

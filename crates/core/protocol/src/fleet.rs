@@ -103,7 +103,7 @@ impl FleetSpec {
                 format: self.format,
                 ..Default::default()
             },
-            committee: Hashed::new(Committee { epoch: 0, finality: self.finality, members }),
+            committee: Hashed::new(Committee::new(0, self.finality, members)),
             centers,
             principals,
             hazard_table: self.hazard_table.clone(),

@@ -26,7 +26,7 @@ impl Statement for Genesis {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis must have committee epoch 0 and exactly one validator set per center")]
+    #[error("genesis must have committee epoch 0, no candidate and exactly one validator set per center")]
     InvalidEpoch,
     #[error("genesis must not have the extension `governance`, which records past operations")]
     UnexpectedHistory,
@@ -49,7 +49,10 @@ impl Genesis {
     }
 
     pub fn validate(&self, scheme: &dyn SignatureScheme) -> Result<(), GenesisError> {
-        if self.registry.committee.epoch != 0 || self.registry.centers.values().any(|center| center.epochs.len() != 1) {
+        let committee = &self.registry.committee;
+        if **committee != Committee::new(0, committee.finality, committee.members.clone())
+            || self.registry.centers.values().any(|center| center.epochs.len() != 1)
+        {
             return Err(GenesisError::InvalidEpoch);
         }
         if self.registry.extensions.governance != GovernanceHistory::default() {

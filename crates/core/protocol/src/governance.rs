@@ -13,7 +13,7 @@ pub enum GovernanceAction {
     RevokePrincipal {
         id: PrincipalId,
     },
-    /// Adds a satellite, or replaces its keys.
+    /// Adds a satellite, or replaces its keys. From format 4 on, they vote only after their admission.
     SetSatellite {
         id: NodeId,
         keys: NodeKeys,
@@ -239,15 +239,14 @@ impl RootState {
 /// A state in the middle of an operation.
 pub(crate) struct Draft {
     pub registry: Registry,
-    pub members: Vec<Satellite>,
-    finality: FinalityMode,
+    pub committee: Committee,
     chain: ChainState,
 }
 
 impl Draft {
     pub fn new(state: &RootState) -> Self {
-        let Committee { members, finality, .. } = Committee::clone(&state.registry.committee);
-        Self { registry: (*state.registry).clone(), members, finality, chain: state.chain.clone() }
+        let committee = Committee::clone(&state.registry.committee);
+        Self { registry: (*state.registry).clone(), committee, chain: state.chain.clone() }
     }
 
     /// Validates the result. `state` is the one before the operation.
@@ -256,15 +255,16 @@ impl Draft {
         scheme: &dyn SignatureScheme,
         state: &RootState,
     ) -> Result<RootState, GovernanceError> {
-        let Self { mut registry, members, finality, chain } = self;
+        let Self { mut registry, mut committee, chain } = self;
         // `Registry::validate` checks only the newest validator set of each center.
         for (id, center) in &registry.centers {
             if center.epochs.len() > state.registry.centers.get(id).map_or(0, |center| center.epochs.len()) + 1 {
                 return Err(GovernanceError::RepeatedEpochChange(*id));
             }
         }
-        if members != registry.committee.members || finality != registry.committee.finality {
-            registry.committee = Hashed::new(Committee { epoch: registry.committee.epoch + 1, finality, members });
+        committee.limit_excess_fault_count();
+        if committee != *registry.committee {
+            registry.committee = Hashed::new(Committee { epoch: committee.epoch + 1, ..committee });
         }
         if state.registry.get_format() >= FleetFormat::V4 {
             registry.keep_last_principals(&state.registry.principals);
@@ -285,16 +285,17 @@ impl Draft {
                     .remove(&id)
                     .ok_or_else(|| GovernanceError::NotFound(format!("principal {id}")))?;
             }
-            GovernanceAction::SetSatellite { id, keys } => match self.find_member(id) {
-                Ok(index) => self.members[index].keys = keys,
-                Err(index) => {
-                    self.members.insert(index, Satellite { id, keys });
+            GovernanceAction::SetSatellite { id, keys } => {
+                if self.committee.get_satellite_keys(id).is_none() {
                     self.registry.proposers.push(id);
                 }
-            },
+                self.committee.register_satellite(Satellite { id, keys }, self.registry.get_format());
+            }
             GovernanceAction::RetireSatellite { id } => {
-                let index = self.find_member(id).map_err(|_| GovernanceError::NotFound(format!("satellite {id}")))?;
-                self.members.remove(index);
+                if self.committee.get_satellite_keys(id).is_none() {
+                    return Err(GovernanceError::NotFound(format!("satellite {id}")));
+                }
+                self.committee.remove_satellite(id);
                 self.registry.proposers.retain(|&proposer| proposer != id);
             }
             GovernanceAction::SetGateway { center, keys } => self.get_center(center)?.gateway = keys,
@@ -339,8 +340,8 @@ impl Draft {
     }
 
     fn enable_fast_path(&mut self, quorum: FastQuorum) -> Result<(), GovernanceError> {
-        if self.finality.get_fast_quorum() != FastQuorum::Off || quorum == FastQuorum::Off {
-            return Err(GovernanceError::FastQuorumFixed(self.finality.get_fast_quorum()));
+        if self.committee.finality.get_fast_quorum() != FastQuorum::Off || quorum == FastQuorum::Off {
+            return Err(GovernanceError::FastQuorumFixed(self.committee.finality.get_fast_quorum()));
         }
         if !self.registry.parameters.supports_fast_path() {
             return Err(GovernanceError::FastPathUnsupported);
@@ -349,15 +350,11 @@ impl Draft {
     }
 
     fn set_finality(&mut self, finality: FinalityMode) -> Result<(), GovernanceError> {
-        if self.finality == FinalityMode::Witness {
+        if self.committee.finality == FinalityMode::Witness {
             return Err(GovernanceError::WitnessVotesEnabled);
         }
-        self.finality = finality;
+        self.committee.finality = finality;
         Ok(())
-    }
-
-    fn find_member(&self, id: NodeId) -> Result<usize, usize> {
-        self.members.binary_search_by_key(&id, |member| member.id)
     }
 
     fn get_center(&mut self, center: NodeId) -> Result<&mut Center, GovernanceError> {

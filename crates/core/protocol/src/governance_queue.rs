@@ -381,7 +381,7 @@ impl Draft {
             let is_retired = |node: NodeId| {
                 node.is_satellite()
                     && history.get_version(Subject::Node(node)).is_some()
-                    && self.members.iter().all(|member| member.id != node)
+                    && self.committee.get_satellite_keys(node).is_none()
             };
             proposers.retain(|&node| !is_retired(node));
         }

@@ -126,9 +126,10 @@ impl Registry {
         Some(LogId { center, epoch })
     }
 
-    /// Returns the keys of a satellite or of a center's gateway.
+    /// Returns the keys of a satellite or of a center's gateway. For a member they are its voting keys.
     pub fn get_node_keys(&self, node: NodeId) -> Option<&NodeKeys> {
-        self.committee.get_keys(node).or_else(|| Some(&self.centers.get(&node)?.gateway))
+        (self.committee.get_keys(node).or_else(|| self.committee.get_candidate_keys(node)))
+            .or_else(|| Some(&self.centers.get(&node)?.gateway))
     }
 
     /// Returns the key and roles of an author of submissions.
@@ -168,15 +169,15 @@ impl Registry {
     }
 
     fn check_structure(&self) -> Result<(), RegistryError> {
-        let members = &self.committee.members;
-        check_count("satellite_count", members.len(), 1, usize::from(NodeId::FIRST_CENTER.0 - 1))?;
+        let Committee { members, candidates, .. } = &*self.committee;
+        check_count("voting satellite_count", members.len(), 1, usize::from(NodeId::FIRST_CENTER.0 - 1))?;
         check_count("center_count", self.centers.len(), 1, MAX_CENTER_COUNT)?;
         check_count("principal_count", self.principals.len(), 0, MAX_PRINCIPAL_COUNT)?;
         check_count("proposer_count", self.proposers.len(), 1, usize::from(u16::MAX))?;
         check_count("governance key_count", self.governance_keys.keys.len(), 1, u8::MAX.into())?;
         check_count("governance threshold", self.governance_keys.threshold.into(), 1, self.governance_keys.keys.len())?;
-        if !members.is_sorted_by(|left, right| left.id < right.id)
-            || !members.iter().all(|member| member.id.is_satellite())
+        if ![members, candidates].iter().all(|satellites| satellites.is_sorted_by(|left, right| left.id < right.id))
+            || !members.iter().chain(candidates).all(|satellite| satellite.id.is_satellite())
         {
             return Err(RegistryError::InvalidIdentifier("a satellite".into()));
         }
@@ -204,8 +205,8 @@ impl Registry {
 
     /// Lists satellites, gateways and current validators, each with a description.
     pub(crate) fn list_nodes(&self) -> Vec<(String, &NodeKeys)> {
-        let mut nodes: Vec<_> =
-            self.committee.members.iter().map(|member| (format!("satellite {}", member.id), &member.keys)).collect();
+        let satellites = self.committee.members.iter().chain(&self.committee.candidates);
+        let mut nodes = Vec::from_iter(satellites.map(|Satellite { id, keys }| (format!("satellite {id}"), keys)));
         for (id, center) in &self.centers {
             nodes.push((format!("gateway {id}"), &center.gateway));
             let validators = center.epochs.last().into_iter().flat_map(|validators| &validators.members);

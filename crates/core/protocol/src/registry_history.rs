@@ -1,7 +1,8 @@
 //! Every registry that a fleet has had. A root head holds only the newest.
 //!
 //! The history is rebuilt by replaying logged governance operations from genesis. It is verified when the replay
-//! arrives at the registry of a verified head, so the operations may come from any source.
+//! arrives at the registry of a verified head, so the operations may come from any source. No log holds the admissions of
+//! satellites, so in format 4 only the head's version tells which of them vote.
 
 use crate::*;
 use std::collections::{BTreeSet, HashMap};
@@ -58,7 +59,9 @@ impl RegistryHistory {
             Replay { context, head_registry, operations: &operations, ids, steps: Vec::new(), has_discarded: false };
         for width in SEARCH_WIDTHS {
             replay.replay_operations(genesis, head_registry.governance_sequence, width);
-            if let Some(head_index) = replay.steps.iter().position(|step| step.state.registry == *head_registry) {
+            let is_head = |step: &ReplayStep| step.state.registry.is_equal_except_admissions(head_registry);
+            if let Some(head_index) = replay.steps.iter().position(is_head) {
+                replay.steps[head_index].state.registry = head_registry.clone();
                 return replay.collect_ancestors(head_index);
             }
             if !replay.has_discarded {
@@ -227,8 +230,13 @@ impl Replay<'_> {
             let operation = &governance.operation;
             let Some(record) = self.head_registry.match_operation(position, self.ids[index]) else { continue };
             // The sequence number rejects most operations, and costs less to check than their signatures.
-            let Ok(state) = operation.replay(&*self.context.scheme, &parent.state, record.as_ref()) else { continue };
+            let Ok(mut state) = operation.replay(&*self.context.scheme, &parent.state, record.as_ref()) else {
+                continue;
+            };
             if governance.verify(self.context, &parent.state.registry.governance_keys).is_ok() {
+                if state.registry.committee != parent.state.registry.committee {
+                    state.registry = Hashed::new(state.registry.erase_admissions());
+                }
                 children.push(ReplayStep {
                     state,
                     earliest_time: parent.earliest_time.max(*logged_at),

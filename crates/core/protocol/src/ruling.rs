@@ -148,7 +148,7 @@ impl Ruling {
                 .any(|anchor| *anchor.get_checkpoint() == certificate.statement.checkpoint)
         };
         let cosigners = self.denials.iter().filter(|signed| signed.denial.list_certificates().any(is_linked));
-        claims.iter().any(is_linked) || cosigners.count() > committee.get_fault_count()
+        claims.iter().any(is_linked) || cosigners.count() > committee.get_byzantine_count()
     }
 
     /// Checks everything but the signatures and the ranges.

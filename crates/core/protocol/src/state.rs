@@ -246,6 +246,8 @@ pub enum StateError {
     Governance(#[from] GovernanceError),
     #[error(transparent)]
     Dispute(#[from] DisputeError),
+    #[error(transparent)]
+    Membership(#[from] MembershipError),
 }
 
 impl RootState {
@@ -362,7 +364,7 @@ impl RootState {
     pub fn apply_rejoin(&mut self, context: &CryptoContext, rejoin: &SignedRejoin) -> Result<(), StateError> {
         let RejoinRequest { satellite, previous_incarnation: incarnation, .. } = rejoin.request;
         let keys = match self.registry.committee.finality {
-            FinalityMode::TwoPhase | FinalityMode::Witness => self.registry.committee.get_keys(satellite),
+            FinalityMode::TwoPhase | FinalityMode::Witness => self.registry.get_satellite_keys(satellite),
             FinalityMode::Fast(_) => self.registry.get_node_keys(satellite),
         };
         let keys = keys.ok_or(StateError::UnknownSatellite(satellite))?;
@@ -370,7 +372,10 @@ impl RootState {
         if incarnation != expected_incarnation {
             return Err(StateError::WrongIncarnation { incarnation, expected_incarnation });
         }
-        if !context.verify_ed25519(&keys.ed25519, &rejoin.request, &rejoin.signature) {
+        // A member whose new keys are not on board regains its vote with the previous ones.
+        let voting_keys = self.registry.committee.get_keys(satellite).filter(|voting_keys| *voting_keys != keys);
+        let is_signer = |keys: &NodeKeys| context.verify_ed25519(&keys.ed25519, &rejoin.request, &rejoin.signature);
+        if !is_signer(keys) && !voting_keys.is_some_and(is_signer) {
             return Err(CertificateError::InvalidSignature.into());
         }
         self.chain.rejoins.insert(satellite, rejoin.request.clone());

@@ -54,5 +54,5 @@ impl OutcomeKeys {
 }
 
 fn get_key(registry: &Registry, satellite: NodeId) -> Option<Ed25519PublicKey> {
-    registry.committee.get_keys(satellite).map(|keys| keys.ed25519)
+    registry.get_satellite_keys(satellite).map(|keys| keys.ed25519)
 }

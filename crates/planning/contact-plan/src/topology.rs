@@ -46,9 +46,22 @@ impl Topology {
         centers: impl IntoIterator<Item = NodeId>,
         has_wan: bool,
     ) -> Self {
-        let mut nodes: Vec<NodeId> = satellites.into_iter().collect();
+        Self::with_non_voters(plan, satellites, [], centers, has_wan)
+    }
+
+    /// Like [`Self::new`], with further satellites that only relay and receive.
+    pub fn with_non_voters(
+        plan: &ContactPlan,
+        voters: impl IntoIterator<Item = NodeId>,
+        non_voters: impl IntoIterator<Item = NodeId>,
+        centers: impl IntoIterator<Item = NodeId>,
+        has_wan: bool,
+    ) -> Self {
+        let mut nodes: Vec<NodeId> = voters.into_iter().collect();
         let satellite_count = nodes.len();
         nodes.extend(centers);
+        let center_end = nodes.len();
+        nodes.extend(non_voters);
         let mut indexes = vec![None; nodes.iter().max().map_or(0, |node| usize::from(node.0) + 1)];
         for (index, node) in nodes.iter().enumerate() {
             indexes[usize::from(node.0)] = Some(index);
@@ -59,7 +72,7 @@ impl Topology {
                 Some(*latest_end)
             })
             .collect();
-        let wan_centers = if has_wan { satellite_count + 1..nodes.len() } else { 0..0 };
+        let wan_centers = if has_wan { satellite_count + 1..center_end } else { 0..0 };
         let wan_edges = wan_centers
             .flat_map(|center| [(satellite_count, center), (center, satellite_count)])
             .map(|(sender, receiver)| Edge { start: MissionTime(0), end: MissionTime(u64::MAX), sender, receiver })

@@ -1,7 +1,7 @@
 //! Whether a fleet could finalize anything on a plan.
 
 use crate::{ContactPlan, MissionTime, NodeId, Topology, UtcScale};
-use orbital_protocol::{Committee, compute_quorum_size};
+use orbital_protocol::{Committee, Registry, compute_quorum_size};
 
 /// A plan on which nothing can become root-final within this many days is for another period or another epoch.
 const MAX_IDLE_DAY_COUNT: u64 = 14;
@@ -78,7 +78,35 @@ impl ContactPlan {
         has_wan: bool,
         now: MissionTime,
     ) -> Result<(), UnusablePlan> {
-        let is_unknown = |node: &NodeId| !satellites.contains(node) && !centers.contains(node);
+        self.check_finality(satellites, compute_quorum_size(satellites.len()), &[], centers, has_wan, now)
+    }
+
+    /// Like [`Self::check_usability`], for the voters and the active centers of `registry`.
+    pub fn check_fleet_usability(&self, registry: &Registry, now: MissionTime) -> Result<(), UnusablePlan> {
+        let committee = &registry.committee;
+        let voters = Vec::from_iter(committee.members.iter().map(|member| member.id));
+        let non_voters = Vec::from_iter(committee.list_non_voters());
+        let centers = Vec::from_iter(registry.list_active_centers());
+        self.check_finality(
+            &voters,
+            committee.get_quorum_size(),
+            &non_voters,
+            &centers,
+            registry.parameters.has_wan,
+            now,
+        )
+    }
+
+    fn check_finality(
+        &self,
+        satellites: &[NodeId],
+        quorum_size: usize,
+        non_voters: &[NodeId],
+        centers: &[NodeId],
+        has_wan: bool,
+        now: MissionTime,
+    ) -> Result<(), UnusablePlan> {
+        let is_unknown = |node: &NodeId| [satellites, non_voters, centers].iter().all(|nodes| !nodes.contains(node));
         if let Some(node) = self.collect_nodes().into_iter().find(is_unknown) {
             return Err(UnusablePlan::UnknownNode(node));
         }
@@ -86,7 +114,6 @@ impl ContactPlan {
             return Err(UnusablePlan::NoContact(now));
         }
         let topology = Topology::new(self, satellites.iter().copied(), centers.iter().copied(), has_wan);
-        let quorum_size = compute_quorum_size(satellites.len());
         let compute_finality_time = |&center| topology.compute_quorum_time(center, center, now, quorum_size, 2);
         match centers.iter().filter_map(compute_finality_time).min() {
             None => Err(UnusablePlan::NoQuorum { quorum_size, satellite_count: satellites.len() }),

@@ -150,7 +150,9 @@ impl ForecastInput<'_> {
         let is_available = |node: &NodeId| !self.is_excluded(*node);
         let satellites = self.registry.committee.members.iter().map(|member| member.id).filter(is_available);
         let centers = self.registry.list_active_centers();
-        Topology::new(&ContactPlan::new(contacts), satellites, centers, self.registry.parameters.has_wan)
+        let non_voters = self.registry.committee.list_non_voters().filter(is_available);
+        let plan = ContactPlan::new(contacts);
+        Topology::with_non_voters(&plan, satellites, non_voters, centers, self.registry.parameters.has_wan)
     }
 
     /// Returns when the proposer makes the command's block.

@@ -23,7 +23,9 @@ const FLEET_METRICS: &[Metric<Overview>] = &[
     ("root_view_rank", "Proposer rank of that block; 0 is the sequencer", |overview| {
         Some(overview.head.view.rank.into())
     }),
-    ("root_satellites", "Satellites in the committee", |overview| Some(overview.satellites.len() as u64)),
+    ("root_satellites", "Satellites in the registry, whether or not they vote", |overview| {
+        Some(overview.satellites.len() as u64)
+    }),
     ("root_quorum_size", "Satellites needed to finalize a block", |overview| Some(overview.quorum_size as u64)),
     ("root_voting_satellites", "Satellites that answered in their last planned pass, and vote", |overview| {
         let quorum = overview.report.health.quorum;

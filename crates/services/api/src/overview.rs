@@ -70,6 +70,7 @@ impl Overview {
         let committee = &head.state.registry.committee;
         let describe_satellite = |member: &Satellite| SatelliteOverview {
             satellite: member.id,
+            membership: committee.get_membership(member.id),
             incarnation: head.state.get_incarnation(member.id),
             next_pass: report.next_passes.get(&member.id).copied(),
         };
@@ -79,7 +80,7 @@ impl Overview {
             clock_speed: state.clock.get_speed(),
             genesis_hash: state.client.get_session().get_context().genesis_hash,
             head: head.head.header.compute_id(),
-            satellites: committee.members.iter().map(describe_satellite).collect(),
+            satellites: committee.list_satellites().into_iter().map(describe_satellite).collect(),
             quorum_size: committee.get_quorum_size(),
             has_witness_votes: head.state.registry.committee.has_witness_votes(),
             retired_centers: RetiredCenter::list_from_registry(&head.state.registry),
@@ -123,6 +124,7 @@ impl RetiredCenter {
 #[derive(Debug, Serialize)]
 pub(crate) struct SatelliteOverview {
     pub satellite: NodeId,
+    pub membership: Membership,
     pub incarnation: u32,
     pub next_pass: Option<Downlink>,
 }

@@ -423,7 +423,7 @@ fn check_registry(config: &GateConfig, client: &Client) -> anyhow::Result<()> {
     );
     let command_targets = config.command_ports.iter().map(|port| port.satellite);
     for satellite in command_targets.chain(config.telemetry_ports.iter().map(|port| port.satellite)) {
-        ensure!(registry.committee.get_index(satellite).is_some(), "satellite {satellite} is not in the fleet");
+        ensure!(registry.has_satellite(satellite), "satellite {satellite} is not in the fleet");
     }
     let max_validity_s = registry.parameters.max_command_validity_ms / 1000;
     for CommandPort { valid_for_s, .. } in &config.command_ports {

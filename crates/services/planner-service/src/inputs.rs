@@ -109,7 +109,7 @@ impl InputFiles {
         let ground_passes = plan.filter_contacts(|contact| {
             contact.start >= now
                 && registry.is_center_active(contact.sender)
-                && registry.committee.get_index(contact.receiver).is_some()
+                && registry.has_satellite(contact.receiver)
         });
         // A center need not have an antenna.
         for &Contact { sender, .. } in ground_passes.get_contacts() {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 /// Derives a peer's link keys on first contact, from each key of this node and the peer's registered key.
 ///
-/// A peer's replaced key never opens a session. A node whose registry is too old to know a peer's key learns the newer
+/// A peer's replaced key opens a session only while it votes, until the new one is admitted. A node whose registry is too old to know a peer's key learns the newer
 /// head from that peer, over a separate link.
 pub struct Radio {
     endpoint: Endpoint,
@@ -17,8 +17,8 @@ pub struct Radio {
     registry: Hashed<Registry>,
     /// The last key of every satellite of an earlier committee. A retired one still needs heads and cancellations.
     past_satellite_keys: BTreeMap<NodeId, X25519PublicKey>,
-    /// The key from which each peer's current link keys were derived.
-    peer_keys: BTreeMap<NodeId, Option<X25519PublicKey>>,
+    /// The keys from which each peer's current link keys were derived.
+    peer_keys: BTreeMap<NodeId, Vec<X25519PublicKey>>,
     /// Absent unless a [`crate::Relay`] polls them.
     catch_up_links: Option<CatchUpLinks>,
     uptime_ms: u64,
@@ -79,7 +79,8 @@ impl Radio {
         if head.state.registry.committee != self.registry.committee {
             let later_committees = head.handovers.iter().map(|handover| &handover.committee);
             for committee in [&self.identity.setup.genesis.registry.committee].into_iter().chain(later_committees) {
-                self.past_satellite_keys.extend(committee.members.iter().map(|member| (member.id, member.keys.x25519)));
+                let satellites = committee.members.iter().chain(&committee.candidates);
+                self.past_satellite_keys.extend(satellites.map(|satellite| (satellite.id, satellite.keys.x25519)));
             }
         }
         self.set_registry(&head.state.registry);
@@ -111,13 +112,13 @@ impl Radio {
     }
 
     pub fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) {
-        if !self.peer_keys.contains_key(&peer) && self.find_peer_key(peer).is_some() {
+        if !self.peer_keys.contains_key(&peer) && !self.list_peer_keys(peer).is_empty() {
             self.update_peer_key(peer);
         }
         let layer = LinkLayer::Frame;
         match self.dispatch_datagram(now, peer, datagram) {
             Ok(()) => self.versions.record_match(peer, layer),
-            Err(FrameError::UnsupportedVersion(version)) if self.find_peer_key(peer).is_some() => {
+            Err(FrameError::UnsupportedVersion(version)) if !self.list_peer_keys(peer).is_empty() => {
                 let expected_version = FRAME_FORMAT_VERSION;
                 self.versions.record_mismatch(VersionMismatch { peer, layer, version, expected_version });
             }
@@ -182,8 +183,9 @@ impl Radio {
         match result {
             Ok(()) => links.record_authentication(peer),
             Err(FrameError::UnknownPeer | FrameError::InvalidTag) => {
-                let registered_key = self.peer_keys.get(&peer).copied().flatten();
-                let sender_key = EncryptedFrame::parse(datagram)?.sender_key.filter(|key| Some(*key) != registered_key);
+                let registered_keys = self.peer_keys.get(&peer).map_or(&[][..], Vec::as_slice);
+                let sender_key =
+                    EncryptedFrame::parse(datagram)?.sender_key.filter(|key| !registered_keys.contains(key));
                 return links.handle_datagram(now, &mut self.identity, (peer, sender_key), datagram);
             }
             Err(_) => {}
@@ -191,16 +193,22 @@ impl Radio {
         result
     }
 
-    fn find_peer_key(&self, peer: NodeId) -> Option<X25519PublicKey> {
-        let registered_key = self.registry.get_node_keys(peer).map(|keys| keys.x25519);
-        registered_key.or_else(|| self.past_satellite_keys.get(&peer).copied())
+    fn list_peer_keys(&self, peer: NodeId) -> Vec<X25519PublicKey> {
+        let registered_keys = [self.registry.get_satellite_keys(peer), self.registry.get_node_keys(peer)];
+        let mut keys = Vec::from_iter(registered_keys.into_iter().flatten().map(|keys| keys.x25519));
+        keys.dedup();
+        if keys.is_empty() {
+            keys.extend(self.past_satellite_keys.get(&peer));
+        }
+        keys
     }
 
     fn update_peer_key(&mut self, peer: NodeId) {
-        let key = self.find_peer_key(peer);
-        let previous_key = self.peer_keys.insert(peer, key);
-        if previous_key != Some(key) {
-            self.endpoint.set_peer_secrets(peer, &key.map_or_else(Vec::new, |key| self.identity.derive_secrets(&key)));
+        let keys = self.list_peer_keys(peer);
+        if self.peer_keys.get(&peer) != Some(&keys) {
+            let secrets = Vec::from_iter(keys.iter().flat_map(|key| self.identity.derive_secrets(key)));
+            self.endpoint.set_peer_secrets(peer, &secrets);
+            self.peer_keys.insert(peer, keys);
             if let Some(links) = &mut self.catch_up_links {
                 links.remove_links(peer);
             }

@@ -453,7 +453,7 @@ impl Protocols {
             return Some(briefing);
         }
         traffic.renew_budget_if_due(now);
-        let satellite_count = self.replica.get_final_state().registry.committee.members.len();
+        let satellite_count = self.replica.get_final_state().registry.list_satellites().len();
         self.replica.set_budget_state(peer, traffic.get_budget_state(satellite_count));
         self.courier.set_pass_budget(peer, traffic.get_remaining_bytes(satellite_count));
         let is_at_limit = traffic.is_at_limit(satellite_count);

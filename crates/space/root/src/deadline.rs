@@ -169,6 +169,7 @@ impl Deadlines {
 }
 
 fn create_topology(plan: &ContactPlan, registry: &Registry) -> Arc<Topology> {
+    // A candidate may be silent, so no deadline counts on it as a relay.
     let satellites = registry.committee.members.iter().map(|member| member.id);
     Arc::new(Topology::new(plan, satellites, registry.list_active_centers(), registry.parameters.has_wan))
 }

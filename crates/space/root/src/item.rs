@@ -14,6 +14,10 @@ pub enum Item {
     Claims(Arc<Claims>),
     Resolution(Arc<Resolution>),
     Ruling(Arc<Ruling>),
+    /// The proposer builds this item and the next from the signatures that it holds, so neither is ever pending.
+    Admission(Arc<ReadinessCertificate>),
+    /// An operation that retires voters.
+    ConfirmedGovernance(Arc<SignedGovernance>, Arc<ReadinessCertificate>),
 }
 
 /// Identifies a pending item other than an anchor. Of two items with one key, either makes the other obsolete.
@@ -52,7 +56,7 @@ impl Item {
 
     pub(crate) fn compute_key(&self) -> Option<ItemKey> {
         match self {
-            Self::Anchor(_) | Self::Claims(_) => None,
+            Self::Anchor(_) | Self::Claims(_) | Self::Admission(_) => None,
             Self::Resolution(resolution) => {
                 let claims = Vec::from_iter(resolution.anchors.iter().map(|anchor| &anchor.certificate));
                 Some(ItemKey::Resolution {
@@ -63,7 +67,9 @@ impl Item {
             }
             Self::Ruling(ruling) => Some(ItemKey::Ruling(ruling.log)),
             Self::Evidence(evidence) => Some(ItemKey::Evidence(evidence.get_log())),
-            Self::Governance(signed) => Some(ItemKey::Governance(signed.operation.compute_id())),
+            Self::Governance(signed) | Self::ConfirmedGovernance(signed, _) => {
+                Some(ItemKey::Governance(signed.operation.compute_id()))
+            }
             Self::Rejoin(signed) => {
                 let RejoinRequest { satellite, previous_incarnation, nonce } = signed.request;
                 Some(ItemKey::Rejoin { satellite, previous_incarnation, nonce })
@@ -82,7 +88,11 @@ impl Item {
             Self::Anchor(anchor) if is_verified(&anchor.certificate) => state.apply_verified_anchor(anchor),
             Self::Anchor(anchor) => state.apply_anchor(context, anchor),
             Self::Evidence(evidence) => state.apply_evidence(context, evidence),
-            Self::Governance(governance) => state.apply_governance(context, governance),
+            Self::Governance(governance) => state.apply_confirmed_governance(context, governance, None),
+            Self::ConfirmedGovernance(governance, certificate) => {
+                state.apply_confirmed_governance(context, governance, Some(certificate))
+            }
+            Self::Admission(certificate) => state.apply_admission(context, certificate),
             Self::Rejoin(rejoin) => state.apply_rejoin(context, rejoin),
             Self::Claims(claims) => state.apply_claims(context, claims),
             Self::Resolution(resolution) => state.apply_resolution(resolution),

@@ -1,8 +1,8 @@
 //! The messages between replicas. Each one except the summary verifies on its own, so no relay is trusted.
 
 use crate::{
-    Complaints, Equivocation, Item, SignedBlock, SignedHeartbeat, SignedLockReport, SignedReport, Summary,
-    ViewCertificate,
+    Complaints, Equivocation, Item, ReadinessBatch, SignedBlock, SignedHeartbeat, SignedLockReport, SignedReport,
+    Summary, ViewCertificate,
     obsolete::{ObsoleteDenials, ObsoleteRelease},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -37,4 +37,5 @@ pub enum Message {
     ObsoleteRelease(Arc<ObsoleteRelease>),
     LockReport(Arc<SignedLockReport>),
     Denial(Arc<SignedDenial>),
+    Readiness(ReadinessBatch),
 }

@@ -6,6 +6,7 @@ use crate::{
     anchor_transfer::{AnchorRanges, MAX_LISTED_RANGE_COUNT},
     block::MAX_BODY_BYTES,
     item::ItemKey,
+    readiness::ReadinessTable,
     replica::Verdict,
     tree::BlockTree,
 };
@@ -28,12 +29,13 @@ pub(crate) struct Pool {
     items: BTreeMap<ItemKey, (Item, MissionTime)>,
     /// The keys of the `items` that apply in a child of the tip, in the order in which they apply.
     applicable_keys: Vec<ItemKey>,
-    /// The keys of the `items` that a dispute holds back. The wait of such an item starts when it leaves this list.
+    /// The keys of the `items` that a dispute or missing signatures hold back. The wait of such an item starts when it leaves this list.
     blocked_keys: Vec<ItemKey>,
     /// The logs whose resolution must not be proposed yet.
     withheld_logs: Vec<LogId>,
     /// How often each satellite has replaced its pending rejoin request.
     replacement_counts: BTreeMap<NodeId, u64>,
+    pub readiness: ReadinessTable,
     /// See [`crate::Replica::take_pruned_certificates`].
     pub pruned_certificates: Vec<AnchorCertificate>,
 }
@@ -64,6 +66,9 @@ impl Pool {
                 self.items.insert(key, (item.clone(), now));
                 self.update_tip(context, now, tree.get_tip());
                 Verdict::Accepted
+            }
+            (Item::ConfirmedGovernance(signed, _), Some(key)) => {
+                self.insert_keyed_item(context, tree, now, key, &Item::Governance(Arc::clone(signed)))
             }
             (_, Some(key)) => self.insert_keyed_item(context, tree, now, key, item),
             (_, None) => Verdict::Ignored,
@@ -104,6 +109,7 @@ impl Pool {
             self.items.entry(key).and_modify(|(_, arrival)| *arrival = now);
         }
         self.applicable_keys.clear();
+        self.readiness.retain_operations(|id| self.items.contains_key(&ItemKey::Governance(id)));
         let mut state = None;
         let mut items: Vec<_> = self.items.iter().filter(|(key, _)| !key.is_superseded(tip.state)).collect();
         // A resolution must precede the closing of its log, and a ruling the change of its committee. New governance keys
@@ -118,9 +124,17 @@ impl Pool {
                 self.blocked_keys.push(*key);
                 continue;
             }
-            match item.apply(context, state.get_or_insert_with(|| tip.state.clone()), |_| true) {
+            let state = state.get_or_insert_with(|| tip.state.clone());
+            let result = match (*key, item) {
+                (ItemKey::Governance(id), Item::Governance(signed)) => {
+                    let is_ready = |voter| self.readiness.has_signature(ReadinessSubject::Retirement(id), voter);
+                    state.apply_governance_if_ready(context, signed, is_ready)
+                }
+                _ => item.apply(context, state, |_| true),
+            };
+            match result {
                 Ok(()) => self.applicable_keys.push(*key),
-                Err(StateError::Dispute(DisputeError::CommitteeChange(_))) => self.blocked_keys.push(*key),
+                Err(error) if is_temporary(&error) => self.blocked_keys.push(*key),
                 Err(_) => {}
             }
         }
@@ -161,7 +175,8 @@ impl Pool {
         let anchors = logs.filter_map(|(log, graph)| Some((Some(log.center), graph.get_wait_start()?)));
         let keys = (self.applicable_keys.iter())
             .filter(move |key| !matches!(key, ItemKey::Rejoin { satellite, .. } if Some(*satellite) == center));
-        anchors.chain(keys.map(|key| (None, self.items[key].1)))
+        let starts = keys.map(|key| self.items[key].1).chain(self.readiness.get_admission_due_time());
+        anchors.chain(starts.map(|start| (None, start)))
     }
 
     /// Returns the start of the longest wait in [`Self::list_waits`].
@@ -173,12 +188,15 @@ impl Pool {
     pub fn clamp_times(&mut self, now: MissionTime) {
         self.logs.values_mut().for_each(|graph| graph.clamp_times(now));
         self.items.values_mut().for_each(|(_, arrival)| *arrival = now.min(*arrival));
+        self.readiness.clamp_times(now);
     }
 
     /// Lists the items for a child of the tip, with one merged anchor per log. The anchors go first, since evidence and
-    /// governance may close their epoch.
-    pub fn list_candidates(&self) -> Vec<Item> {
+    /// governance may close their epoch. The admission goes last, since no item may follow it.
+    pub fn list_candidates(&self, context: &CryptoContext, committee: &Committee) -> Vec<Item> {
         let keyed_items = self.applicable_keys.iter().map(|key| self.items[key].0.clone());
+        let keyed_items = (keyed_items.map(|item| self.readiness.confirm_item(context, committee, item)))
+            .chain(self.readiness.build_admission(context, committee));
         self.list_paths().filter_map(|(_, path)| merge_path(path)).map(Item::Anchor).chain(keyed_items).collect()
     }
 
@@ -398,11 +416,13 @@ fn is_item_valid(context: &CryptoContext, state: &RootState, item: &Item) -> boo
             signed.verify(context, &state.registry.governance_keys).is_ok()
         }
         Item::Resolution(_) => true,
-        _ => matches!(
-            item.apply(context, &mut state.clone(), |_| false),
-            Ok(()) | Err(StateError::Dispute(DisputeError::CommitteeChange(_)))
-        ),
+        _ => item.apply(context, &mut state.clone(), |_| false).err().is_none_or(|error| is_temporary(&error)),
     }
+}
+
+/// Returns whether an item that fails with `error` applies once a dispute has ended or more voters have signed.
+fn is_temporary(error: &StateError) -> bool {
+    matches!(error, StateError::Dispute(DisputeError::CommitteeChange(_)) | StateError::Membership(_))
 }
 
 /// Finds two roots for one size. Conflicts between different sizes need the log, so only validators find them.

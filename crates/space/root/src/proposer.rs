@@ -21,12 +21,19 @@ pub enum Proposer {
 }
 
 impl Proposer {
-    /// Ranks above the length of [`Registry::proposers`] wrap around.
+    /// Ranks above the length of [`Registry::proposers`] wrap around. A satellite has a rank only once it votes.
     pub fn select(registry: &Registry, view: View) -> Self {
-        match usize::from(view.rank).checked_sub(1) {
-            None => Self::Sequencer,
-            Some(index) => Self::Node(registry.proposers[index % registry.proposers.len()]),
+        let Some(index) = usize::from(view.rank).checked_sub(1) else { return Self::Sequencer };
+        let committee = &registry.committee;
+        if committee.candidates.is_empty() {
+            return Self::Node(registry.proposers[index % registry.proposers.len()]);
         }
+        let has_rank = |node: &NodeId| node.is_center() || committee.get_index(*node).is_some();
+        let mut proposers = Vec::from_iter(registry.proposers.iter().copied().filter(has_rank));
+        if proposers.is_empty() {
+            proposers.extend(committee.members.iter().map(|member| member.id));
+        }
+        Self::Node(proposers[index % proposers.len()])
     }
 
     /// Lists the proposers of `view` and of the ranks that a complaint can reach from it.

@@ -48,13 +48,21 @@ pub(crate) enum SummaryExtension {
     #[default]
     None,
     Obsolete(ObsoleteDenials),
-    /// The sender's committee has witness votes.
-    Witness {
-        /// The highest block with a witness certificate.
-        witnessed: Position,
-        report_versions: Vec<(NodeId, ReportVersion)>,
-        denials: Vec<(LogId, Bitmap)>,
+    Witness(WitnessHoldings),
+    /// The sender holds signatures of [`Readiness`], which exist from format 4 on.
+    Readiness {
+        signers: Vec<(ReadinessSubject, Bitmap)>,
+        witness: Option<WitnessHoldings>,
     },
+}
+
+/// What a sender holds whose committee has witness votes.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct WitnessHoldings {
+    /// The highest block with a witness certificate.
+    pub witnessed: Position,
+    pub report_versions: Vec<(NodeId, ReportVersion)>,
+    pub denials: Vec<(LogId, Bitmap)>,
 }
 
 /// How far a node has come.
@@ -107,6 +115,7 @@ pub(crate) struct Knowledge {
     pub witnessed: Position,
     pub report_versions: BTreeMap<NodeId, ReportVersion>,
     pub denials: BTreeSet<(LogId, NodeId)>,
+    pub readiness: BTreeSet<(ReadinessSubject, NodeId)>,
 }
 
 impl From<&Summary> for Knowledge {
@@ -129,7 +138,14 @@ impl From<&Summary> for Knowledge {
             items: summary.items.iter().copied().collect(),
             ..Self::default()
         };
-        if let SummaryExtension::Witness { witnessed, report_versions, denials } = &summary.extension {
+        if let SummaryExtension::Readiness { signers, .. } = &summary.extension {
+            let signers = signers.iter().flat_map(|(subject, signers)| list_signers(signers).map(|id| (*subject, id)));
+            knowledge.readiness = signers.take(MAX_SIGNER_ENTRY_COUNT).collect();
+        }
+        if let SummaryExtension::Witness(witness) | SummaryExtension::Readiness { witness: Some(witness), .. } =
+            &summary.extension
+        {
+            let WitnessHoldings { witnessed, report_versions, denials } = witness;
             let denials = denials.iter().flat_map(|(log, signers)| list_signers(signers).map(|signer| (*log, signer)));
             knowledge.witnessed = *witnessed;
             knowledge.report_versions = report_versions.iter().copied().collect();
@@ -205,6 +221,9 @@ impl Knowledge {
             | Message::ObsoleteRelease(_) => {}
             Message::LockReport(signed) => self.report_versions.extend([(signed.signer, signed.report.version)]),
             Message::Denial(signed) => self.denials.extend([(signed.denial.log, signed.signer)]),
+            Message::Readiness(batch) => {
+                self.readiness.extend(batch.signatures.iter().map(|signature| (batch.readiness.subject, signature.0)));
+            }
             Message::Handover(handover) => self.handover_count = self.handover_count.max(handover.committee.epoch),
             Message::View(certificate) => self.record_view(certificate.complaint.target),
             Message::Block(signed) => {

@@ -161,7 +161,7 @@ impl Justification {
         if !self.locks.is_sorted_by(|left, right| left.0 < right.0) {
             return Err(CertificateError::InvalidSigner.into());
         }
-        check_quorum(self.locks.len(), committee.members.len())?;
+        check_signer_count(self.locks.len(), committee.get_quorum_size())?;
         let mut reporters: BTreeMap<Report, Vec<&BlsPublicKey>> = BTreeMap::new();
         for &(signer, lock) in &self.locks {
             let incarnation = base.state.get_incarnation(signer);

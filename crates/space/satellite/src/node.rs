@@ -176,7 +176,10 @@ impl SatelliteNode {
             courier_revision: courier.get_revision(),
             head_position: replica.get_snapshot().head.header.get_position(),
             witnessed_state_hash: replica.get_witnessed_block().map(|block| block.head.header.state.state_hash),
-            is_suspended: !matches!(replica.get_voting_status(), VotingStatus::Starting | VotingStatus::Voting),
+            is_suspended: !matches!(
+                replica.get_voting_status(),
+                VotingStatus::Candidate | VotingStatus::Starting | VotingStatus::Voting
+            ),
             is_rejoining_with_chain: is_rejoining(replica.get_voting_status()) && courier.has_chain_tip(),
             has_returned_outcomes: courier.has_returned_outcomes(),
         };

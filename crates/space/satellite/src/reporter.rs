@@ -60,7 +60,7 @@ pub(crate) fn is_rejoining(status: VotingStatus) -> bool {
 fn find_last_signer(relay: &Relay) -> Option<Arc<dyn Signer>> {
     let setup = relay.get_setup();
     (0..=relay.get_root_state().registry.committee.epoch).rev().find_map(|epoch| {
-        let key = relay.get_verifier().get_committee(epoch).ok()?.get_keys(setup.node)?.ed25519;
+        let key = relay.get_verifier().get_committee(epoch).ok()?.get_satellite_keys(setup.node)?.ed25519;
         setup.signers.iter().find(|signer| signer.get_ed25519_key() == key).cloned()
     })
 }

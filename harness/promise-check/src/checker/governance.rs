@@ -34,7 +34,7 @@ fn list_registry_values(registry: &Registry) -> BTreeMap<Subject, Vec<u8>> {
     ]);
     values.extend(registry.extensions.dictionaries.first().map(|blob| (Subject::Dictionary, codec::encode(blob))));
     values.extend(registry.principals.iter().map(|(id, value)| (Subject::Principal(*id), codec::encode(value))));
-    for member in &registry.committee.members {
+    for member in registry.committee.list_satellites() {
         values.insert(Subject::Satellite(member.id), codec::encode(&member.keys));
     }
     for (id, center) in &registry.centers {

@@ -64,7 +64,7 @@ impl Checker<'_> {
         }
         // A missing log would hide executions. A node without a head has not taken part.
         let registry = &self.run.genesis.registry;
-        for node in registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied()) {
+        for node in registry.list_satellites().into_iter().chain(registry.centers.keys().copied()) {
             let has_head = self.run.nodes.get(&node).is_some_and(|log| !log.heads.is_empty());
             self.require(Rule::EverythingSettles, has_head, || format!("node {node} has logged no head"));
         }

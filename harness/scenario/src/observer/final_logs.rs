@@ -38,7 +38,7 @@ impl FinalLogs {
         if self.registries.last().is_none_or(|(.., registry)| *registry != snapshot.state.registry) {
             self.registries.push((now, center, snapshot.state.registry.clone()));
         }
-        for member in &snapshot.state.registry.committee.members {
+        for member in snapshot.state.registry.committee.list_satellites() {
             let incarnation = snapshot.state.get_incarnation(member.id);
             self.incarnation_times.entry((member.id, incarnation)).or_insert((now, center));
         }

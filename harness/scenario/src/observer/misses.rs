@@ -134,7 +134,7 @@ impl Observer {
                 && self.get_command_entry(index).is_some_and(|entry| self.lacks_anchor(pass.center, entry, pass.start));
             !may_lack_block
                 && !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
-                && self.find_registry(pass.end).is_none_or(|registry| registry.committee.get_keys(satellite).is_some())
+                && self.find_registry(pass.end).is_none_or(|registry| registry.has_satellite(satellite))
         });
         // The root's ruling on a fork voids the receipts of its epoch, at each node that has learned of it.
         let is_receipt_void = |pass: &&UsablePass| {

@@ -63,8 +63,8 @@ pub(super) fn select_unanchored_operations(
         if candidates.contains(operation)
             && selected.iter().all(|known: &LoggedOperation| known.governance != operation.governance)
         {
-            let changes_committee = versions[0].registry.committee != versions[1].registry.committee;
-            if changes_committee {
+            let [before, after] = [&versions[0].registry.committee, &versions[1].registry.committee];
+            if (before.finality, before.list_satellites()) != (after.finality, after.list_satellites()) {
                 max_time = MissionTime::ZERO;
             }
             selected.push(LoggedOperation { logged_at: max_time, governance: operation.governance.clone() });

@@ -29,7 +29,7 @@ impl<'a> Selection<'a> {
     ) -> Result<HistoryDraft, HistoryError> {
         let later_committees = basis.head.handovers.iter().map(|handover| &handover.committee);
         let mut committees = later_committees.chain([&basis.genesis.registry.committee]);
-        if committees.all(|committee| committee.get_keys(query.satellite).is_none()) {
+        if committees.all(|committee| committee.get_satellite_keys(query.satellite).is_none()) {
             return Err(HistoryError::UnknownSatellite(query.satellite));
         }
         if let Some((from, to)) = query.from.zip(query.to).filter(|(from, to)| to < from) {

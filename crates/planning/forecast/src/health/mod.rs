@@ -81,6 +81,8 @@ pub struct FleetHealth {
     pub stations: BTreeMap<NodeId, NodeHealth>,
     /// The satellites whose votes at least half of the reporting gateways have long lacked, heard or not.
     pub non_voting_satellites: Vec<NodeId>,
+    /// The satellites that are outside the quorum, because they have not proven their keys yet.
+    pub unadmitted_satellites: Vec<NodeId>,
     /// The satellites that keep missing far more passes than the others, as far as a quorum remains without them.
     /// Forecasts do not count on them, whatever their state.
     pub unreliable_satellites: Vec<NodeId>,
@@ -126,7 +128,8 @@ impl FleetHealth {
         let passes = collect_passes(now, registry, plan, reports);
         let unreliable_satellites = list_unreliable_satellites(&passes);
         let mut health = Self {
-            satellites: registry.committee.members.iter().map(|member| (member.id, NodeHealth::default())).collect(),
+            satellites: registry.list_satellites().into_iter().map(|id| (id, NodeHealth::default())).collect(),
+            unadmitted_satellites: registry.committee.list_non_voters().collect(),
             stations: registry.list_active_centers().map(|center| (center, NodeHealth::default())).collect(),
             miss_probability: estimate_miss_probability(&passes, &unreliable_satellites),
             passes,
@@ -148,7 +151,12 @@ impl FleetHealth {
     }
 
     pub fn is_voting(&self, satellite: NodeId) -> bool {
-        self.get_node(satellite).state == NodeState::Responsive && !self.non_voting_satellites.contains(&satellite)
+        self.get_node(satellite).state == NodeState::Responsive && self.may_vote(satellite)
+    }
+
+    /// Returns whether `satellite` votes whenever it is heard.
+    pub fn may_vote(&self, satellite: NodeId) -> bool {
+        !self.non_voting_satellites.contains(&satellite) && !self.unadmitted_satellites.contains(&satellite)
     }
 
     /// Lists the satellites, and then the stations.
@@ -246,14 +254,14 @@ impl FleetHealth {
 
     /// Returns the first of `candidates` that the quorum can do without.
     fn select_dispensable_satellites(&self, candidates: Vec<NodeId>) -> Vec<NodeId> {
-        let may_vote = |id: &NodeId| !self.get_node(*id).state.is_down() && !self.non_voting_satellites.contains(id);
+        let may_vote = |id: &NodeId| !self.get_node(*id).state.is_down() && self.may_vote(*id);
         let spare_count = self.satellites.keys().copied().filter(may_vote).count().saturating_sub(self.quorum.size);
         candidates.into_iter().filter(may_vote).take(spare_count).collect()
     }
 
     fn assess_quorum(&self, size: usize) -> QuorumHealth {
         let count_voters = |state| {
-            let voters = self.satellites.iter().filter(|(id, _)| !self.non_voting_satellites.contains(id));
+            let voters = self.satellites.iter().filter(|(id, _)| self.may_vote(**id));
             voters.filter(|(_, satellite)| satellite.state == state).count()
         };
         let voting_count = count_voters(NodeState::Responsive);
@@ -292,8 +300,7 @@ fn collect_passes(
         }
     }
     passes.retain(|pass, _| {
-        let is_member = registry.committee.members.iter().any(|member| member.id == pass.satellite);
-        pass.end >= first_end && is_member && registry.is_center_active(pass.center)
+        pass.end >= first_end && registry.has_satellite(pass.satellite) && registry.is_center_active(pass.center)
     });
     passes
 }

@@ -42,7 +42,7 @@ impl Router {
         let window = self.window.get_or_insert_with(|| {
             let started = self.plan.get_contacts().iter().take_while(|contact| contact.start < now.add_ms(WINDOW_MS));
             let contacts = ContactPlan::new(started.filter(|contact| contact.end > now).copied());
-            let satellites = registry.committee.members.iter().map(|member| member.id);
+            let satellites = registry.list_satellites();
             Window { start: now, crosslinks: Topology::new(&contacts, satellites, [], false), contacts }
         });
         CarrierRoutes { arrivals: window.crosslinks.compute_arrivals(carrier, now) }

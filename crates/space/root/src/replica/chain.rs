@@ -126,6 +126,7 @@ impl Replica {
             self.lock_reports.clear();
             self.votes = Default::default();
             self.complaints.clear();
+            self.pool.readiness = Default::default();
             let root = self.tree.get_root();
             let view = if root.is_epoch_base() { get_first_view(&root.state.registry) } else { head.view };
             self.reset_view(view, None);
@@ -164,7 +165,7 @@ impl Replica {
     /// Recomputes what depends on the final registry and the plan.
     pub(super) fn apply_registry(&mut self) {
         let registry = &self.tree.get_snapshot().state.registry;
-        self.signer = self.find_signer(registry);
+        self.signer = self.find_signer(registry).or_else(|| self.find_candidate_signer());
         match &mut self.monitor {
             Some(monitor) => monitor.update_plan(&self.config, registry),
             None if self.config.node.is_satellite() => {

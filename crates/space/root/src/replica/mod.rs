@@ -7,6 +7,7 @@ mod monitor;
 mod pacing;
 mod probe;
 mod propose;
+mod readiness;
 mod readmit;
 mod receive;
 mod recover;
@@ -54,8 +55,10 @@ pub(crate) enum Verdict {
 /// Whether a replica signs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum VotingStatus {
-    /// A gateway, or a satellite whose keys are not in the committee.
+    /// A gateway, or a satellite whose keys are not in the registry.
     Relaying,
+    /// Its key is registered, and waits for its admission. It takes commands, and signs no vote.
+    Candidate,
     /// No peer has yet confirmed that the disk is current.
     Starting,
     /// Waits for its rejoin request to become final.
@@ -98,7 +101,7 @@ pub struct Replica {
     verifier: RootVerifier,
     /// The time of the input that is being handled.
     now: MissionTime,
-    /// The signer whose keys the final registry names.
+    /// The signer whose keys vote under the final registry, or else the one whose keys are a candidate.
     signer: Option<Arc<dyn Signer>>,
 
     tree: BlockTree,
@@ -266,7 +269,8 @@ impl Replica {
     pub fn get_deadline(&self) -> MissionTime {
         let sessions = self.sessions.values().filter_map(Session::get_deadline);
         let monitor = self.monitor.as_ref().map(Monitor::get_deadline);
-        sessions.chain(monitor).chain(self.vote_deadline).fold(self.schedule.get_deadline(), MissionTime::min)
+        let timers = sessions.chain(monitor).chain(self.vote_deadline).chain(self.get_readiness_deadline());
+        timers.fold(self.schedule.get_deadline(), MissionTime::min)
     }
 
     pub fn handle_timeout(&mut self, now: MissionTime) {
@@ -399,6 +403,7 @@ impl Replica {
             self.sign_report();
             self.sign_lock_report();
             self.advance_disputes();
+            self.advance_readiness();
             self.run_proposer();
             self.cast_votes();
             if self.revision == revision {
@@ -431,11 +436,18 @@ impl Replica {
     pub fn get_voting_status(&self) -> VotingStatus {
         match () {
             () if self.signer.is_none() || !self.config.node.is_satellite() => VotingStatus::Relaying,
-            () if self.vote_state.is_suspended() => VotingStatus::Rejoining,
+            () if !self.has_voting_key() && !self.vote_state.is_rejoining => VotingStatus::Candidate,
+            () if !self.has_voting_key() || self.vote_state.is_suspended() => VotingStatus::Rejoining,
             () if self.vote_state.is_readmitted => VotingStatus::Readmitted,
             () if !self.has_exchanged_state => VotingStatus::Starting,
             () => VotingStatus::Voting,
         }
+    }
+
+    /// Returns whether `signer`, which must exist, has a member's keys and not a candidate's.
+    fn has_voting_key(&self) -> bool {
+        let candidate_key = self.get_committee().get_candidate_keys(self.config.node).map(|keys| keys.ed25519);
+        candidate_key.is_none() || candidate_key != self.signer.as_ref().map(|signer| signer.get_ed25519_key())
     }
 
     fn get_voting_signer(&self) -> Option<Arc<dyn Signer>> {

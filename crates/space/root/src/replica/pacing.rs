@@ -14,7 +14,7 @@ pub(super) const TOLERANCE_DIVISOR: u64 = 2;
 impl Replica {
     /// Lists the pending items that apply in a child of the tip, whether or not they are due.
     pub fn list_pending_items(&self) -> Vec<Item> {
-        self.pool.list_candidates()
+        self.pool.list_candidates(&self.context, self.get_committee())
     }
 
     /// Returns since when the oldest pending item has been due: since its arrival, or since the end of its center's
@@ -55,7 +55,7 @@ impl Replica {
 
     /// Lists the items of a child of the tip that is built at `now`.
     pub(super) fn list_due_items(&self, now: MissionTime) -> Vec<Item> {
-        let mut items = self.pool.list_candidates();
+        let mut items = self.list_pending_items();
         let is_exempt = may_close_epoch(&items);
         let is_due = |center| self.get_release_time(now, center).is_some_and(|time| is_exempt || time <= now);
         items.retain(|item| item.get_center().is_none_or(is_due));
@@ -127,5 +127,5 @@ impl Replica {
 
 /// Pending anchors must precede an item that can close their epoch, so no interval applies in its block.
 fn may_close_epoch(items: &[Item]) -> bool {
-    items.iter().any(|item| matches!(item, Item::Evidence(_) | Item::Governance(_)))
+    items.iter().any(|item| matches!(item, Item::Evidence(_) | Item::Governance(_) | Item::ConfirmedGovernance(..)))
 }

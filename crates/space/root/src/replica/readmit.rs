@@ -27,10 +27,12 @@ impl Replica {
         }
     }
 
-    /// Lists the satellites' rejoin requests that are not final yet.
+    /// Lists the members' rejoin requests that are not final yet.
     pub fn list_pending_rejoins(&self) -> impl Iterator<Item = &SignedRejoin> {
         self.pool.list_keyed_items().filter_map(|(_, item)| match item {
-            Item::Rejoin(signed) if signed.request.satellite.is_satellite() => Some(&**signed),
+            Item::Rejoin(signed) if self.get_committee().get_index(signed.request.satellite).is_some() => {
+                Some(&**signed)
+            }
             _ => None,
         })
     }
@@ -174,7 +176,9 @@ impl Replica {
     }
 
     fn is_named_in(&self, readmission: &Readmission) -> bool {
-        self.vote_state.is_rejoining && readmission.has_request(self.config.node, &self.rejoin_nonce)
+        self.vote_state.is_rejoining
+            && self.has_voting_key()
+            && readmission.has_request(self.config.node, &self.rejoin_nonce)
     }
 
     fn find_readmission(&self, is_selected: impl Fn(&Readmission) -> bool) -> Option<&Readmission> {

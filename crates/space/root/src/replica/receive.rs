@@ -159,6 +159,7 @@ impl Replica {
             Message::Item(item) => Ok(self.receive_item(item)),
             Message::LockReport(signed) => self.receive_lock_report(signed),
             Message::Denial(signed) => self.receive_denial(signed),
+            Message::Readiness(batch) => self.receive_readiness(batch),
             Message::ObsoleteShare(_)
             | Message::ObsoleteEndorsement(_)
             | Message::ObsoleteDenials(_)
@@ -427,6 +428,6 @@ impl Replica {
     }
 }
 
-fn check_batch_size(size: usize) -> Result<(), CertificateError> {
+pub(super) fn check_batch_size(size: usize) -> Result<(), CertificateError> {
     if size > MAX_BATCH_SIZE { Err(CertificateError::Malformed("batch is too large")) } else { Ok(()) }
 }

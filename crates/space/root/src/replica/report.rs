@@ -79,7 +79,7 @@ impl Replica {
             check.may_be_binding(lock) && check.find_refused_block(lock).is_some()
         };
         let refusal_count = self.list_view_reports().filter(|report| report.locks.iter().any(is_refusing)).count();
-        refusal_count > self.get_committee().get_fault_count()
+        refusal_count > self.get_committee().get_byzantine_count()
     }
 
     /// A satellite with an unknown lock on `log` refuses every resolution. Once one has reported, a resolution waits

@@ -6,7 +6,7 @@ use crate::{
     item::ItemKey,
     message::MAX_BATCH_SIZE,
     session::Session,
-    summary::{Knowledge, Progress, SummaryExtension, VoteHeights, create_signer_bitmap},
+    summary::{Knowledge, Progress, SummaryExtension, VoteHeights, WitnessHoldings, create_signer_bitmap},
     votes::get_vote_position,
 };
 use orbital_protocol::*;
@@ -186,16 +186,18 @@ impl Replica {
     }
 
     fn create_summary_extension(&self) -> SummaryExtension {
-        if !self.has_witness_votes() {
-            return SummaryExtension::None;
-        }
-        SummaryExtension::Witness {
+        let witness = self.has_witness_votes().then(|| WitnessHoldings {
             witnessed: self.get_certified(Phase::Witness).into(),
             report_versions: self.lock_reports.values().map(|signed| (signed.signer, signed.report.version)).collect(),
             denials: (self.denials.iter())
                 .map(|(log, denials)| (*log, create_signer_bitmap(denials.keys().copied())))
                 .collect(),
+        });
+        let signers = self.pool.readiness.list_signers();
+        if signers.is_empty() {
+            return witness.map_or(SummaryExtension::None, SummaryExtension::Witness);
         }
+        SummaryExtension::Readiness { signers, witness }
     }
 
     /// Every message follows what it depends on, so any prefix of a session is useful.
@@ -238,6 +240,7 @@ impl Replica {
             .or_else(|| self.select_complaints(peer, honest_threshold))
             .or_else(|| self.select_reports(peer))
             .or_else(|| self.select_item(peer, limits))
+            .or_else(|| self.select_readiness(peer))
             .or_else(|| self.select_denial(peer))
             .or_else(|| if limits.is_budget_exhausted() { None } else { self.select_complaints(peer, 1) })
     }

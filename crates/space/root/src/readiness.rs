@@ -1,0 +1,107 @@
+//! The signatures of [`Readiness`] that a node holds, and the items that it builds from them.
+
+use crate::{HOUR_MS, Item, summary::create_signer_bitmap};
+use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::*;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// How long the first candidate that has signed waits for the others. It is about one sweep, so a launch takes one or
+/// two committee changes.
+pub(crate) const ADMISSION_DELAY_MS: u64 = 3 * HOUR_MS;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadinessBatch {
+    pub readiness: Readiness,
+    pub signatures: Vec<(NodeId, BlsSignature)>,
+}
+
+/// Holds verified signatures of the final head's committee epoch: for the admission, and for each pending retirement.
+#[derive(Clone, Default)]
+pub(crate) struct ReadinessTable {
+    signatures: BTreeMap<ReadinessSubject, BTreeMap<NodeId, BlsSignature>>,
+    /// The arrival of the first signature for the admission.
+    first_arrival: Option<MissionTime>,
+    /// Since when a child of the tip must hold the admission.
+    admission_due_time: Option<MissionTime>,
+}
+
+impl ReadinessTable {
+    pub fn has_signature(&self, subject: ReadinessSubject, signer: NodeId) -> bool {
+        self.signatures.get(&subject).is_some_and(|known| known.contains_key(&signer))
+    }
+
+    pub fn insert_signatures(
+        &mut self,
+        now: MissionTime,
+        subject: ReadinessSubject,
+        signatures: impl IntoIterator<Item = (NodeId, BlsSignature)>,
+    ) {
+        self.signatures.entry(subject).or_default().extend(signatures);
+        if subject == ReadinessSubject::Admission {
+            self.first_arrival.get_or_insert(now);
+        }
+    }
+
+    pub fn list_signatures(&self) -> impl Iterator<Item = (ReadinessSubject, &BTreeMap<NodeId, BlsSignature>)> {
+        self.signatures.iter().map(|(subject, signatures)| (*subject, signatures))
+    }
+
+    /// Lists the signers for a summary.
+    pub fn list_signers(&self) -> Vec<(ReadinessSubject, Bitmap)> {
+        self.list_signatures().map(|(subject, known)| (subject, create_signer_bitmap(known.keys().copied()))).collect()
+    }
+
+    pub fn retain_operations(&mut self, is_pending: impl Fn(OperationId) -> bool) {
+        self.signatures.retain(|subject, _| match *subject {
+            ReadinessSubject::Admission => true,
+            ReadinessSubject::Retirement(id) => is_pending(id),
+        });
+    }
+
+    pub fn clamp_times(&mut self, now: MissionTime) {
+        self.first_arrival = self.first_arrival.min(Some(now));
+        self.admission_due_time = self.admission_due_time.min(Some(now));
+    }
+
+    pub fn get_admission_due_time(&self) -> Option<MissionTime> {
+        self.admission_due_time
+    }
+
+    /// Returns when the admission stops waiting for further candidates.
+    pub fn get_batch_end(&self) -> Option<MissionTime> {
+        Some(self.first_arrival?.add_ms(ADMISSION_DELAY_MS))
+    }
+
+    /// Decides whether a child of `tip` must hold the admission. `committee` is that of the final head.
+    pub fn update_admission(&mut self, now: MissionTime, committee: &Committee, tip: &RootState) {
+        let Some(signatures) = self.signatures.get(&ReadinessSubject::Admission) else { return };
+        let is_batch_complete = signatures.len() == committee.candidates.len() || self.get_batch_end() <= Some(now);
+        let applies = tip.registry.committee.epoch == committee.epoch && tip.list_active_disputes().next().is_none();
+        self.admission_due_time = (is_batch_complete && applies).then(|| self.admission_due_time.unwrap_or(now));
+    }
+
+    /// Returns the admission if it is due.
+    pub fn build_admission(&self, context: &CryptoContext, committee: &Committee) -> Option<Item> {
+        self.admission_due_time?;
+        self.build_certificate(context, committee, ReadinessSubject::Admission).map(Item::Admission)
+    }
+
+    /// Adds to an operation the signatures for it, if there are any.
+    pub fn confirm_item(&self, context: &CryptoContext, committee: &Committee, item: Item) -> Item {
+        let Item::Governance(signed) = &item else { return item };
+        let subject = ReadinessSubject::Retirement(signed.operation.compute_id());
+        match self.build_certificate(context, committee, subject) {
+            Some(certificate) => Item::ConfirmedGovernance(Arc::clone(signed), certificate),
+            None => item,
+        }
+    }
+
+    fn build_certificate(
+        &self,
+        context: &CryptoContext,
+        committee: &Committee,
+        subject: ReadinessSubject,
+    ) -> Option<Arc<ReadinessCertificate>> {
+        ReadinessCertificate::aggregate(context, committee, subject, self.signatures.get(&subject)?).map(Arc::new)
+    }
+}
