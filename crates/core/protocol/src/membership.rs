@@ -1,7 +1,7 @@
 //! Which satellites of the registry vote.
 //!
-//! Governance registers a key, and the committee counts on it only after it has signed a [`Readiness`]. Likewise, voters
-//! leave only once a quorum of those that remain has signed one. `docs/root-protocol.md` specifies both rules.
+//! Governance registers a key, and the committee counts on it only after it has signed a [`Readiness`]. An operation
+//! that retires or rekeys voters waits until a quorum of the next committee has signed one. `docs/root-protocol.md` specifies both rules.
 
 use crate::{codec::Statement, derive::*, *};
 use std::{collections::BTreeMap, fmt};
@@ -30,8 +30,19 @@ impl fmt::Display for Membership {
 pub enum ReadinessSubject {
     /// Candidates sign it, with their registered keys.
     Admission,
-    /// A pending operation that retires voters. Members sign it, with their voting keys.
-    Retirement(OperationId),
+    /// A member signs it with its voting key for a pending operation, unless it signs the next subject.
+    VotingKey(OperationId),
+    /// A member signs it with the key that the operation gives it.
+    NextKey(OperationId),
+}
+
+impl ReadinessSubject {
+    pub fn get_operation(self) -> Option<OperationId> {
+        match self {
+            Self::Admission => None,
+            Self::VotingKey(id) | Self::NextKey(id) => Some(id),
+        }
+    }
 }
 
 /// A satellite's statement that it has the head of `committee_epoch`, and will vote after the change.
@@ -48,46 +59,52 @@ impl Statement for Readiness {
 /// The aggregate of the signatures of one [`Readiness`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadinessCertificate {
-    /// Indexes [`Committee::get_readiness_signers`].
+    /// Indexes the candidates, the members or [`GovernanceOperation::list_next_keys`], as the subject says.
     pub signers: Bitmap,
     pub signature: BlsSignature,
 }
 
+/// The signatures with which a block takes an operation that retires or rekeys voters.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OperationReadiness {
+    pub voting_keys: Option<ReadinessCertificate>,
+    pub next_keys: Option<ReadinessCertificate>,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum MembershipError {
-    #[error("{ready_count} of the remaining voters have signed for the retirement, expected {quorum_size}")]
-    UnconfirmedRetirement { ready_count: usize, quorum_size: usize },
+#[error("{ready_count} voters of the next committee have signed for the operation, expected {quorum_size}")]
+pub struct UnconfirmedOperation {
+    pub ready_count: usize,
+    pub quorum_size: usize,
 }
 
 impl ReadinessCertificate {
-    /// Does not verify `signatures`. Returns `None` if there is none, or a signer may not sign `subject`.
+    /// Does not verify `signatures`. Returns `None` if there is none, or a signer is not among the sorted `eligible`.
     pub fn aggregate(
         context: &CryptoContext,
-        committee: &Committee,
-        subject: ReadinessSubject,
+        eligible: &[Satellite],
         signatures: &BTreeMap<NodeId, BlsSignature>,
     ) -> Option<Self> {
-        let eligible = committee.get_readiness_signers(subject);
         let indexes: Vec<_> = signatures.keys().map(|id| find_satellite(eligible, *id).ok()).collect::<Option<_>>()?;
         let signature = context.scheme.aggregate_bls(&Vec::from_iter(signatures.values().copied()))?;
         Some(Self { signers: Bitmap::from_indexes(eligible.len(), indexes), signature })
     }
 
-    /// Returns the signers, in ascending order.
+    /// Returns the signers, in the order of `eligible`.
     fn verify(
         &self,
         context: &CryptoContext,
-        committee: &Committee,
-        subject: ReadinessSubject,
-    ) -> Result<Vec<NodeId>, CertificateError> {
-        let signers = self.signers.select_members(committee.get_readiness_signers(subject))?;
+        eligible: &[Satellite],
+        readiness: Readiness,
+    ) -> Result<Vec<Satellite>, CertificateError> {
+        let signers = self.signers.select_members(eligible)?;
         check_signer_count(signers.len(), 1)?;
-        let message = context.compute_message(&Readiness { committee_epoch: committee.epoch, subject });
-        let group = BlsGroup { keys: signers.iter().map(|signer| &signer.keys.bls).collect(), message };
+        let keys = signers.iter().map(|signer| &signer.keys.bls).collect();
+        let group = BlsGroup { keys, message: context.compute_message(&readiness) };
         if !context.scheme.verify_bls_aggregate(&[group], &self.signature) {
             return Err(CertificateError::InvalidSignature);
         }
-        Ok(signers.iter().map(|signer| signer.id).collect())
+        Ok(signers.into_iter().cloned().collect())
     }
 }
 
@@ -135,14 +152,6 @@ impl Committee {
         self.candidates.iter().map(|candidate| candidate.id).filter(|id| self.get_index(*id).is_none())
     }
 
-    /// Returns the satellites that may sign for `subject`, with the keys that they sign with.
-    pub fn get_readiness_signers(&self, subject: ReadinessSubject) -> &[Satellite] {
-        match subject {
-            ReadinessSubject::Admission => &self.candidates,
-            ReadinessSubject::Retirement(_) => &self.members,
-        }
-    }
-
     /// Registers `satellite` or its new keys. In format 3 they vote at once.
     pub(crate) fn register_satellite(&mut self, satellite: Satellite, format: FleetFormat) {
         if format == FleetFormat::V3 {
@@ -159,11 +168,11 @@ impl Committee {
         self.candidates.retain(|candidate| candidate.id != id);
     }
 
-    /// Gives the vote to the keys of the selected candidates. Whoever selects them may have chosen only Byzantine ones.
-    fn admit_candidates(&mut self, is_selected: impl Fn(NodeId) -> bool) {
+    /// Gives the vote to the candidates among `signers`. Whoever selects them may have chosen only Byzantine ones.
+    fn admit_candidates(&mut self, signers: &[Satellite]) {
         let byzantine_count = self.get_byzantine_count();
         let member_count = self.members.len();
-        for candidate in self.candidates.extract_if(.., |candidate| is_selected(candidate.id)) {
+        for candidate in self.candidates.extract_if(.., |candidate| signers.contains(candidate)) {
             insert_satellite(&mut self.members, candidate);
         }
         let byzantine_count = byzantine_count + (self.members.len() - member_count);
@@ -214,13 +223,31 @@ impl Registry {
 }
 
 impl GovernanceOperation {
-    /// Returns whether the root may need a [`ReadinessCertificate`] to take this operation on top of `registry`. A
+    /// Returns whether the root may need an [`OperationReadiness`] to take this operation on top of `registry`. A
     /// readmission must not wait for one, since the satellites that it names cannot sign before it.
     pub fn needs_readiness(&self, registry: &Registry) -> bool {
-        let retires_voter = |action: &GovernanceAction| matches!(action, GovernanceAction::RetireSatellite { id } if registry.committee.get_index(*id).is_some());
+        let changes_voter = |action: &GovernanceAction| match action {
+            GovernanceAction::SetSatellite { id, .. } | GovernanceAction::RetireSatellite { id } => {
+                registry.committee.get_index(*id).is_some()
+            }
+            _ => false,
+        };
         registry.get_format() >= FleetFormat::V4
-            && self.actions.iter().any(retires_voter)
+            && self.actions.iter().any(changes_voter)
             && self.list_readmissions().next().is_none()
+    }
+
+    /// Lists the members of `committee` that the operation sets keys for, with those keys, in ascending order.
+    pub fn list_next_keys(&self, committee: &Committee) -> Vec<Satellite> {
+        let mut satellites = Vec::new();
+        for action in &self.actions {
+            if let GovernanceAction::SetSatellite { id, keys } = action
+                && committee.get_index(*id).is_some()
+            {
+                insert_satellite(&mut satellites, Satellite { id: *id, keys: keys.clone() });
+            }
+        }
+        satellites
     }
 }
 
@@ -235,35 +262,40 @@ impl RootState {
         if let Some((log, _)) = self.list_active_disputes().next() {
             return Err(DisputeError::CommitteeChange(log).into());
         }
-        let signers = certificate.verify(context, &self.registry.committee, ReadinessSubject::Admission)?;
-        let mut committee = Committee::clone(&self.registry.committee);
-        committee.admit_candidates(|id| signers.binary_search(&id).is_ok());
-        committee.epoch += 1;
-        assert!(
-            committee.get_fault_count() >= self.registry.committee.get_fault_count(),
-            "the admission of {signers:?} must not lower the number of voters that may fail"
-        );
-        self.registry = Hashed::new(Registry { committee: Hashed::new(committee), ..Registry::clone(&self.registry) });
+        let committee = &self.registry.committee;
+        let readiness = Readiness { committee_epoch: committee.epoch, subject: ReadinessSubject::Admission };
+        let signers = certificate.verify(context, &committee.candidates, readiness)?;
+        self.admit_signers(committee.epoch + 1, &signers);
         Ok(())
     }
 
-    /// Applies `governance` as a block does. `certificate` is for the voters that it retires, if any.
+    /// Applies `governance` as a block does. The voters that have signed with their next keys vote with those at once.
     pub fn apply_confirmed_governance(
         &mut self,
         context: &CryptoContext,
         governance: &SignedGovernance,
-        certificate: Option<&ReadinessCertificate>,
+        readiness: &OperationReadiness,
     ) -> Result<(), StateError> {
-        let mut signers = Vec::new();
-        if let Some(certificate) = certificate {
-            self.registry.get_format().require_format(FleetFormat::V4, "a readiness").map_err(GovernanceError::from)?;
-            let subject = ReadinessSubject::Retirement(governance.operation.compute_id());
-            signers = certificate.verify(context, &self.registry.committee, subject)?;
+        self.registry.get_format().require_format(FleetFormat::V4, "a readiness").map_err(GovernanceError::from)?;
+        let committee = self.registry.committee.clone();
+        let id = governance.operation.compute_id();
+        let verify_signers = |certificate: &Option<ReadinessCertificate>, eligible: &[Satellite], subject| {
+            let statement = Readiness { committee_epoch: committee.epoch, subject };
+            certificate.as_ref().map_or(Ok(Vec::new()), |certificate| certificate.verify(context, eligible, statement))
+        };
+        let voters = verify_signers(&readiness.voting_keys, &committee.members, ReadinessSubject::VotingKey(id))?;
+        let next_keys = governance.operation.list_next_keys(&committee);
+        let rekeyed = verify_signers(&readiness.next_keys, &next_keys, ReadinessSubject::NextKey(id))?;
+        let is_ready = |voter| [&voters, &rekeyed].iter().any(|signers| find_satellite(signers, voter).is_ok());
+        self.apply_governance_if_ready(context, governance, is_ready)?;
+        let next_epoch = self.registry.committee.epoch;
+        if next_epoch != committee.epoch {
+            self.admit_signers(next_epoch, &rekeyed);
         }
-        self.apply_governance_if_ready(context, governance, |id| signers.binary_search(&id).is_ok())
+        Ok(())
     }
 
-    /// Like [`Self::apply_confirmed_governance`], for a caller that has verified the signature of each voter that `is_ready`.
+    /// Applies `governance`, unless it changes the voters or their keys, and no quorum of the next committee `is_ready`.
     pub fn apply_governance_if_ready(
         &mut self,
         context: &CryptoContext,
@@ -278,11 +310,21 @@ impl RootState {
         let committee = &next.registry.committee;
         let ready_count = committee.members.iter().filter(|member| is_ready(member.id)).count();
         let quorum_size = committee.get_quorum_size();
-        // A refused or overridden retirement leaves the members unchanged.
-        if committee.members != self.registry.committee.members && ready_count < quorum_size {
-            return Err(MembershipError::UnconfirmedRetirement { ready_count, quorum_size }.into());
+        // A refused or overridden operation leaves the committee unchanged.
+        if *committee != self.registry.committee && ready_count < quorum_size {
+            return Err(UnconfirmedOperation { ready_count, quorum_size }.into());
         }
         *self = next;
         Ok(())
+    }
+
+    fn admit_signers(&mut self, epoch: u32, signers: &[Satellite]) {
+        let mut committee = Committee { epoch, ..Committee::clone(&self.registry.committee) };
+        committee.admit_candidates(signers);
+        assert!(
+            committee.get_fault_count() >= self.registry.committee.get_fault_count(),
+            "the admission in committee epoch {epoch} must not lower the number of voters that may fail"
+        );
+        self.registry = Hashed::new(Registry { committee: Hashed::new(committee), ..Registry::clone(&self.registry) });
     }
 }

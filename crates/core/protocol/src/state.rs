@@ -247,7 +247,7 @@ pub enum StateError {
     #[error(transparent)]
     Dispute(#[from] DisputeError),
     #[error(transparent)]
-    Membership(#[from] MembershipError),
+    Unconfirmed(#[from] UnconfirmedOperation),
 }
 
 impl RootState {

@@ -5,6 +5,7 @@ mod captures;
 mod extensions;
 mod fast_quorum;
 mod governance_queue;
+mod membership;
 mod order;
 mod outcome_chain;
 mod principal_keys;

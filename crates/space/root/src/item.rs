@@ -16,8 +16,8 @@ pub enum Item {
     Ruling(Arc<Ruling>),
     /// The proposer builds this item and the next from the signatures that it holds, so neither is ever pending.
     Admission(Arc<ReadinessCertificate>),
-    /// An operation that retires voters.
-    ConfirmedGovernance(Arc<SignedGovernance>, Arc<ReadinessCertificate>),
+    /// An operation that retires or rekeys voters.
+    ConfirmedGovernance(Arc<SignedGovernance>, Arc<OperationReadiness>),
 }
 
 /// Identifies a pending item other than an anchor. Of two items with one key, either makes the other obsolete.
@@ -88,9 +88,9 @@ impl Item {
             Self::Anchor(anchor) if is_verified(&anchor.certificate) => state.apply_verified_anchor(anchor),
             Self::Anchor(anchor) => state.apply_anchor(context, anchor),
             Self::Evidence(evidence) => state.apply_evidence(context, evidence),
-            Self::Governance(governance) => state.apply_confirmed_governance(context, governance, None),
-            Self::ConfirmedGovernance(governance, certificate) => {
-                state.apply_confirmed_governance(context, governance, Some(certificate))
+            Self::Governance(governance) => state.apply_governance_if_ready(context, governance, |_| false),
+            Self::ConfirmedGovernance(governance, readiness) => {
+                state.apply_confirmed_governance(context, governance, readiness)
             }
             Self::Admission(certificate) => state.apply_admission(context, certificate),
             Self::Rejoin(rejoin) => state.apply_rejoin(context, rejoin),

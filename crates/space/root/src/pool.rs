@@ -127,8 +127,7 @@ impl Pool {
             let state = state.get_or_insert_with(|| tip.state.clone());
             let result = match (*key, item) {
                 (ItemKey::Governance(id), Item::Governance(signed)) => {
-                    let is_ready = |voter| self.readiness.has_signature(ReadinessSubject::Retirement(id), voter);
-                    state.apply_governance_if_ready(context, signed, is_ready)
+                    state.apply_governance_if_ready(context, signed, |voter| self.readiness.is_ready(id, voter))
                 }
                 _ => item.apply(context, state, |_| true),
             };
@@ -422,7 +421,7 @@ fn is_item_valid(context: &CryptoContext, state: &RootState, item: &Item) -> boo
 
 /// Returns whether an item that fails with `error` applies once a dispute has ended or more voters have signed.
 fn is_temporary(error: &StateError) -> bool {
-    matches!(error, StateError::Dispute(DisputeError::CommitteeChange(_)) | StateError::Membership(_))
+    matches!(error, StateError::Dispute(DisputeError::CommitteeChange(_)) | StateError::Unconfirmed(_))
 }
 
 /// Finds two roots for one size. Conflicts between different sizes need the log, so only validators find them.

@@ -15,7 +15,7 @@ pub struct ReadinessBatch {
     pub signatures: Vec<(NodeId, BlsSignature)>,
 }
 
-/// Holds verified signatures of the final head's committee epoch: for the admission, and for each pending retirement.
+/// Holds verified signatures of the final head's committee epoch: for the admission, and for each pending operation.
 #[derive(Clone, Default)]
 pub(crate) struct ReadinessTable {
     signatures: BTreeMap<ReadinessSubject, BTreeMap<NodeId, BlsSignature>>,
@@ -28,6 +28,12 @@ pub(crate) struct ReadinessTable {
 impl ReadinessTable {
     pub fn has_signature(&self, subject: ReadinessSubject, signer: NodeId) -> bool {
         self.signatures.get(&subject).is_some_and(|known| known.contains_key(&signer))
+    }
+
+    /// Returns whether `voter` has signed for `operation` with either of its keys.
+    pub fn is_ready(&self, operation: OperationId, voter: NodeId) -> bool {
+        self.has_signature(ReadinessSubject::VotingKey(operation), voter)
+            || self.has_signature(ReadinessSubject::NextKey(operation), voter)
     }
 
     pub fn insert_signatures(
@@ -52,10 +58,7 @@ impl ReadinessTable {
     }
 
     pub fn retain_operations(&mut self, is_pending: impl Fn(OperationId) -> bool) {
-        self.signatures.retain(|subject, _| match *subject {
-            ReadinessSubject::Admission => true,
-            ReadinessSubject::Retirement(id) => is_pending(id),
-        });
+        self.signatures.retain(|subject, _| subject.get_operation().is_none_or(&is_pending));
     }
 
     pub fn clamp_times(&mut self, now: MissionTime) {
@@ -83,25 +86,31 @@ impl ReadinessTable {
     /// Returns the admission if it is due.
     pub fn build_admission(&self, context: &CryptoContext, committee: &Committee) -> Option<Item> {
         self.admission_due_time?;
-        self.build_certificate(context, committee, ReadinessSubject::Admission).map(Item::Admission)
+        let certificate = self.build_certificate(context, &committee.candidates, ReadinessSubject::Admission)?;
+        Some(Item::Admission(Arc::new(certificate)))
     }
 
     /// Adds to an operation the signatures for it, if there are any.
     pub fn confirm_item(&self, context: &CryptoContext, committee: &Committee, item: Item) -> Item {
         let Item::Governance(signed) = &item else { return item };
-        let subject = ReadinessSubject::Retirement(signed.operation.compute_id());
-        match self.build_certificate(context, committee, subject) {
-            Some(certificate) => Item::ConfirmedGovernance(Arc::clone(signed), certificate),
-            None => item,
+        let id = signed.operation.compute_id();
+        let next_keys = signed.operation.list_next_keys(committee);
+        let readiness = OperationReadiness {
+            voting_keys: self.build_certificate(context, &committee.members, ReadinessSubject::VotingKey(id)),
+            next_keys: self.build_certificate(context, &next_keys, ReadinessSubject::NextKey(id)),
+        };
+        if readiness == OperationReadiness::default() {
+            return item;
         }
+        Item::ConfirmedGovernance(Arc::clone(signed), Arc::new(readiness))
     }
 
     fn build_certificate(
         &self,
         context: &CryptoContext,
-        committee: &Committee,
+        eligible: &[Satellite],
         subject: ReadinessSubject,
-    ) -> Option<Arc<ReadinessCertificate>> {
-        ReadinessCertificate::aggregate(context, committee, subject, self.signatures.get(&subject)?).map(Arc::new)
+    ) -> Option<ReadinessCertificate> {
+        ReadinessCertificate::aggregate(context, eligible, self.signatures.get(&subject)?)
     }
 }

@@ -180,7 +180,10 @@ impl Replica {
 
     /// Returns the signer whose keys `registry` names for this node.
     pub fn find_signer(&self, registry: &Registry) -> Option<Arc<dyn Signer>> {
-        let keys = registry.get_node_keys(self.config.node)?;
+        self.find_key_signer(registry.get_node_keys(self.config.node)?)
+    }
+
+    pub(super) fn find_key_signer(&self, keys: &NodeKeys) -> Option<Arc<dyn Signer>> {
         self.config.signers.iter().find(|signer| signer.get_node_keys() == *keys).cloned()
     }
 

@@ -1,4 +1,4 @@
-//! Signs, verifies and relays the statements on which admissions and retirements wait.
+//! Signs, verifies and relays the statements on which changes of the voters wait.
 
 use super::{
     Replica, Verdict, VotingStatus,
@@ -14,9 +14,15 @@ impl Replica {
         if let Some(signer) = self.find_admission_signer() {
             self.sign_readiness(ReadinessSubject::Admission, &*signer);
         }
-        if let Some(signer) = self.get_voting_signer() {
-            for subject in Vec::from_iter(self.list_retirements()) {
-                self.sign_readiness(subject, &*signer);
+        if let Some(voting_signer) = self.get_voting_signer() {
+            for (id, signed) in Vec::from_iter(self.list_unsigned_operations()) {
+                let next_keys = signed.operation.list_next_keys(self.get_committee());
+                let own_keys = next_keys.iter().find(|satellite| satellite.id == self.config.node);
+                // Its operator may discard the voting key once the operation is in effect, so that key must not confirm it.
+                match own_keys.and_then(|satellite| self.find_key_signer(&satellite.keys)) {
+                    Some(next_signer) => self.sign_readiness(ReadinessSubject::NextKey(id), &*next_signer),
+                    None => self.sign_readiness(ReadinessSubject::VotingKey(id), &*voting_signer),
+                }
             }
         }
         let committee = &self.tree.get_snapshot().state.registry.committee;
@@ -36,11 +42,10 @@ impl Replica {
         let subject = readiness.subject;
         let mut signatures = signatures.clone();
         signatures.retain(|(signer, _)| !self.pool.readiness.has_signature(subject, *signer));
-        let is_relevant = subject == ReadinessSubject::Admission || self.list_retirements().any(|own| own == subject);
-        if signatures.is_empty() || !is_relevant {
+        if signatures.is_empty() {
             return Ok(Verdict::Ignored);
         }
-        let eligible = self.get_committee().get_readiness_signers(subject);
+        let Some(eligible) = self.list_eligible_signers(subject) else { return Ok(Verdict::Ignored) };
         let mut claims = Vec::new();
         for (id, signature) in &signatures {
             let signer = eligible.iter().find(|signer| signer.id == *id).ok_or(CertificateError::InvalidSigner)?;
@@ -56,7 +61,7 @@ impl Replica {
     /// The signatures for an operation follow that operation.
     pub(super) fn select_readiness(&self, peer: &Knowledge) -> Option<Message> {
         self.pool.readiness.list_signatures().find_map(|(subject, signatures)| {
-            if matches!(subject, ReadinessSubject::Retirement(id) if !peer.items.contains(&ItemKey::Governance(id))) {
+            if subject.get_operation().is_some_and(|id| !peer.items.contains(&ItemKey::Governance(id))) {
                 return None;
             }
             let missing = signatures.iter().filter(|(signer, _)| !peer.readiness.contains(&(subject, **signer)));
@@ -68,8 +73,7 @@ impl Replica {
 
     /// Returns the signer whose keys the final head lists as a candidate.
     pub(super) fn find_candidate_signer(&self) -> Option<Arc<dyn Signer>> {
-        let keys = self.get_committee().get_candidate_keys(self.config.node)?;
-        self.config.signers.iter().find(|signer| signer.get_node_keys() == *keys).cloned()
+        self.find_key_signer(self.get_committee().get_candidate_keys(self.config.node)?)
     }
 
     /// A satellite that must rejoin could not vote, so it enters the committee only afterwards.
@@ -81,17 +85,32 @@ impl Replica {
         self.find_candidate_signer()
     }
 
-    fn list_retirements(&self) -> impl Iterator<Item = ReadinessSubject> {
+    /// Lists the pending operations that wait for signatures.
+    fn list_waiting_operations(&self) -> impl Iterator<Item = (OperationId, &Arc<SignedGovernance>)> {
         let registry = &self.get_final_state().registry;
-        let operations = self.pool.list_operations().filter(|(_, signed)| signed.operation.needs_readiness(registry));
-        operations.map(|(id, _)| ReadinessSubject::Retirement(id))
+        self.pool.list_operations().filter(|(_, signed)| signed.operation.needs_readiness(registry))
+    }
+
+    fn list_unsigned_operations(&self) -> impl Iterator<Item = (OperationId, Arc<SignedGovernance>)> {
+        let operations = self.list_waiting_operations();
+        let unsigned = operations.filter(|(id, _)| !self.pool.readiness.is_ready(*id, self.config.node));
+        unsigned.map(|(id, signed)| (id, Arc::clone(signed)))
+    }
+
+    /// Lists who may sign for `subject`, with which keys. Returns `None` for an operation that does not wait here.
+    fn list_eligible_signers(&self, subject: ReadinessSubject) -> Option<Vec<Satellite>> {
+        let committee = self.get_committee();
+        let find_operation = |id| Some(&self.list_waiting_operations().find(|waiting| waiting.0 == id)?.1.operation);
+        match subject {
+            ReadinessSubject::Admission => Some(committee.candidates.clone()),
+            ReadinessSubject::VotingKey(id) => find_operation(id).map(|_| committee.members.clone()),
+            ReadinessSubject::NextKey(id) => find_operation(id).map(|operation| operation.list_next_keys(committee)),
+        }
     }
 
     fn sign_readiness(&mut self, subject: ReadinessSubject, signer: &dyn Signer) {
-        if !self.pool.readiness.has_signature(subject, self.config.node) {
-            let signature = self.context.sign_bls(signer, &Readiness { committee_epoch: self.get_epoch(), subject });
-            self.insert_readiness(subject, vec![(self.config.node, signature)]);
-        }
+        let signature = self.context.sign_bls(signer, &Readiness { committee_epoch: self.get_epoch(), subject });
+        self.insert_readiness(subject, vec![(self.config.node, signature)]);
     }
 
     fn insert_readiness(&mut self, subject: ReadinessSubject, signatures: Vec<(NodeId, BlsSignature)>) {

@@ -6,6 +6,7 @@ mod earlier_release;
 mod forge;
 mod governance;
 mod limits;
+mod membership;
 mod model_check;
 mod network;
 mod overtaken_anchors;

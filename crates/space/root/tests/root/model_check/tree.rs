@@ -213,7 +213,11 @@ impl<'a> ModelTree<'a> {
             BlockKind::CommitteeChange => {
                 let keys = self.forge.create_signer(NEXT_KEY_OWNER).get_node_keys();
                 let action = GovernanceAction::SetSatellite { id: REKEYED_SATELLITE, keys };
-                Some(Item::Governance(self.forge.fleet.sign_queued_governance(0, 0, vec![action]).into()))
+                let signed = self.forge.fleet.sign_queued_governance(0, 0, vec![action]);
+                let committee = &self.forge.genesis.registry.committee;
+                let next_signers = [(REKEYED_SATELLITE, self.forge.create_signer(NEXT_KEY_OWNER))];
+                let readiness = self.forge.fleet.confirm_operation(committee, &signed.operation, 1..=3, &next_signers);
+                Some(Item::ConfirmedGovernance(signed.into(), readiness.into()))
             }
         }
     }

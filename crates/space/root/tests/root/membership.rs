@@ -1,0 +1,146 @@
+//! Launches, retirements and new keys of satellites, of which some are silent.
+
+use crate::{forge::*, network::*};
+use orbital_protocol::*;
+use orbital_root::*;
+use std::ops::RangeInclusive;
+
+/// Starts the fleet of genesis on a plan for `satellite_count` satellites.
+fn start_network(spec: &FleetSpec, satellite_count: u16) -> Network {
+    let grown_spec = FleetSpec { satellite_count, ..spec.clone() };
+    let mut network = Network::new(Forge::new(spec), &generate_plan(&grown_spec, 400, 1), 1);
+    network.start_nodes(&list_nodes(spec));
+    network
+}
+
+fn list_satellites(numbers: RangeInclusive<u16>) -> Vec<NodeId> {
+    numbers.map(NodeId).collect()
+}
+
+fn submit_operation(network: &mut Network, actions: Vec<GovernanceAction>) {
+    network.run_until(network.now.add_ms(1));
+    let operation = network.forge.fleet.sign_queued_governance(0, network.now.0, actions);
+    network.submit_item(PEER, &Item::Governance(operation.into()));
+}
+
+fn submit_launch(network: &mut Network, numbers: RangeInclusive<u16>) {
+    let actions = numbers.map(|number| network.forge.fleet.create_launch_action(NodeId(number))).collect();
+    submit_operation(network, actions);
+}
+
+fn submit_retirement(network: &mut Network, numbers: RangeInclusive<u16>) {
+    submit_operation(network, numbers.map(|id| GovernanceAction::RetireSatellite { id: NodeId(id) }).collect());
+}
+
+fn get_committee(network: &Network) -> &Committee {
+    &network.get_replica(PEER.0).get_final_state().registry.committee
+}
+
+#[track_caller]
+fn assert_progress(network: &mut Network) {
+    network.run_for_hours(2);
+    network.wait_for_finality(48);
+}
+
+#[test]
+fn keep_finalizing_after_launch_of_silent_satellites() {
+    for spec in [LockRule::Reports, LockRule::Unlock].map(|rule| create_spec(6, 2, rule)) {
+        let mut network = start_network(&spec, 9);
+        submit_launch(&mut network, 7..=9);
+        network.wait_until(48, |network| get_committee(network).epoch == 1);
+        assert_progress(&mut network);
+        assert_eq!(Vec::from_iter(get_committee(&network).list_non_voters()), list_satellites(7..=9));
+
+        network.start_nodes(&[NodeId(7)]);
+        network.wait_until(48, |network| network.get_replica(7).is_voting());
+        // The quorum of 5 now needs the new voter.
+        network.stop_nodes(&list_satellites(1..=2));
+        assert_progress(&mut network);
+        assert_eq!(
+            network.forge.fleet.create_verifier().verify_snapshot(network.get_replica(7).get_snapshot()),
+            Ok(())
+        );
+    }
+}
+
+#[test]
+fn admit_launch_of_36_in_at_most_two_committee_changes() {
+    let mut network = start_network(&create_spec(7, 4, LockRule::Unlock).with_witness_votes(), 43);
+    network.start_nodes(&list_satellites(8..=41));
+    submit_launch(&mut network, 8..=43);
+    network.wait_until(96, |network| get_committee(network).members.len() == 41);
+    let admission_count = get_committee(&network).epoch - 1;
+    assert!(admission_count <= 2, "admission_count is {admission_count}");
+    assert_progress(&mut network);
+}
+
+#[test]
+fn admit_wiped_candidate_only_after_its_rejoin() {
+    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 5);
+    network.start_node(NodeId(5), StoredState::Lost);
+    submit_launch(&mut network, 5..=5);
+    network.wait_until(96, |network| get_committee(network).members.len() == 5);
+    let handovers = &network.get_replica(PEER.0).get_snapshot().handovers;
+    assert!(handovers[1].head.header.height > handovers[0].head.header.height + 1);
+    assert_eq!(network.get_replica(PEER.0).get_final_state().get_incarnation(NodeId(5)), 1);
+    network.wait_until(24, |network| network.get_replica(5).is_voting());
+}
+
+#[test]
+fn postpone_retirement_of_working_voter_until_dead_ones_are_retired() {
+    let mut network = start_network(&create_spec(7, 2, LockRule::Unlock), 7);
+    network.stop_nodes(&list_satellites(6..=7));
+    submit_retirement(&mut network, 1..=1);
+    network.run_for_hours(72);
+    assert_progress(&mut network);
+    assert_eq!((get_committee(&network).members.len(), network.get_highest_view()), (7, create_view(1)));
+    submit_retirement(&mut network, 6..=7);
+    network.wait_until(96, |network| get_committee(network).members.len() == 4);
+    assert_progress(&mut network);
+}
+
+#[test]
+fn reject_block_that_retires_voter_without_signatures() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let genesis = forge.get_genesis_block();
+    let signed = forge.fleet.sign_queued_governance(0, 0, vec![GovernanceAction::RetireSatellite { id: NodeId(2) }]);
+    let readiness = forge.fleet.confirm_operation(&genesis.state.registry.committee, &signed.operation, [1, 3, 4], &[]);
+    let item = Item::ConfirmedGovernance(signed.clone().into(), readiness.into());
+    let mut block = forge.build_block(&genesis, 1, vec![item]).block.unwrap();
+    let replica = forge.start_voter(StoredState::Provisioned);
+    assert_eq!((block.items.len(), replica.check_block(&block)), (1, Ok(())));
+    block.items = vec![Item::Governance(signed.into())];
+    let expected = StateError::from(UnconfirmedOperation { ready_count: 0, quorum_size: 3 });
+    assert_eq!(replica.check_block(&block), Err(BlockError::State(expected).into()));
+}
+
+#[test]
+fn keep_quorum_while_no_new_key_is_on_board() {
+    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 4);
+    let next_signers =
+        Vec::from_iter((1..=4).map(|number| (NodeId(number), network.forge.create_signer(NodeId(90 + number)))));
+    let actions = next_signers
+        .iter()
+        .map(|(id, signer)| GovernanceAction::SetSatellite { id: *id, keys: signer.get_node_keys() });
+    submit_operation(&mut network, actions.collect());
+    network.wait_until(48, |network| get_committee(network).candidates.len() == 4);
+    assert_progress(&mut network);
+
+    network.extra_signers.extend(next_signers);
+    network.start_nodes(&list_satellites(1..=4));
+    network.wait_until(96, |network| get_committee(network).candidates.is_empty());
+    assert_progress(&mut network);
+}
+
+#[test]
+fn give_no_rank_to_candidate() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut state = forge.genesis.create_snapshot().state;
+    let plan = GovernanceAction::SetContactPlan { plan: state.registry.contact_plan, proposers: vec![NodeId(5), PEER] };
+    let signed = forge.fleet.sign_governance(0, vec![forge.fleet.create_launch_action(NodeId(5)), plan]);
+    state.apply_governance(&forge.fleet.context, &signed).unwrap();
+    assert_eq!(Proposer::select(&state.registry, create_view(1)), Proposer::Node(PEER));
+    let certificate = forge.fleet.certify_admission(&state.registry.committee, [5]);
+    state.apply_admission(&forge.fleet.context, &certificate).unwrap();
+    assert_eq!(Proposer::select(&state.registry, create_view(1)), Proposer::Node(NodeId(5)));
+}
