@@ -780,7 +780,7 @@ components:
     FleetHealth:
       type: object
       description: From the gateways' unproven reports of their passes; docs/monitoring.md defines the states.
-      required: [satellites, stations, non_voting_satellites, unreliable_satellites, quorum, miss_probability]
+      required: [satellites, stations, non_voting_satellites, unadmitted_satellites, unreliable_satellites, quorum, miss_probability]
       properties:
         satellites: { type: object, additionalProperties: { $ref: "#/components/schemas/NodeHealth" } }
         stations: { type: object, description: By center., additionalProperties: { $ref: "#/components/schemas/NodeHealth" } }
@@ -824,7 +824,15 @@ components:
         clock_speed: { type: number, description: Mission seconds per wall second. }
         genesis_hash: { $ref: "#/components/schemas/Hash" }
         head: { type: object, required: [committee_epoch, view, height, hash] }
-        satellites: { type: array, items: { type: object, required: [satellite, incarnation, next_pass] } }
+        satellites:
+          type: array
+          items:
+            type: object
+            required: [satellite, membership, incarnation, next_pass]
+            properties:
+              membership:
+                description: A `candidate` is outside the quorum, and a `rekeying` satellite votes with its previous key, until it has proven the registered one.
+                enum: [voter, candidate, rekeying]
         quorum_size: { $ref: "#/components/schemas/Count" }
         has_witness_votes: { type: boolean, description: Whether `quorum_size` witness votes make entries root-final in one sweep. }
         retired_centers: { type: array, description: Each with its last epoch. Their logs stay readable., items: { type: object, required: [center, epoch] } }

@@ -22,9 +22,9 @@ pub enum ActionArguments {
     },
     /// Revoke a principal. Validators refuse its key once the operation is logged. Commands that it signed and that have not run lose its signature.
     RevokePrincipal { id: PrincipalId },
-    /// Add a satellite, or replace its key.
+    /// Add a satellite, or replace its key. The key votes once the satellite has proven that it holds it.
     SetSatellite { id: NodeId, key: PathBuf },
-    /// Remove a satellite from the committee.
+    /// Remove a satellite from the fleet.
     RetireSatellite { id: NodeId },
     /// Replace the key of a center's gateway.
     SetGateway { id: NodeId, key: PathBuf },

@@ -5,6 +5,7 @@ mod hazard_file;
 mod key_replacement;
 mod open_commands;
 mod preconditions;
+mod quorum;
 mod readmission;
 mod replacements;
 mod submit;
@@ -35,6 +36,11 @@ pub struct Arguments {
 enum Step {
     /// Print the registry of the newest root head as JSON.
     Registry {
+        #[command(flatten)]
+        client: ClientArguments,
+    },
+    /// List the satellites, and which of them vote.
+    Satellites {
         #[command(flatten)]
         client: ClientArguments,
     },
@@ -103,6 +109,7 @@ pub fn run_command(Arguments { step }: Arguments) -> anyhow::Result<()> {
             let registry = &session.client.get_session().get_head().state.registry;
             session.print_result(registry, serde_json::to_string_pretty(registry)?)
         }),
+        Step::Satellites { client } => client.run_session(quorum::print_satellites),
         Step::Versions { client } => client.run_session(versions::print_versions),
         Step::Draft { file, action, consent, client } => {
             client.run_session(async |session| draft_action(session, &file, &action, consent).await)
@@ -175,6 +182,7 @@ async fn draft_action(
     preconditions::check_urgent_actions(&operation)?;
     preconditions::check_transition(&operation, before, &after)?;
     preconditions::check_satellite_numbers(session, &operation, &before.registry, &after.registry)?;
+    quorum::check_quorum(session, &before.registry, &after.registry).await?;
     preconditions::check_remaining_principals(&operation, &head.state.registry, &pending_state.registry)?;
     // A further action of the same file can still open an epoch or set a plan.
     let share_result = preconditions::check_planner_shares(session, &before.registry, &after.registry).await;

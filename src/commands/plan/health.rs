@@ -13,7 +13,7 @@ pub(super) fn format_quorum(health: &FleetHealth) -> String {
         QuorumState::Lost => " WARNING: no hazardous command can become root-final.",
         QuorumState::Unknown => " It is unknown whether hazardous commands can become root-final.",
     };
-    let satellite_count = health.satellites.len();
+    let satellite_count = health.satellites.len() - health.unadmitted_satellites.len();
     format!(
         "Quorum {state}: {voting_count} of {satellite_count} satellites vote{unknown}, and {size} are needed.{effect}"
     )
@@ -33,6 +33,9 @@ pub(super) fn format_node(health: &FleetHealth, context: &PlanContext, node: Nod
     let mut facts = vec![format!("{} is {state}", format_node_name(&context.names, node))];
     if health.non_voting_satellites.contains(&node) {
         facts.push("it does not vote".to_owned());
+    }
+    if health.unadmitted_satellites.contains(&node) {
+        facts.push("it is outside the quorum until it has proven its key".to_owned());
     }
     if health.unreliable_satellites.contains(&node) {
         facts.push("it is unreliable".to_owned());

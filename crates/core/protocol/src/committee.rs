@@ -132,7 +132,7 @@ pub struct Committee {
     pub members: Vec<Satellite>,
     /// The registered keys that do not vote yet, in the same order: those of a new satellite, or the next ones of a member.
     pub candidates: Vec<Satellite>,
-    /// How many more than a third of the members may be Byzantine, because only a part of a launch was admitted.
+    /// How many more than a third of the members may be Byzantine, because the candidates may be the honest ones.
     pub excess_fault_count: u16,
 }
 

@@ -128,6 +128,10 @@ pub enum GovernanceError {
     TooLarge(usize),
     #[error("{0} does not exist")]
     NotFound(String),
+    #[error(
+        "{voter_count} voters would remain, and {byzantine_count} may be Byzantine; retire them once the new satellites vote"
+    )]
+    TooFewVoters { voter_count: usize, byzantine_count: usize },
     #[error("center {0} already exists")]
     CenterExists(NodeId),
     #[error("operation opens more than one epoch of center {0}")]
@@ -262,7 +266,11 @@ impl Draft {
                 return Err(GovernanceError::RepeatedEpochChange(*id));
             }
         }
-        committee.limit_excess_fault_count();
+        committee.set_byzantine_count(registry.committee.get_byzantine_count());
+        let byzantine_count = committee.get_byzantine_count();
+        if committee.excess_fault_count > 0 && byzantine_count >= committee.members.len() {
+            return Err(GovernanceError::TooFewVoters { voter_count: committee.members.len(), byzantine_count });
+        }
         if committee != *registry.committee {
             registry.committee = Hashed::new(Committee { epoch: committee.epoch + 1, ..committee });
         }

@@ -175,19 +175,15 @@ impl Committee {
         for candidate in self.candidates.extract_if(.., |candidate| signers.contains(candidate)) {
             insert_satellite(&mut self.members, candidate);
         }
-        let byzantine_count = byzantine_count + (self.members.len() - member_count);
-        let excess_count = byzantine_count - compute_fault_count(self.members.len());
-        self.excess_fault_count = excess_count.try_into().unwrap_or(u16::MAX);
-        self.limit_excess_fault_count();
+        self.set_byzantine_count(byzantine_count + (self.members.len() - member_count));
     }
 
-    /// Less than a third of all satellites are Byzantine, and a quorum cannot exceed the members.
-    pub(crate) fn limit_excess_fault_count(&mut self) {
+    /// Provides for `max_count` Byzantine members, as far as those are less than a third of all satellites.
+    pub(crate) fn set_byzantine_count(&mut self, max_count: usize) {
         let member_count = self.members.len();
-        let max_byzantine_count =
-            compute_fault_count(member_count + self.list_non_voters().count()).min(member_count.saturating_sub(1));
-        let max_excess_count = max_byzantine_count - compute_fault_count(member_count);
-        self.excess_fault_count = self.excess_fault_count.min(max_excess_count.try_into().unwrap_or(u16::MAX));
+        let byzantine_count = max_count.min(compute_fault_count(member_count + self.list_non_voters().count()));
+        let excess_count = byzantine_count.saturating_sub(compute_fault_count(member_count));
+        self.excess_fault_count = excess_count.try_into().expect("a NodeId has 16 bits");
     }
 }
 

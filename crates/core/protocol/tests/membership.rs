@@ -140,6 +140,18 @@ fn return_to_two_thirds_once_silent_candidates_are_retired() {
 }
 
 #[test]
+fn keep_honest_voter_in_any_two_quorums_while_candidates_replace_retired_ones() {
+    let mut chain = Chain::new(&FleetSpec::new(31, 1));
+    chain.launch_satellites(32..=67);
+    let retirements = (1..=21).map(|id| GovernanceAction::RetireSatellite { id: NodeId(id) });
+    let operation = chain.sign_operation(retirements.collect()).operation;
+    let result = operation.compute_next_state(&*chain.fleet.context.scheme, &chain.head.state);
+    assert_eq!(result, Err(GovernanceError::TooFewVoters { voter_count: 10, byzantine_count: 10 }));
+    chain.retire_satellites(1..=10, &Vec::from_iter(11..=31)).unwrap();
+    assert_eq!(chain.get_committee().get_quorum_size(), 16);
+}
+
+#[test]
 fn retire_voters_only_with_signatures_of_quorum_that_remains() {
     let mut chain = Chain::new(&FleetSpec::new(7, 1));
     let expected = UnconfirmedOperation { ready_count: 4, quorum_size: 5 };

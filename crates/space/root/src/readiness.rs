@@ -5,9 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// How long the first candidate that has signed waits for the others. It is about one sweep, so a launch takes one or
-/// two committee changes.
-pub(crate) const ADMISSION_DELAY_MS: u64 = 3 * HOUR_MS;
+/// The admission stops waiting for the other candidates once none has signed for this long, which is about one sweep.
+const BATCH_IDLE_TIMEOUT_MS: u64 = 3 * HOUR_MS;
+/// Bounds the delay from Byzantine candidates that sign one after the other.
+const MAX_BATCH_DURATION_MS: u64 = 24 * HOUR_MS;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadinessBatch {
@@ -19,8 +20,8 @@ pub struct ReadinessBatch {
 #[derive(Clone, Default)]
 pub(crate) struct ReadinessTable {
     signatures: BTreeMap<ReadinessSubject, BTreeMap<NodeId, BlsSignature>>,
-    /// The arrival of the first signature for the admission.
-    first_arrival: Option<MissionTime>,
+    /// The arrivals of the first and of the last signature for the admission.
+    arrivals: Option<[MissionTime; 2]>,
     /// Since when a child of the tip must hold the admission.
     admission_due_time: Option<MissionTime>,
 }
@@ -44,7 +45,7 @@ impl ReadinessTable {
     ) {
         self.signatures.entry(subject).or_default().extend(signatures);
         if subject == ReadinessSubject::Admission {
-            self.first_arrival.get_or_insert(now);
+            self.arrivals.get_or_insert([now; 2])[1] = now;
         }
     }
 
@@ -62,7 +63,7 @@ impl ReadinessTable {
     }
 
     pub fn clamp_times(&mut self, now: MissionTime) {
-        self.first_arrival = self.first_arrival.min(Some(now));
+        self.arrivals = self.arrivals.map(|times| times.map(|time| time.min(now)));
         self.admission_due_time = self.admission_due_time.min(Some(now));
     }
 
@@ -72,7 +73,8 @@ impl ReadinessTable {
 
     /// Returns when the admission stops waiting for further candidates.
     pub fn get_batch_end(&self) -> Option<MissionTime> {
-        Some(self.first_arrival?.add_ms(ADMISSION_DELAY_MS))
+        let [first, last] = self.arrivals?;
+        Some(last.add_ms(BATCH_IDLE_TIMEOUT_MS).min(first.add_ms(MAX_BATCH_DURATION_MS)))
     }
 
     /// Decides whether a child of `tip` must hold the admission. `committee` is that of the final head.

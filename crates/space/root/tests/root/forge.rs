@@ -98,7 +98,17 @@ impl Forge {
         self.extend_parent(parent.as_parent(), create_view(rank), items)
     }
 
+    /// Every voter signs for an operation that needs it.
     pub fn extend_parent(&self, parent: Parent<'_>, view: View, items: Vec<Item>) -> TestBlock {
+        let registry = &parent.state.registry;
+        let items = items.into_iter().map(|item| match item {
+            Item::Governance(signed) if signed.operation.needs_readiness(registry) => {
+                let voters = registry.committee.members.iter().map(|member| member.id.0);
+                let readiness = self.fleet.confirm_operation(&registry.committee, &signed.operation, voters, &[]);
+                Item::ConfirmedGovernance(signed, readiness.into())
+            }
+            item => item,
+        });
         let block = Block::build(&self.fleet.context, parent, view, items);
         let (header, state) = block.execute(&self.fleet.context, parent, |_| true).unwrap();
         TestBlock { block: Some(block), header, state }

@@ -32,13 +32,16 @@ fn launch_retire_and_rekey_satellites() {
         ];
         submit_operation(&mut network, 1, actions);
         network.wait_until(96, |network| {
-            network.replicas.values().all(|replica| replica.get_status().committee_epoch == 2)
+            network.replicas.values().all(|replica| replica.get_final_state().registry.governance_sequence == 2)
         });
         assert_eq!(network.get_replica(1).get_status().voting_status, VotingStatus::Relaying);
 
         // The quorum now needs the rekeyed satellite, and the new one, which jumps over both changes.
-        network.stop_nodes(&[NodeId(4)]);
         network.start_nodes(&[NodeId(5)]);
+        network.wait_until(96, |network| {
+            network.replicas.values().all(|replica| replica.get_final_state().registry.committee.candidates.is_empty())
+        });
+        network.stop_nodes(&[NodeId(4)]);
         network.run_for_hours(1);
         network.wait_for_finality(96);
         assert_eq!(

@@ -19,8 +19,9 @@ fn keep_a_committee_change_pending_until_the_disputed_log_closes() {
     let mut replica = FORGE.start_voter(StoredState::Provisioned);
     let dispute = build_dispute(2, &["a", "b"]);
     deliver(&mut replica, FORGE.create_jump(&dispute, QUORUM));
-    assert!(replica.submit_item(MissionTime::ZERO, create_committee_change()));
+    let launch = sign_actions(vec![FORGE.fleet.create_launch_action(NodeId(5))]);
+    assert!(replica.submit_item(MissionTime::ZERO, launch.clone()));
     assert_eq!(replica.list_pending_items(), []);
     deliver_blocks(&mut replica, &[&build_closing(&dispute, 2)]);
-    assert_eq!(replica.list_pending_items(), [create_committee_change()]);
+    assert_eq!(replica.list_pending_items(), [launch]);
 }
