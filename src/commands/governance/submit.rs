@@ -76,6 +76,7 @@ pub async fn submit_operation(
     if should_wait {
         let _spinner = start_spinner("waiting for the root to finalize the operation".into());
         wait_for_effect(session, governance, &expected_state.registry).await?;
+        super::quorum::print_pending_admissions(session, operation);
     }
     relog_closed_epochs(session, operation, should_wait).await;
     let result = serde_json::json!({
@@ -198,6 +199,7 @@ async fn check_operation(
     preconditions::check_transition(operation, &before, &after)?;
     preconditions::check_unread_logs(operation, &unread_logs, &before, &after)?;
     preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
+    super::quorum::check_quorum(session, &before.registry, &after.registry).await?;
     // `after` lacks the actions that the root would refuse.
     if let Ok(unchecked_state) = operation.compute_next_state(&*context.scheme, &before) {
         unchecked_state.check_open_epoch_remains(&before)?;

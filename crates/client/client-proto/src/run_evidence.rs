@@ -125,7 +125,13 @@ impl GatewayView<'_> {
     fn compute_sweep_end(&self, registry: &Registry, created_at: MissionTime) -> MissionTime {
         let committee = &registry.committee;
         let satellites = committee.members.iter().map(|member| member.id);
-        let topology = Topology::new(self.plan, satellites, registry.centers.keys().copied(), true);
+        let topology = Topology::with_non_voters(
+            self.plan,
+            satellites,
+            committee.list_non_voters(),
+            registry.centers.keys().copied(),
+            true,
+        );
         let origin = registry.centers.keys().next().filter(|_| !committee.has_witness_votes());
         let end =
             origin.and_then(|center| topology.compute_reach_time(*center, created_at, committee.get_quorum_size()));

@@ -204,7 +204,7 @@ impl Operator {
                 let status = report.derive_status(&head.state, &Default::default(), self.recorder.clock.get_time());
                 let has_ended = report.is_terminal || (report.stage == CommandStage::Orphaned && status.is_settled);
                 write_report(Some(report.stage), has_ended && !status.may_have_run);
-                let is_retired = head.state.registry.committee.get_index(report.command.order.satellite).is_none();
+                let is_retired = !head.state.registry.has_satellite(report.command.order.satellite);
                 // A retired satellite can return with its last key, so the report is not terminal before its window ends.
                 let has_obstacle = status.is_terminal || !status.obstacles.is_empty();
                 if is_retired && has_obstacle && report.stage != CommandStage::AwaitingApproval {

@@ -73,8 +73,7 @@ impl Review {
                 };
                 report.apply_time(start_time);
                 let head = client.get_session().get_head();
-                let is_target_retired =
-                    head.state.registry.committee.get_keys(report.command.order.satellite).is_none();
+                let is_target_retired = !head.state.registry.has_satellite(report.command.order.satellite);
                 let status = report.derive_status(&head.state, &Default::default(), start_time);
                 if is_target_retired && !status.is_terminal && status.obstacles.is_empty() {
                     return Some(ReviewResult::CommandOfRetiredSatellite(id));

@@ -160,7 +160,7 @@ impl CommandReport {
             let refusal = self.check_approvability(state, now).err().or_else(|| self.campaign_refusal.clone());
             obstacles.extend(refusal.filter(|_| obstacles.is_empty()).map(Obstacle::Unapprovable));
         } else {
-            let is_retired = state.registry.committee.get_keys(order.satellite).is_none();
+            let is_retired = !state.registry.has_satellite(order.satellite);
             obstacles.extend((now > order.get_start_deadline()).then_some(Obstacle::DeadlinePassed));
             obstacles.extend(self.is_for_earlier_incarnation(state).then_some(Obstacle::WrongIncarnation));
             obstacles.extend((!self.release.has_valid_copy || is_retired).then_some(Obstacle::Voided));
