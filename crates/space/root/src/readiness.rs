@@ -5,8 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::{collections::BTreeMap, sync::Arc};
 
-/// The admission stops waiting for the other candidates once none has signed for this long, which is about one sweep.
-const BATCH_IDLE_TIMEOUT_MS: u64 = 3 * HOUR_MS;
+/// The admission stops waiting for the other candidates once none has signed for this long. A satellite
+/// that proposes gets signatures only in its passes, and with 3 hours it needed twice as many committee changes.
+const BATCH_IDLE_TIMEOUT_MS: u64 = 6 * HOUR_MS;
 /// Bounds the delay from Byzantine candidates that sign one after the other.
 const MAX_BATCH_DURATION_MS: u64 = 24 * HOUR_MS;
 
