@@ -48,14 +48,20 @@ pub fn format_reason(order: &CommandOrder) -> String {
 }
 
 pub fn format_action(order: &CommandOrder, decoded: Option<&Decoding>) -> String {
-    let target = order.compute_cancelled_id().or(order.compute_confirmed_id()).unwrap_or_default();
+    let target = order.compute_confirmed_id().unwrap_or_default();
     match (&order.action, decoded) {
         (CommandAction::Packet { .. }, Some(decoded)) => decoded.to_string(),
         (CommandAction::Packet { bytes }, None) => format!("NOT DECODED: packet {}", hex::encode(bytes)),
         (CommandAction::SoftwareLoad { image }, _) => {
             format!("software-load of {} bytes, SHA-256 {}", image.size, image.digest)
         }
-        (CommandAction::Cancel { .. }, _) => format!("cancel {target}"),
+        (CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. }, _) => {
+            format!("cancel {}", format_cancelled_ids(order))
+        }
         (CommandAction::Confirm { boot, .. }, _) => format!("confirm {target} in boot {boot}"),
     }
+}
+
+pub fn format_cancelled_ids(order: &CommandOrder) -> String {
+    Vec::from_iter(order.list_cancelled_ids().iter().map(ToString::to_string)).join(" ")
 }

@@ -184,7 +184,9 @@ fn format_row(view: &CommandView<'_>, report: &CommandReport, utc: UtcScale) -> 
         CommandAction::Packet { bytes } => ("packet", hex::encode(bytes)),
         CommandAction::SoftwareLoad { image } => ("software-load", image.digest.to_string()),
         CommandAction::Confirm { .. } => ("confirm", order.compute_confirmed_id().unwrap_or_default().to_string()),
-        CommandAction::Cancel { .. } => ("cancel", order.compute_cancelled_id().unwrap_or_default().to_string()),
+        CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } => {
+            ("cancel", crate::commands::order_text::format_cancelled_ids(order))
+        }
     };
     let uplinks = report.deliveries.iter().filter(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
     let format_time =

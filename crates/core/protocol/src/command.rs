@@ -50,6 +50,12 @@ pub enum CommandError {
     ExecutionOutsideWindow(MissionTime),
     #[error("tolerance_ms is {0}, but the order has no execute_at")]
     ToleranceWithoutTime(u64),
+    #[error(
+        "cancellation has {target_count} targets in {byte_count} bytes, expected 1..={MAX_CANCELLATION_TARGET_COUNT} in at most {MAX_CANCELLATION_BYTES}"
+    )]
+    InvalidCancellationSize { target_count: usize, byte_count: usize },
+    #[error("cancellation has an execute_at or a predecessor, or a not_after before that of a target")]
+    InvalidCancellationWindow,
     #[error("{field} has {size} bytes; the limit is {max_size}")]
     TextTooLong { field: &'static str, size: usize, max_size: usize },
     #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
@@ -111,24 +117,26 @@ impl SignedCommand {
         if target.order.action.is_control() {
             return false;
         }
+        if matches!(self.order.action, CommandAction::CancelCommands { .. }) {
+            return self.list_authorized_targets(context, registry).contains(&target.order.compute_id());
+        }
         let is_target_signer = |id| target.list_valid_signers(context, registry).any(|(signer, _)| signer == id);
         !target.order.needs_two_signers(registry)
             || self.may_cancel_unseen(context, registry)
             || self.list_valid_signers(context, registry).any(|(id, _)| is_target_signer(id))
     }
 
-    /// Returns whether [`Self::may_cancel`] holds whatever the class and the signers of the target.
+    /// Returns whether [`Self::may_cancel`] holds for each target, without any data but this cancellation.
     pub fn may_cancel_unseen(&self, context: &CryptoContext, registry: &Registry) -> bool {
-        self.list_valid_signers(context, registry).any(|(id, _)| Some(id) == self.order.extensions.owner)
-            || self.has_two_signers(context, registry)
+        self.list_authorized_targets(context, registry) == self.order.list_cancelled_ids()
     }
 
     /// Returns whether this authorized cancellation or confirmation has the signers that its `target` requires, or
     /// without `target`, those that any command requires.
     pub fn has_authority_over(&self, target: Option<&Self>, context: &CryptoContext, registry: &Registry) -> bool {
         match (&self.order.action, target) {
-            (CommandAction::Cancel { .. }, Some(target)) => self.may_cancel(target, context, registry),
-            (CommandAction::Cancel { .. }, None) => self.may_cancel_unseen(context, registry),
+            (action, Some(target)) if action.is_cancellation() => self.may_cancel(target, context, registry),
+            (action, None) if action.is_cancellation() => self.may_cancel_unseen(context, registry),
             (_, Some(target)) if !target.order.needs_two_signers(registry) => true,
             _ => self.has_two_signers(context, registry),
         }
@@ -162,7 +170,7 @@ impl SignedCommand {
         let CommandOrder { satellite, not_before, not_after, execute_at, ref action, .. } = self.order;
         let max_validity_ms = registry.parameters.max_command_validity_ms;
         // A retired satellite may hold commands until it learns of its retirement.
-        let is_cancellation = satellite.is_satellite() && matches!(action, CommandAction::Cancel { .. });
+        let is_cancellation = satellite.is_satellite() && action.is_cancellation();
         if !registry.has_satellite(satellite) && !is_cancellation {
             return Err(CommandError::UnknownSatellite(satellite));
         }
@@ -175,6 +183,7 @@ impl SignedCommand {
         if let (Some(tolerance_ms), None) = (self.order.extensions.tolerance_ms, execute_at) {
             return Err(CommandError::ToleranceWithoutTime(tolerance_ms));
         }
+        self.order.check_cancellation_limits()?;
         if let CommandAction::Packet { bytes } = action
             && !(1..=MAX_COMMAND_PACKET_BYTES).contains(&bytes.len())
         {
@@ -242,6 +251,10 @@ impl CommandBundle {
         }
     }
 
+    pub fn get_receipt(&self) -> Option<&Receipt> {
+        if let CommandFinality::GroundFinal(receipt) = &self.finality { Some(receipt) } else { None }
+    }
+
     /// Checks inclusion, signatures and finality. Keys, epochs and classes come from `state`, the newest that the
     /// caller knows. The validity window, incarnation and at-most-once rule are the gate's concern.
     pub fn verify(&self, verifier: &RootVerifier, state: &RootState) -> Result<CommandClass, CommandError> {
@@ -270,7 +283,7 @@ impl CommandBundle {
             CommandFinality::GroundFinal(receipt) => {
                 // Retired validators must not release a command. A cancellation only stops one, on the authority of its
                 // signers, and must stay valid for as long as the root-final proof of its command does.
-                let validators = match is_on_board || matches!(signed.order.action, CommandAction::Cancel { .. }) {
+                let validators = match is_on_board || signed.order.action.is_cancellation() {
                     true => state.registry.get_validators(checkpoint.log),
                     false => state.get_active_validators(checkpoint.log),
                 };

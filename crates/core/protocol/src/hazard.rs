@@ -49,7 +49,9 @@ impl RoutineRule {
 impl HazardTable {
     pub fn classify_action(&self, action: &CommandAction) -> CommandClass {
         match action {
-            CommandAction::Cancel { .. } | CommandAction::Confirm { .. } => CommandClass::Routine,
+            CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } | CommandAction::Confirm { .. } => {
+                CommandClass::Routine
+            }
             CommandAction::Packet { bytes } if matches_any_rule(&self.routine, bytes) => CommandClass::Routine,
             CommandAction::Packet { .. } | CommandAction::SoftwareLoad { .. } => CommandClass::Hazardous,
         }

@@ -68,7 +68,7 @@ pub enum CommandAction {
     SoftwareLoad {
         image: BlobId,
     },
-    /// Made by [`CommandOrder::create_cancellation`].
+    /// The cancellation of format 3, made by [`CommandOrder::create_cancellation`].
     Cancel {
         order_hash: Hash,
     },
@@ -77,12 +77,20 @@ pub enum CommandAction {
         order_hash: Hash,
         boot: BootId,
     },
+    /// Made by [`CommandOrder::create_cancellations`]. It needs format 4.
+    CancelCommands {
+        targets: Vec<CancellationTarget>,
+    },
 }
 
 impl CommandAction {
     /// Returns whether the gate applies the action itself, instead of passing it to the flight software.
     pub fn is_control(&self) -> bool {
-        matches!(self, Self::Cancel { .. } | Self::Confirm { .. })
+        self.is_cancellation() || matches!(self, Self::Confirm { .. })
+    }
+
+    pub fn is_cancellation(&self) -> bool {
+        matches!(self, Self::Cancel { .. } | Self::CancelCommands { .. })
     }
 }
 
@@ -248,7 +256,7 @@ impl CommandOrder {
             && self.get_start_deadline() <= predecessor.not_after.add_ms(SUCCESS_RETENTION_MS)
     }
 
-    /// Returns the order that cancels this one. It has the same window, but the gate applies it on arrival.
+    /// Returns the order of format 3 that cancels this one. It has the same window, but the gate applies it on arrival.
     ///
     /// See [`SignedCommand::may_cancel`] for who must sign it.
     pub fn create_cancellation(&self, nonce: [u8; 16]) -> Self {
@@ -263,7 +271,7 @@ impl CommandOrder {
         order
     }
 
-    /// Returns the command that this order cancels, if it is a cancellation.
+    /// Returns the command that this order cancels, if it is a cancellation of format 3. See [`Self::list_cancelled_ids`].
     pub fn compute_cancelled_id(&self) -> Option<CommandId> {
         match self.action {
             CommandAction::Cancel { order_hash } => Some(self.derive_id(order_hash)),
@@ -279,7 +287,7 @@ impl CommandOrder {
         }
     }
 
-    /// Returns the command that this order cancels or confirms.
+    /// Returns the command that this order confirms, or cancels in format 3. See [`Self::list_target_ids`].
     pub fn compute_target_id(&self) -> Option<CommandId> {
         self.compute_cancelled_id().or_else(|| self.compute_confirmed_id())
     }
@@ -287,7 +295,7 @@ impl CommandOrder {
     /// Returns whether an outcome of `kind` ends the delivery of this order. A gate signs [`OutcomeKind::Cancelled`] for
     /// an identifier whose order it has not seen, and that must not void a cancellation.
     pub fn is_ended_by(&self, kind: OutcomeKind) -> bool {
-        kind.is_terminal() && !(kind == OutcomeKind::Cancelled && matches!(self.action, CommandAction::Cancel { .. }))
+        kind.is_terminal() && !(kind == OutcomeKind::Cancelled && self.action.is_cancellation())
     }
 
     /// Returns whether the order needs an operator and a different approver under `registry`.
@@ -317,10 +325,6 @@ impl CommandOrder {
     /// gate that accepts it therefore still remembers that command, and knows for how long to block it. With an owner,
     /// the same holds for the owner and `not_before`, from which the gate judges a cancellation of an unseen command.
     fn derive_id(&self, order_hash: Hash) -> CommandId {
-        let fields = (self.satellite, self.incarnation, self.not_after, order_hash);
-        match self.extensions.owner {
-            None => codec::hash_value("orbital/1/command-id", &fields),
-            Some(owner) => codec::hash_value("orbital/1/owned-command-id", &(fields, self.not_before, owner)),
-        }
+        self.create_target(order_hash).compute_id(self.satellite)
     }
 }

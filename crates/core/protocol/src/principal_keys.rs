@@ -118,7 +118,7 @@ impl PrincipalKeyHistory {
         signed: &SignedCommand,
     ) -> Cow<'a, Registry> {
         let mut resolved = Cow::Borrowed(registry);
-        if !matches!(signed.order.action, CommandAction::Cancel { .. }) {
+        if !signed.order.action.is_cancellation() {
             return resolved;
         }
         for (id, signature) in signed.signatures.iter().take(MAX_COMMAND_SIGNATURE_COUNT) {

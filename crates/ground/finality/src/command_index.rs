@@ -220,7 +220,7 @@ impl CommandIndex {
             slot.kind = SlotKind::AuthorizedOrder;
         }
         self.fill_slot(slot, index);
-        if let Some(target) = order.compute_target_id() {
+        for target in order.list_target_ids() {
             let kind = if is_authorized() { SlotKind::AuthorizedRequest } else { SlotKind::Request };
             let variant = compute_variant(&(id, slot.variant));
             self.fill_slot(Slot { command: compute_fingerprint(&target), kind, owner: author.0, variant }, index);

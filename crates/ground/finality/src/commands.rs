@@ -66,7 +66,7 @@ impl AuthorShare {
 /// A command entry that may still need delivery.
 struct OpenCommand {
     id: CommandId,
-    cancelled_id: Option<CommandId>,
+    cancelled_ids: Vec<CommandId>,
     share_id: ShareId,
     satellite: NodeId,
     delivery_end: MissionTime,
@@ -148,7 +148,7 @@ impl CommandTracker {
                     self.reserve_capacity(share_id);
                     self.open_command(verifier.get_context(), registry, now, index, share_id, command);
                 } else {
-                    self.defer_command(share_id, index, command.order.compute_cancelled_id());
+                    self.defer_command(share_id, index, command.order.list_cancelled_ids());
                 }
             }
             _ => {
@@ -225,7 +225,7 @@ impl CommandTracker {
         self.indexes_by_id.insert((id, index));
         self.later_logs.clear();
         let is_cancellable = command.order.is_ended_by(OutcomeKind::Cancelled);
-        let cancelled_id = command.order.compute_cancelled_id();
+        let cancelled_ids = command.order.list_cancelled_ids();
         if class.is_some() {
             self.schedule_cancellation_check(id, 0);
         }
@@ -233,7 +233,7 @@ impl CommandTracker {
             index,
             OpenCommand {
                 id,
-                cancelled_id,
+                cancelled_ids,
                 share_id,
                 satellite,
                 delivery_end,
@@ -253,7 +253,7 @@ impl CommandTracker {
         let command = self.open.remove(&index).expect("index names an open command");
         self.shares.entry(command.share_id).or_default().remove_index(index);
         self.indexes_by_id.remove(&(command.id, index));
-        if let Some(target) = command.cancelled_id {
+        for target in command.cancelled_ids {
             for slot in [(target, None), (target, Some(command.share_id.author))] {
                 if self.attached_indexes.get(&slot) == Some(&index) {
                     self.attached_indexes.remove(&slot);
@@ -388,7 +388,7 @@ fn may_have_unknown_key(registry: &Registry, command: &SignedCommand) -> bool {
 }
 
 fn is_cancellation(command: &SignedCommand) -> bool {
-    matches!(command.order.action, CommandAction::Cancel { .. })
+    command.order.action.is_cancellation()
 }
 
 /// The proofs from which bundles are built.

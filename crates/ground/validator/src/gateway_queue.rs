@@ -4,7 +4,7 @@
 //! here once, behind every other message and every cancellation, and their authors take turns.
 
 use orbital_net::{Frame, SendError};
-use orbital_protocol::{CommandAction, CommandBundle, LogId, PrincipalId, Registry, ToGateway};
+use orbital_protocol::{CommandBundle, LogId, PrincipalId, Registry, ToGateway};
 use std::collections::{BTreeMap, VecDeque};
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -30,7 +30,7 @@ impl GatewayQueue {
             ToGateway::Command(bundle) => {
                 let action = bundle.get_command().map(|signed| &signed.order.action);
                 let queue = match action {
-                    Ok(CommandAction::Cancel { .. }) => &mut self.cancellations,
+                    Ok(action) if action.is_cancellation() => &mut self.cancellations,
                     _ => &mut self.commands,
                 };
                 queue.push_bundle(get_author(registry, bundle), (bundle.get_checkpoint().log, bundle.index), frame);

@@ -119,7 +119,7 @@ fn compute_packet_digest(entry: &Entry) -> Option<Hash> {
         Entry::Command(command) => match &command.order.action {
             CommandAction::Packet { bytes } => Some(Hash::compute(bytes)),
             CommandAction::SoftwareLoad { image } => Some(image.digest),
-            CommandAction::Cancel { .. } | CommandAction::Confirm { .. } => None,
+            CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } | CommandAction::Confirm { .. } => None,
         },
         _ => None,
     }

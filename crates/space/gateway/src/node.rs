@@ -6,7 +6,7 @@ use crate::pass_log::PassLog;
 use crate::validator_feed::ValidatorFeed;
 use crate::vote_status::{VoteMonitor, list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
 use crate::{GatewayEffects, GatewayMachine, ValidatorMessage, WanMessage};
-use orbital_command::courier::{Cancellation, SessionKind, Source, UploadError};
+use orbital_command::courier::{SessionKind, Source, UploadError, is_cancellation};
 use orbital_protocol::gateway::GatewayStatus;
 use orbital_protocol::*;
 use orbital_relay::{NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, UnreadableRecord, Write};
@@ -76,7 +76,7 @@ impl GatewayNode {
     }
 
     fn insert_bundle(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, bundle: Arc<CommandBundle>) {
-        if Cancellation::from_order(&bundle).is_none() && !self.confirmations.admit_command(log.center) {
+        if !is_cancellation(&bundle) && !self.confirmations.admit_command(log.center) {
             return;
         }
         if let Err(error) = self.relay.get_courier_mut().insert_bundle(now, Source::Validator(log, validator), bundle) {

@@ -14,20 +14,20 @@ impl CommandTracker {
         while let Some(share) = self.shares.get(&share_id).filter(|share| !share.has_capacity())
             && let Some(&index) = share.deliverable_indexes.first()
         {
-            let cancelled_id = self.open[&index].cancelled_id;
+            let cancelled_ids = self.open[&index].cancelled_ids.clone();
             self.remove_command(index);
-            self.defer_command(share_id, index, cancelled_id);
+            self.defer_command(share_id, index, cancelled_ids);
         }
     }
 
-    pub(super) fn defer_command(&mut self, share_id: ShareId, index: u64, cancelled_id: Option<CommandId>) {
+    pub(super) fn defer_command(&mut self, share_id: ShareId, index: u64, cancelled_ids: Vec<CommandId>) {
         let first_index = self.shares.entry(share_id).or_default().first_deferred_index.get_or_insert_with(|| {
             tracing::warn!(author = share_id.author.0, index, "deferring commands: too many are open");
             index
         });
         *first_index = index.min(*first_index);
         self.deferred.insert_item((share_id, index));
-        if let Some(command) = cancelled_id {
+        for command in cancelled_ids {
             self.deferred_cancellations.insert_item((compute_fingerprint(&command), index));
             if self.list_authorized_copies(command).next().is_some() {
                 self.schedule_cancellation_check(command, index);

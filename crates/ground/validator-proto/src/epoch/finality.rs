@@ -339,9 +339,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
 /// An earlier entry can cancel a command, or withdraw a plan change.
 fn depends_on_earlier_entries(message: &ToGateway) -> bool {
     match message {
-        ToGateway::Command(bundle) => {
-            !bundle.get_command().is_ok_and(|command| command.order.compute_cancelled_id().is_some())
-        }
+        ToGateway::Command(bundle) => !bundle.get_command().is_ok_and(|command| command.order.action.is_cancellation()),
         ToGateway::PlanChange(_) => true,
         _ => false,
     }

@@ -1,7 +1,7 @@
 //! The cancellations of a node, by target. Nothing is evicted: one leaves when its target has signed for it, or has expired.
 
-use super::{CourierMessage, Priority, Share, Tag};
-use borsh::{BorshDeserialize, BorshSerialize};
+use super::{Priority, Share, Tag};
+use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,56 +9,16 @@ use std::sync::Arc;
 /// Per operator, of the cancellations for the node itself.
 const MAX_OWN_BYTES: usize = 4 << 20;
 
-/// A logged cancellation with its proof.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Cancellation {
-    /// An order of format 3, which cancels one command.
-    Order(Arc<CommandBundle>),
+/// Returns whether `bundle` belongs in the store. A cancellation with a time or a predecessor travels as a command.
+pub fn is_cancellation(bundle: &CommandBundle) -> bool {
+    bundle.get_command().is_ok_and(|signed| signed.order.action.is_cancellation() && signed.order.is_unconditional())
 }
 
-impl Cancellation {
-    pub(super) fn get_leaf(&self) -> &Leaf {
-        match self {
-            Self::Order(bundle) => &bundle.leaf,
-        }
-    }
-
-    pub(super) fn get_checkpoint(&self) -> &Checkpoint {
-        match self {
-            Self::Order(bundle) => bundle.get_checkpoint(),
-        }
-    }
-
-    pub(super) fn get_receipt(&self) -> Option<&Receipt> {
-        match self {
-            Self::Order(bundle) => match &bundle.finality {
-                CommandFinality::GroundFinal(receipt) => Some(receipt),
-                CommandFinality::RootFinal(_) => None,
-            },
-        }
-    }
-
-    pub(super) fn get_signatures(&self) -> &[(PrincipalId, Ed25519Signature)] {
-        match self {
-            Self::Order(bundle) => &crate::gate::get_command(bundle).signatures,
-        }
-    }
-
-    /// Orders share a message with a common proof. An entry can be large, and has a message of its own.
-    pub(super) fn can_share_message(&self, other: &Self) -> bool {
-        matches!((self, other), (Self::Order(bundle), Self::Order(other)) if bundle.finality == other.finality)
-    }
-
-    pub(super) fn create_message(batch: &[&Self]) -> Option<CourierMessage> {
-        CourierMessage::from_bundles(batch.iter().filter_map(|cancellation| Some(&**cancellation.get_order_bundle()?)))
-    }
-}
-
-/// Whether the signers of a cancellation may cancel its commands. That of an entry is always sufficient.
+/// Whether the signers of a cancellation may cancel its commands.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Authority {
     Sufficient,
-    /// It depends on a command that the node lacks.
+    /// In format 3, it can depend on a command that the node lacks.
     Unknown,
     Void,
 }
@@ -66,15 +26,14 @@ pub enum Authority {
 /// A cancellation with valid signatures.
 #[derive(Debug, Clone)]
 pub struct HeldCancellation {
-    pub cancellation: Cancellation,
+    pub bundle: Arc<CommandBundle>,
     /// The identifier under which the target signs its outcome.
     pub id: CommandId,
     /// Names it with its signers, whichever center has logged it.
     pub tag: Tag,
     pub target: NodeId,
+    /// Of an entry, only those that its signers may cancel.
     pub commands: Vec<CommandId>,
-    /// The end of the last window of `commands`.
-    pub not_after: MissionTime,
     pub operator: PrincipalId,
     pub authority: Authority,
     /// Its proof has verified too. Until then, as under an old root head, it stops its commands but gets no outcome.
@@ -84,6 +43,15 @@ pub struct HeldCancellation {
 }
 
 impl HeldCancellation {
+    pub fn get_command(&self) -> &SignedCommand {
+        get_command(&self.bundle)
+    }
+
+    /// Returns whether it is of format 4.
+    pub fn is_entry(&self) -> bool {
+        matches!(self.get_command().order.action, CommandAction::CancelCommands { .. })
+    }
+
     pub fn get_share(&self) -> Share {
         Share::Operator(self.operator, Priority::Cancellation)
     }

@@ -1,11 +1,14 @@
 //! Verifies, stores and retires cancellations, and decides whether a command is cancelled.
 
-use super::cancellation_store::{Authority, Cancellation, HeldCancellation};
+use super::bundles::MAX_BUNDLE_BYTES;
+use super::cancellation_store::{Authority, HeldCancellation};
 use super::intake::FailureKind;
 use super::retention::{MAINTENANCE_INTERVAL_MS, is_past_grace};
+use super::session::CourierSession;
 use super::{BundleError, Courier, Event, OVERDUE_MS, Source};
 use crate::gate::get_command;
 use orbital_protocol::*;
+use std::sync::Arc;
 
 impl Courier {
     /// Returns whether this node stores a cancellation with authority over `command`, of which `signed` is a copy.
@@ -13,22 +16,22 @@ impl Courier {
         let mut cancellations = self.cancellations.list_for_command(command);
         // Nobody may cancel a cancellation or a confirmation.
         !signed.order.action.is_control()
-            && cancellations.any(|held| held.authority == Authority::Sufficient || self.may_order_cancel(held, signed))
+            && cancellations.any(|held| held.authority == Authority::Sufficient || self.has_authority(held, signed))
     }
 
     /// Stores `cancellation` if its signatures are valid, and defers it otherwise. One that has ended is only remembered.
-    pub fn insert_cancellation(
+    pub(super) fn insert_cancellation(
         &mut self,
         now: MissionTime,
         source: Source,
-        cancellation: Cancellation,
+        cancellation: Arc<CommandBundle>,
     ) -> Result<(), BundleError> {
         if self.find_equivalent_cancellation(&cancellation).is_some_and(|held| held.is_proven) {
             return Ok(());
         }
         let held = self.verify_cancellation(now, &cancellation).inspect_err(|_| {
             self.invalid_count += 1;
-            self.deferred.cancellations.defer_item(source, cancellation);
+            self.deferred.cancellations.defer_item(source, cancellation.clone());
         })?;
         let replaced = self.cancellations.get_cancellation(held.target, held.tag);
         if replaced.is_some_and(|replaced| replaced.is_proven >= held.is_proven) {
@@ -45,7 +48,7 @@ impl Courier {
             self.eviction.record_overflow();
             return Err(BundleError::QuotaExceeded);
         }
-        let receipt = held.cancellation.get_receipt().filter(|_| held.is_proven);
+        let receipt = cancellation.get_receipt().filter(|_| held.is_proven);
         self.events.extend(receipt.cloned().map(Event::Receipt));
         self.store_cancellation(now, held);
         Ok(())
@@ -62,14 +65,14 @@ impl Courier {
     }
 
     /// Returns all stored cancellations if they have changed.
-    pub fn take_cancellations(&mut self) -> Option<Vec<Cancellation>> {
+    pub fn take_cancellations(&mut self) -> Option<Vec<Arc<CommandBundle>>> {
         let store = &mut self.cancellations;
         let has_changed =
             std::mem::take(&mut store.has_unsaved_insertion) | std::mem::take(&mut store.has_unsaved_removal);
-        has_changed.then(|| store.list_cancellations().map(|held| held.cancellation.clone()).collect())
+        has_changed.then(|| store.list_cancellations().map(|held| held.bundle.clone()).collect())
     }
 
-    pub(super) fn handle_cancellation(&mut self, now: MissionTime, peer: NodeId, cancellation: Cancellation) {
+    pub(super) fn handle_cancellation(&mut self, now: MissionTime, peer: NodeId, cancellation: Arc<CommandBundle>) {
         if self.has_exhausted_failures_of_kind(peer, FailureKind::Cancellation) {
             // The peer may be honest, and have a newer registry.
             return self.deferred.cancellations.defer_item(Source::Peer(peer), cancellation);
@@ -77,7 +80,7 @@ impl Courier {
         match self.insert_cancellation(now, Source::Peer(peer), cancellation.clone()) {
             Ok(()) => {
                 if let Some(held) = self.find_equivalent_cancellation(&cancellation)
-                    && held.cancellation == cancellation
+                    && held.bundle == cancellation
                 {
                     self.mark_known(peer, held.get_inventory_tag());
                 }
@@ -87,13 +90,27 @@ impl Courier {
         }
     }
 
+    /// Returns whether the cancelled copy `signed` of `command` may leave as evidence, because its target has signed that a
+    /// cancellation waits for it: after an old disk, to tell whether it can have run, and in format 3 to judge the signers.
+    /// After a restart of the target, the peer must also have listed that cancellation.
+    pub(super) fn is_evidence_due(&self, session: &CourierSession, command: CommandId, signed: &SignedCommand) -> bool {
+        let target = signed.order.satellite;
+        self.cancellations.list_for_command(command).any(|held| {
+            // Of the copies that it cannot judge yet, a gate signs for only the first.
+            let is_listed = session.inventory.contains(&held.tag)
+                && (self.outcomes.has_outcome(target, held.id) || self.outcomes.is_accepted(target, command));
+            (is_listed || self.outcomes.find_copy_kind(held.id, held.get_command()).is_some())
+                && self.has_authority(held, signed)
+        })
+    }
+
     /// Verifies the stored cancellations again, after a change of the registry or the key history.
     pub(super) fn verify_cancellations(&mut self, now: MissionTime) {
         let stored = Vec::from_iter(self.cancellations.list_cancellations().map(|held| (held.target, held.tag)));
         let removed =
             stored.into_iter().filter_map(|(target, tag)| self.cancellations.remove_cancellation(target, tag));
         for held in Vec::from_iter(removed) {
-            if !self.restore_cancellation(now, held.received_at, held.cancellation) {
+            if !self.restore_cancellation(now, held.received_at, held.bundle) {
                 // Peers with the new registry have discarded what was sent behind its barrier, and its commands count again.
                 self.cancellations.increment_generation(held.target);
                 for (_, bundle) in
@@ -111,7 +128,7 @@ impl Courier {
         &mut self,
         now: MissionTime,
         received_at: MissionTime,
-        cancellation: Cancellation,
+        cancellation: Arc<CommandBundle>,
     ) -> bool {
         match self.verify_cancellation(received_at, &cancellation) {
             Ok(held) => self.store_cancellation(now, held),
@@ -148,12 +165,9 @@ impl Courier {
         if self.has_ended(now, &held) {
             return self.cancellations.retire_cancellation(now, target, held.tag);
         }
-        let commands = held.commands.clone();
+        let has_bundle = held.commands.iter().any(|command| self.bundles.find_bundle(*command).is_some());
+        self.is_dirty |= has_bundle && self.config.node.is_satellite();
         self.cancellations.insert_cancellation(held);
-        for command in commands {
-            self.is_dirty |= self.config.node.is_satellite() && self.bundles.find_bundle(command).is_some();
-            self.retire_bundles(now, command);
-        }
         self.changes.record_change(target);
     }
 
@@ -161,7 +175,7 @@ impl Courier {
     fn has_ended(&self, now: MissionTime, held: &HeldCancellation) -> bool {
         let is_new_for_gate =
             held.target == self.config.node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
-        self.has_terminal_outcome(held) || (is_past_grace(now, held.not_after) && !is_new_for_gate)
+        self.has_terminal_outcome(held) || (is_past_grace(now, held.get_command().order.not_after) && !is_new_for_gate)
     }
 
     /// A gate signs [`OutcomeKind::Cancelled`] for any identifier that it has not seen, and that must not void a cancellation.
@@ -172,26 +186,53 @@ impl Courier {
     }
 
     /// Returns the stored cancellation with the same content and signatures. It verifies nothing.
-    fn find_equivalent_cancellation(&self, cancellation: &Cancellation) -> Option<&HeldCancellation> {
-        let id = match cancellation {
-            Cancellation::Order(bundle) => bundle.get_command().ok()?.order.compute_id(),
-        };
-        self.cancellations
-            .list_by_id(id)
-            .find(|held| held.cancellation.get_leaf().entry == cancellation.get_leaf().entry)
+    fn find_equivalent_cancellation(&self, cancellation: &Arc<CommandBundle>) -> Option<&HeldCancellation> {
+        let signed = get_command(cancellation);
+        self.cancellations.list_by_id(signed.order.compute_id()).find(|held| held.get_command() == signed)
+    }
+
+    fn has_authority(&self, held: &HeldCancellation, command: &SignedCommand) -> bool {
+        let signed = held.get_command();
+        held.is_entry()
+            || signed.may_cancel(command, self.config.verifier.get_context(), &self.resolve_registry(signed))
     }
 
     fn verify_cancellation(
         &self,
         now: MissionTime,
-        cancellation: &Cancellation,
+        bundle: &Arc<CommandBundle>,
     ) -> Result<HeldCancellation, BundleError> {
-        let size = codec::get_encoded_size(cancellation);
-        if size > super::bundles::MAX_BUNDLE_BYTES {
+        let signed = bundle.get_command()?;
+        let size = codec::get_encoded_size(bundle);
+        if size > MAX_BUNDLE_BYTES {
             return Err(BundleError::TooLarge(size));
         }
-        match cancellation {
-            Cancellation::Order(bundle) => Ok(self.verify_order(now, bundle)?),
+        let verifier = &self.config.verifier;
+        let is_proven = bundle.verify_with_key_history(verifier, &self.root, &self.key_history, false).is_ok();
+        if !is_proven {
+            // A replaced key counts only with a proof that a center has logged the cancellation.
+            signed.authorize(verifier.get_context(), &self.root.registry)?;
         }
+        let registry = self.resolve_registry(signed);
+        let (commands, authority) = match signed.order.compute_cancelled_id() {
+            Some(command) => (vec![command], self.judge_order(signed)),
+            None => {
+                let commands = signed.list_authorized_targets(verifier.get_context(), &registry);
+                let authority = if commands.is_empty() { Authority::Void } else { Authority::Sufficient };
+                (commands, authority)
+            }
+        };
+        Ok(HeldCancellation {
+            bundle: bundle.clone(),
+            id: signed.order.compute_id(),
+            tag: self.compute_copy_tag(signed),
+            target: signed.order.satellite,
+            commands,
+            operator: signed.find_operator(verifier.get_context(), &registry)?,
+            authority,
+            is_proven,
+            size,
+            received_at: now,
+        })
     }
 }

@@ -129,10 +129,11 @@ impl OutcomeChain {
         self.get_state_mut().admitted.insert(command, (share, Box::new(copy)));
     }
 
-    pub fn queue_outcome(&mut self, now: MissionTime, outcome: Outcome) {
+    /// `cancellation_share` is charged if the command was never admitted.
+    pub fn queue_outcome(&mut self, now: MissionTime, outcome: Outcome, cancellation_share: Option<Share>) {
         assert_eq!(outcome.satellite, self.satellite, "a chain holds only outcomes of its own satellite");
         let (share, copy) = self.get_state_mut().admitted.remove(&outcome.command).unzip();
-        self.queue_event(now, ChainEvent::Outcome { outcome, copy }, share);
+        self.queue_event(now, ChainEvent::Outcome { outcome, copy }, share.or(cancellation_share));
     }
 
     /// Signs again each unproven link that has another key's signature. Returns the old key and new report of each.
@@ -322,7 +323,10 @@ impl OutcomeChain {
         self.usage.get_or_insert_with(|| {
             let links = self.state.unproven.iter().map(|link| (link.share, link.charge_bytes));
             let events = self.state.unsigned.iter().map(|unsigned| (unsigned.share, compute_charge(&unsigned.event)));
-            let copies = self.state.admitted.values().map(|(share, copy)| (*share, compute_charge(copy)));
+            let copies = self.state.admitted.values().map(|(share, copy)| {
+                let target_count = copy.command.order.list_cancellation_targets().len();
+                (*share, compute_charge(copy) + target_count * MIN_LINK_CHARGE_BYTES)
+            });
             ShareUsage::new(MAX_CHAIN_BYTES, links.chain(events).chain(copies))
         })
     }

@@ -2,10 +2,11 @@
 
 use super::Courier;
 use super::bundles::{BundleKey, Group, HeldBundle};
+use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
-/// Whether a bundle can no longer start, and whether it is on board. The greatest is evicted first.
+/// Whether a bundle is cancelled or can no longer start, and whether it is on board. The greatest is evicted first.
 type Redundancy = (bool, bool);
 
 /// The evictable bytes of one target.
@@ -123,7 +124,8 @@ impl Courier {
             // After an old disk, an accepted recovery command starts only while a gateway holds it.
             let is_on_board =
                 !self.root.registry.is_recovery_order(order) && self.outcomes.find_kind(target, command).is_some();
-            let class = (group, (now > order.get_start_deadline(), is_on_board));
+            let is_void = now > order.get_start_deadline() || self.is_cancelled(command, get_command(&held.bundle));
+            let class = (group, (is_void, is_on_board));
             (held.get_image().is_none() || (command, held.copy_tag) == new_key).then_some((class, command, held))
         })
     }

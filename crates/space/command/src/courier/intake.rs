@@ -1,7 +1,7 @@
 //! Verifies incoming bundles, and limits the verification failures that one peer can cause.
 
 use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority};
-use super::cancellation_store::Cancellation;
+use super::cancellation_store::is_cancellation;
 use super::deferred::DeferredQueue;
 use super::retention::is_past_grace;
 use super::{BundleError, Courier, Event, Source, Tag};
@@ -23,12 +23,12 @@ pub enum FailureKind {
 #[derive(Default)]
 pub struct Deferred {
     pub operations: DeferredQueue<SignedGovernance>,
-    pub cancellations: DeferredQueue<Cancellation>,
+    pub cancellations: DeferredQueue<Arc<CommandBundle>>,
     bundles: DeferredQueue<Arc<CommandBundle>>,
 }
 
 impl Courier {
-    /// Verifies and stores a bundle. One that is retired, long expired, or already held with a proof that is as durable, is
+    /// Verifies and stores a command, a confirmation or a cancellation. One that is retired, long expired, or already held with a proof that is as durable, is
     /// ignored.
     pub fn insert_bundle(
         &mut self,
@@ -36,8 +36,8 @@ impl Courier {
         source: Source,
         bundle: Arc<CommandBundle>,
     ) -> Result<(), BundleError> {
-        if let Some(cancellation) = Cancellation::from_order(&bundle) {
-            return self.insert_cancellation(now, source, cancellation);
+        if is_cancellation(&bundle) {
+            return self.insert_cancellation(now, source, bundle);
         }
         let signed = bundle.get_command()?;
         let order = &signed.order;
@@ -84,16 +84,14 @@ impl Courier {
         if replaced.is_some() {
             self.reset_peer_knowledge(&held);
         }
-        if let CommandFinality::GroundFinal(receipt) = &bundle.finality {
-            self.events.push_back(Event::Receipt(receipt.clone()));
-        }
+        self.events.extend(bundle.get_receipt().cloned().map(Event::Receipt));
         self.store_bundle(now, command, held)
     }
 
     pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
         let bundle = Arc::new(bundle);
-        if let Some(cancellation) = Cancellation::from_order(&bundle) {
-            return self.handle_cancellation(now, peer, cancellation);
+        if is_cancellation(&bundle) {
+            return self.handle_cancellation(now, peer, bundle);
         }
         if self.has_exhausted_failures(peer) {
             // The peer may be honest, and have a newer registry.

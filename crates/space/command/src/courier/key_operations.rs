@@ -66,7 +66,7 @@ impl Courier {
     /// For a one-way pass: lists the operations that register a signer of a stored cancellation for `target`, if that signer
     /// has a replaced key.
     pub(super) fn list_key_operations_of_cancellations(&self, target: NodeId) -> Vec<(Tag, &SignedGovernance)> {
-        let signatures = self.cancellations.list_active(target).flat_map(|held| held.cancellation.get_signatures());
+        let signatures = self.cancellations.list_active(target).flat_map(|held| &held.get_command().signatures);
         let signers = signatures.map(|(id, _)| *id);
         let signers = BTreeSet::from_iter(signers.filter(|id| self.key_history.has_replaced_key(*id)));
         let registers_signer = |action: &GovernanceAction| matches!(action, GovernanceAction::SetPrincipal { id, .. } if signers.contains(id));

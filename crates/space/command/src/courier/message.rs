@@ -105,8 +105,8 @@ pub enum CourierMessage {
     },
     /// See [`PrincipalKeyHistory::add_operation`].
     KeyOperations(Vec<SignedGovernance>),
-    /// This and the later messages need format 4.
-    /// The tags of all cancellations that the sender stores for `target`. It follows those that the recipient lacked.
+    /// The tags of all cancellations that the sender stores for `target`. It follows those that the recipient lacked. This
+    /// and the later messages need format 4.
     Manifest {
         target: NodeId,
         tags: Vec<Tag>,

@@ -4,26 +4,10 @@
 //! Unless its owner or two people have signed an order, only its command shows whether it has authority. The target then
 //! needs the cancelled command as evidence, and a briefing must let it tell the void orders from the others.
 
-use super::cancellation_store::{Authority, Cancellation, HeldCancellation};
+use super::cancellation_store::{Authority, HeldCancellation};
 use super::session::CourierSession;
 use super::{Courier, Tag};
-use crate::gate::get_command;
 use orbital_protocol::*;
-use std::sync::Arc;
-
-impl Cancellation {
-    /// An order with a time or a predecessor does not act on arrival, and travels as a command.
-    pub fn from_order(bundle: &Arc<CommandBundle>) -> Option<Self> {
-        let order = &bundle.get_command().ok()?.order;
-        (order.compute_cancelled_id().is_some() && order.is_unconditional()).then(|| Self::Order(bundle.clone()))
-    }
-
-    pub(super) fn get_order_bundle(&self) -> Option<&Arc<CommandBundle>> {
-        match self {
-            Self::Order(bundle) => Some(bundle),
-        }
-    }
-}
 
 impl Courier {
     /// Lists the tags of the stored orders for `command` whose signers have no authority over it.
@@ -36,14 +20,15 @@ impl Courier {
         self.cancellations.list_for_target(target).filter(|held| held.authority == Authority::Void).count()
     }
 
-    /// Returns whether every peer decodes format 4. A logged entry proves that as well as the registry does.
+    /// Returns whether every peer decodes format 4.
     pub(super) fn has_barriers(&self) -> bool {
         self.root.registry.get_format() >= FleetFormat::V4
     }
 
-    /// Returns whether peers can use `held`. Release a96668e5 counts an order without a valid proof as a forgery.
+    /// Returns whether peers can use `held`. Release a96668e5 counts an order without a valid proof as a forgery. An entry
+    /// leaves in any case, since the fleet may have switched before this node knows.
     pub(super) fn is_forwardable(&self, held: &HeldCancellation) -> bool {
-        self.has_barriers() || (held.is_proven && held.cancellation.get_order_bundle().is_some())
+        self.has_barriers() || held.is_proven
     }
 
     /// Returns whether data for the target of `held` waits until that is sent. Without barriers, the orders for unknown
@@ -63,7 +48,8 @@ impl Courier {
         };
         !self.has_barriers()
             && self.cancellations.list_active(peer).any(|held| {
-                self.is_forwardable(held)
+                held.is_proven
+                    && !held.is_entry()
                     && held.commands.iter().any(is_on_board)
                     && !session.inventory.contains(&held.tag)
                     && held.authority == Authority::Sufficient
@@ -71,63 +57,13 @@ impl Courier {
             })
     }
 
-    pub(super) fn verify_order(
-        &self,
-        now: MissionTime,
-        bundle: &Arc<CommandBundle>,
-    ) -> Result<HeldCancellation, CommandError> {
-        let signed = bundle.get_command()?;
-        let verifier = &self.config.verifier;
-        let registry = self.resolve_registry(signed);
-        let is_proven = bundle.verify_with_key_history(verifier, &self.root, &self.key_history, false).is_ok();
-        if !is_proven {
-            // A replaced key counts only with a proof that a center has logged the order.
-            signed.authorize(verifier.get_context(), &self.root.registry)?;
-        }
-        Ok(HeldCancellation {
-            cancellation: Cancellation::Order(bundle.clone()),
-            id: signed.order.compute_id(),
-            tag: self.compute_copy_tag(signed),
-            target: signed.order.satellite,
-            commands: signed.order.compute_cancelled_id().into_iter().collect(),
-            not_after: signed.order.not_after,
-            operator: signed.find_operator(verifier.get_context(), &registry)?,
-            authority: self.judge_order(signed),
-            is_proven,
-            size: codec::get_encoded_size(bundle),
-            received_at: now,
-        })
-    }
-
     /// Call it whenever a copy of `command` has arrived or left.
     pub(super) fn judge_cancellation_orders(&mut self, command: CommandId) {
-        let orders = self.cancellations.list_for_command(command).filter_map(|held| {
-            let authority = self.judge_order(get_command(held.cancellation.get_order_bundle()?));
+        let orders = self.cancellations.list_for_command(command).filter(|held| !held.is_entry()).filter_map(|held| {
+            let authority = self.judge_order(held.get_command());
             (authority != held.authority).then(|| HeldCancellation { authority, ..held.clone() })
         });
         Vec::from_iter(orders).into_iter().for_each(|held| self.cancellations.insert_cancellation(held));
-    }
-
-    /// Returns whether the order in `held` has authority over `signed`, which need not be stored.
-    pub(super) fn may_order_cancel(&self, held: &HeldCancellation, signed: &SignedCommand) -> bool {
-        held.cancellation.get_order_bundle().map(|bundle| get_command(bundle)).is_some_and(|order| {
-            order.may_cancel(signed, self.config.verifier.get_context(), &self.resolve_registry(order))
-        })
-    }
-
-    /// Returns whether the cancelled copy `signed` of `command` may leave as evidence: the target has signed that an order
-    /// waits for it. After a restart of the target, the peer must also have listed that order.
-    pub(super) fn is_evidence_due(&self, session: &CourierSession, command: CommandId, signed: &SignedCommand) -> bool {
-        let target = signed.order.satellite;
-        self.cancellations.list_for_command(command).any(|held| {
-            let Some(order) = held.cancellation.get_order_bundle().map(|bundle| get_command(bundle)) else {
-                return false;
-            };
-            // Of the copies that it cannot judge yet, a gate signs for only the first.
-            let is_listed = session.inventory.contains(&held.tag)
-                && (self.outcomes.has_outcome(target, held.id) || self.outcomes.is_accepted(target, command));
-            (is_listed || self.outcomes.find_copy_kind(held.id, order).is_some()) && self.may_order_cancel(held, signed)
-        })
     }
 
     /// Lists what a briefing without a barrier must name: each cancelled command, with the tag of its order if that may be void.
@@ -140,7 +76,7 @@ impl Courier {
         announced.collect()
     }
 
-    fn judge_order(&self, order: &SignedCommand) -> Authority {
+    pub(super) fn judge_order(&self, order: &SignedCommand) -> Authority {
         let has_command = order.order.compute_cancelled_id().is_some_and(|id| self.bundles.find_bundle(id).is_some());
         if self.lacks_authority(order) {
             Authority::Void

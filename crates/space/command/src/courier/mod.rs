@@ -43,7 +43,7 @@ mod state;
 pub use barrier::Barrier;
 pub use briefing::{Briefing, BriefingVersion, CommandList};
 pub use bundles::Priority;
-pub use cancellation_store::Cancellation;
+pub use cancellation_store::is_cancellation;
 pub use chain::{ChainConfig, OutcomeChainState};
 pub use deferred::Source;
 pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
@@ -188,7 +188,7 @@ impl Courier {
         config: CourierConfig,
         root: Arc<RootState>,
         stored: CourierState,
-        mut cancellations: Vec<Cancellation>,
+        mut cancellations: Vec<Arc<CommandBundle>>,
         blobs: Vec<Blob>,
     ) -> Self {
         let is_gateway = config.node.is_center();
@@ -221,8 +221,8 @@ impl Courier {
         courier.verify_reports();
         for held in stored.bundles {
             // Release a96668e5 has stored cancellation orders among the bundles, and a gateway's commands too.
-            if let Some(cancellation) = Cancellation::from_order(&held.bundle) {
-                cancellations.push(cancellation);
+            if is_cancellation(&held.bundle) {
+                cancellations.push(held.bundle);
             } else if !is_gateway && let Ok(signed) = held.bundle.get_command() {
                 let command = signed.order.compute_id();
                 let tag = Tag::from_order(&signed.order);
@@ -346,10 +346,10 @@ impl Courier {
         self.outcomes.has_returned_outcomes
     }
 
-    /// Lists the orders for the gate of `target`: its commands, its confirmations, and its logged cancellation orders.
+    /// Lists the orders for the gate of `target`: its commands, its confirmations, and its logged cancellations.
     pub fn list_bundles(&self, target: NodeId) -> impl Iterator<Item = (&CommandId, &Arc<CommandBundle>)> {
         let cancellations = self.cancellations.list_for_target(target).filter(|held| held.is_proven);
-        let orders = cancellations.filter_map(|held| Some((&held.id, held.cancellation.get_order_bundle()?)));
+        let orders = cancellations.map(|held| (&held.id, &held.bundle));
         self.bundles.list_target_entries(target).map(|(command, held)| (command, &held.bundle)).chain(orders)
     }
 
@@ -373,14 +373,11 @@ impl Courier {
 
     /// Lists the receipts of all bundles and reports, each with the share of its source. See [`Event::Receipt`].
     pub fn list_receipts(&self) -> impl Iterator<Item = (Share, &Receipt)> {
-        let bundle_receipts = self.bundles.list_bundles().filter_map(|held| match &held.bundle.finality {
-            CommandFinality::GroundFinal(receipt) => Some((held.get_share(), receipt)),
-            CommandFinality::RootFinal(_) => None,
-        });
         let cancellations = self.cancellations.list_cancellations().filter(|held| held.is_proven);
-        let cancellation_receipts =
-            cancellations.filter_map(|held| Some((held.get_share(), held.cancellation.get_receipt()?)));
-        bundle_receipts.chain(cancellation_receipts).chain(self.outcomes.reports.iter().flat_map(|(id, store)| {
+        let bundles = (self.bundles.list_bundles().map(|held| (held.get_share(), &held.bundle)))
+            .chain(cancellations.map(|held| (held.get_share(), &held.bundle)));
+        let bundle_receipts = bundles.filter_map(|(share, bundle)| Some((share, bundle.get_receipt()?)));
+        bundle_receipts.chain(self.outcomes.reports.iter().flat_map(|(id, store)| {
             let share = if id.is_key_replaced { Share::Superseded } else { Share::Satellite(id.satellite) };
             store.get_reports().values().filter_map(move |held| Some((share, held.report.as_ref()?.get_receipt()?)))
         }))

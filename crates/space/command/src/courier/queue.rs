@@ -5,14 +5,15 @@
 
 use super::Tag;
 use super::bundles::Priority;
-use super::cancellation_store::Cancellation;
 use super::report::{Report, ReportProof};
+use crate::gate::get_order;
 use orbital_protocol::{CommandBundle, CommandId, MissionTime, NodeId, PrincipalId, SignedGovernance, codec};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 const BUNDLES_PER_ROUND: usize = 8;
+const CANCELLATION_UNIT_BYTES: usize = 2048;
 const REPORTS_PER_ROUND: usize = 8;
 const PROOFS_PER_ROUND: usize = 8;
 pub const KEY_OPERATIONS_PER_ROUND: usize = 64;
@@ -50,11 +51,29 @@ pub enum Position {
 }
 
 pub enum Item {
-    Cancellation { id: CommandId, tag: Tag, operator: PrincipalId, is_blocking: bool, cancellation: Cancellation },
-    Bundle { command: CommandId, tag: Tag, operator: PrincipalId, bundle: Arc<CommandBundle> },
-    Report { report: Arc<Report>, lifetime_ms: u64 },
+    Cancellation {
+        id: CommandId,
+        tag: Tag,
+        operator: PrincipalId,
+        is_blocking: bool,
+        size: usize,
+        bundle: Arc<CommandBundle>,
+    },
+    Bundle {
+        command: CommandId,
+        tag: Tag,
+        operator: PrincipalId,
+        bundle: Arc<CommandBundle>,
+    },
+    Report {
+        report: Arc<Report>,
+        lifetime_ms: u64,
+    },
     Proof(Arc<ReportProof>),
-    KeyOperation { tag: Tag, signed: SignedGovernance },
+    KeyOperation {
+        tag: Tag,
+        signed: SignedGovernance,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +93,11 @@ impl Item {
         }
     }
 
+    /// A large cancellation takes several turns, so that it delays root traffic and other signers no more than small ones do.
+    fn get_weight(&self) -> usize {
+        if let Self::Cancellation { size, .. } = self { size.div_ceil(CANCELLATION_UNIT_BYTES) } else { 1 }
+    }
+
     fn get_round_size(&self) -> usize {
         match self {
             Self::Cancellation { .. } | Self::Bundle { .. } => BUNDLES_PER_ROUND,
@@ -87,8 +111,10 @@ impl Item {
     fn can_share_message(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Bundle { bundle, .. }, Self::Bundle { bundle: other, .. }) => bundle.finality == other.finality,
-            (Self::Cancellation { cancellation, .. }, Self::Cancellation { cancellation: other, .. }) => {
-                cancellation.can_share_message(other)
+            // An entry has a message of its own, which release a96668e5 drops.
+            (Self::Cancellation { bundle, .. }, Self::Cancellation { bundle: other, .. }) => {
+                bundle.finality == other.finality
+                    && [bundle, other].iter().all(|bundle| get_order(bundle).compute_cancelled_id().is_some())
             }
             (Self::Report { .. }, Self::Report { .. }) | (Self::KeyOperation { .. }, Self::KeyOperation { .. }) => true,
             (Self::Proof(proof), Self::Proof(other)) => proof.record == other.record,
@@ -137,7 +163,7 @@ impl SendQueue {
         for (round, queued) in items.iter_mut() {
             let count = counts.entry((queued.rank, queued.item.get_signer())).or_default();
             *round = *count / queued.item.get_round_size();
-            *count += 1;
+            *count += queued.item.get_weight();
         }
         items.sort_by_key(|(round, queued)| (*round, queued.rank));
     }
@@ -159,7 +185,7 @@ impl SendQueue {
     /// Returns about how many bytes the items have that are not carriage.
     pub fn count_direct_bytes(&self) -> usize {
         let get_size = |item: &Item| match item {
-            Item::Cancellation { cancellation, .. } => codec::get_encoded_size(cancellation),
+            Item::Cancellation { size, .. } => *size,
             Item::Bundle { bundle, .. } => codec::get_encoded_size(bundle),
             Item::Report { report, .. } => codec::get_encoded_size(report),
             Item::Proof(proof) => codec::get_encoded_size(&(&proof.record, &proof.inclusion)),
@@ -205,7 +231,9 @@ impl SendQueue {
                 index += 1;
             }
         }
-        batch.iter().for_each(|queued| *self.sent_counts.entry((rank, queued.item.get_signer())).or_default() += 1);
+        batch.iter().for_each(|queued| {
+            *self.sent_counts.entry((rank, queued.item.get_signer())).or_default() += queued.item.get_weight()
+        });
         Some(batch)
     }
 }

@@ -44,7 +44,7 @@ impl Courier {
         self.last_maintenance.add_ms(MAINTENANCE_INTERVAL_MS)
     }
 
-    /// Drops each copy of `command` that [`Self::is_retired`], after an outcome or a cancellation of it has arrived.
+    /// Drops each copy of `command` that [`Self::is_retired`], after an outcome of it has arrived.
     pub(super) fn retire_bundles(&mut self, now: MissionTime, command: CommandId) {
         let node = self.config.node;
         for held in Vec::from_iter(self.bundles.list_copies(command).cloned()) {
@@ -60,8 +60,8 @@ impl Courier {
         }
     }
 
-    /// Returns whether this node has no use for the copy `signed` of `command`. A software load stays until it has ended,
-    /// because it shows whose barrier its image needs. A target keeps a cancelled command for its gate.
+    /// Returns whether this node has no use for the copy `signed` of `command`. An accepted software load stays wherever
+    /// its image is still needed.
     pub(super) fn is_retired(&self, command: CommandId, signed: &SignedCommand) -> bool {
         let order = &signed.order;
         let is_load = matches!(order.action, CommandAction::SoftwareLoad { .. });

@@ -96,7 +96,7 @@ impl Courier {
             let is_known = session.known.contains(&held.tag) || session.known.contains(&held.get_inventory_tag());
             target != self.config.node && !is_known && self.is_forwardable(held)
         }));
-        missing.sort_by_key(|held| held.cancellation.get_leaf().time);
+        missing.sort_by_key(|held| (held.bundle.leaf.time, held.bundle.index));
         let items = missing.into_iter().map(|held| {
             let is_on_board = held.commands.iter().any(|command| self.outcomes.is_accepted(target, *command));
             let item = Item::Cancellation {
@@ -104,7 +104,8 @@ impl Courier {
                 tag: held.get_inventory_tag(),
                 operator: held.operator,
                 is_blocking: self.is_blocking(held),
-                cancellation: held.cancellation.clone(),
+                size: held.size,
+                bundle: held.bundle.clone(),
             };
             let has_bundle = held.commands.iter().any(|command| self.bundles.find_bundle(*command).is_some());
             (rank, Position::Cancellation(!is_on_board, !has_bundle, held.received_at), item)

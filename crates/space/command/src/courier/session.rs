@@ -4,7 +4,6 @@ use super::backoff::PassHistory;
 use super::barrier::{Barrier, ReceivedManifest};
 use super::blobs::MAX_UPLOAD_COUNT;
 use super::bundles::HeldBundle;
-use super::cancellation_store::Cancellation;
 use super::intake::FailureKind;
 use super::message::Payload;
 use super::queue::{Item, Rank, SendQueue};
@@ -436,14 +435,16 @@ impl Courier {
         session: &mut CourierSession,
     ) -> Option<CourierMessage> {
         let batch = session.queue.pop_batch()?;
-        let (mut cancellations, mut bundles, mut reports) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut inclusions, mut operations) = (Vec::new(), Vec::new());
+        let mut bundles = Vec::new();
+        let mut reports = Vec::new();
+        let mut inclusions = Vec::new();
+        let mut operations = Vec::new();
         for queued in &batch {
             let tag = match &queued.item {
-                Item::Cancellation { id, tag, operator, cancellation, .. } => {
+                Item::Cancellation { id, tag, operator, bundle, .. } => {
                     let share = Share::Operator(*operator, Priority::Cancellation);
-                    self.report_uplink(now, peer, *id, cancellation.get_checkpoint().log.center, share);
-                    cancellations.push(cancellation);
+                    self.report_uplink(now, peer, *id, bundle.get_checkpoint().log.center, share);
+                    bundles.push(&**bundle);
                     *tag
                 }
                 Item::Bundle { command, tag, bundle, .. } => {
@@ -477,7 +478,7 @@ impl Courier {
         match &batch[0].item {
             Item::Cancellation { .. } => {
                 session.release_targets(batch.iter().map(|queued| queued.satellite).collect());
-                session.outgoing.extend(Cancellation::create_message(&cancellations));
+                session.outgoing.extend(CourierMessage::from_bundles(bundles));
             }
             Item::Bundle { .. } => self.send_payload(session, guarded_target, Payload::from_bundles(bundles)?),
             Item::Report { .. } => self.send_payload(session, guarded_target, Payload::Reports(reports)),

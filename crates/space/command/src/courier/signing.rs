@@ -35,7 +35,8 @@ impl Courier {
     }
 
     pub fn record_outcome(&mut self, now: MissionTime, outcome: Outcome) {
-        self.get_chain_mut().queue_outcome(now, outcome);
+        let share = self.cancellations.list_for_command(outcome.command).next().map(|held| held.get_share());
+        self.get_chain_mut().queue_outcome(now, outcome, share);
     }
 
     /// Signs what has been recorded. `incarnation` is absent while the satellite rejoins. The caller must make the result

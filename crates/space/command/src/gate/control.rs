@@ -8,7 +8,6 @@ use super::state::{Record, Stage, get_command, get_order};
 use super::{Gate, GateInputs, Hold};
 use crate::HOUR_MS;
 use orbital_protocol::*;
-use std::sync::Arc;
 
 /// A valid cancellation waits this long for a command whose record an old disk may have lost.
 pub(super) const TARGET_TIMEOUT_MS: u64 = HOUR_MS;
@@ -17,7 +16,7 @@ pub(super) const TARGET_TIMEOUT_MS: u64 = HOUR_MS;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Authority {
     Insufficient,
-    /// It depends on a target that is not pending, or on a revocation that is not final.
+    /// It depends on a target that is not pending, or on a revocation that is not final. Or it covers only some targets.
     Unknown,
     Sufficient,
 }
@@ -25,13 +24,20 @@ pub(super) enum Authority {
 impl Gate {
     pub(super) fn check_authority(&self, inputs: &GateInputs, bundle: &CommandBundle) -> Authority {
         let signed = get_command(bundle);
-        let target = match signed.order.compute_target_id() {
-            _ if !inputs.is_authorized(inputs.root, bundle) => return Authority::Insufficient,
-            None if inputs.is_revocation_witnessed(bundle) => return Authority::Unknown,
-            None => return Authority::Sufficient,
-            Some(target) => target,
-        };
+        if !inputs.is_authorized(inputs.root, bundle) {
+            return Authority::Insufficient;
+        }
+        if !signed.order.action.is_control() {
+            return if inputs.is_revocation_witnessed(bundle) { Authority::Unknown } else { Authority::Sufficient };
+        }
         let registry = inputs.resolve_registry(inputs.root, signed);
+        let Some(target) = signed.order.compute_target_id() else {
+            return match signed.list_authorized_targets(inputs.verifier.get_context(), &registry) {
+                commands if commands.is_empty() => Authority::Insufficient,
+                commands if commands == signed.order.list_cancelled_ids() => Authority::Sufficient,
+                _ => Authority::Unknown,
+            };
+        };
         let has_authority_over =
             |copy: Option<&SignedCommand>| signed.has_authority_over(copy, inputs.verifier.get_context(), &registry);
         let Some(pending) = self.state.get_pending_bundle(&target).map(|bundle| get_command(bundle)) else {
@@ -42,94 +48,126 @@ impl Gate {
             let copies = (inputs.list_command_copies)(target);
             copies.iter().any(|copy| copy.order == pending.order && copy != pending && has_authority_over(Some(copy)))
         };
-        match has_authority_over(Some(pending)) || has_authority_over_other_copy() {
-            true => Authority::Sufficient,
-            false => Authority::Insufficient,
-        }
+        let has_authority = has_authority_over(Some(pending)) || has_authority_over_other_copy();
+        if has_authority { Authority::Sufficient } else { Authority::Insufficient }
     }
 
     /// Returns whether `bundle` is the first order that cancels a pending command, or that releases a held one. No limit
     /// applies to such an order; the limits on commands bound their number.
     pub fn is_exempt_from_limits(&self, inputs: &GateInputs, bundle: &CommandBundle) -> bool {
         let Ok(SignedCommand { order, .. }) = bundle.get_command() else { return false };
-        let Some(target) = order.compute_target_id() else { return false };
-        let is_effective = |bundle: &CommandBundle| {
+        let list_affected = |bundle: &CommandBundle| {
             let order = get_order(bundle);
-            let has_effect = match order.action {
+            let has_effect = |target: &CommandId| match order.action {
                 CommandAction::Confirm { boot, .. } => {
-                    boot == self.config.boot && self.holds.get(&target) == Some(&Hold::Reported)
+                    boot == self.config.boot && self.holds.get(target) == Some(&Hold::Reported)
                 }
-                _ => self.state.get_pending_bundle(&target).is_some(),
+                _ => self.state.get_pending_bundle(target).is_some(),
             };
-            has_effect && order.is_unconditional() && self.check_authority(inputs, bundle) == Authority::Sufficient
+            let may_have_effect = order.is_unconditional() && order.list_target_ids().iter().any(has_effect);
+            let targets = may_have_effect.then(|| self.list_authorized_targets(inputs, bundle));
+            Vec::from_iter(targets.into_iter().flatten().filter(has_effect))
         };
-        let is_rival = |other: &&Arc<CommandBundle>| {
-            get_order(other).action == order.action && get_order(other).compute_target_id() == Some(target)
-        };
-        is_effective(bundle) && !self.list_pending_bundles().filter(is_rival).any(|other| is_effective(other))
+        let mut targets = list_affected(bundle);
+        for rival in self.list_pending_bundles() {
+            if !targets.is_empty() && get_order(rival).action.is_cancellation() == order.action.is_cancellation() {
+                let rival_targets = list_affected(rival);
+                targets.retain(|target| !rival_targets.contains(target));
+            }
+        }
+        !targets.is_empty()
     }
 
-    /// Applies the pending cancellation or confirmation of `target` in `bundle`, and returns its own decision.
+    /// Applies the pending cancellation or confirmation `id`, and returns its own decision.
     pub(super) fn apply_control_order(
         &mut self,
         inputs: &GateInputs,
+        id: CommandId,
         bundle: &CommandBundle,
-        target: CommandId,
     ) -> Decision {
         let order = get_order(bundle);
         let bounds = self.clock.get_bounds();
         let is_due = order.execute_at.is_none_or(|time| time <= bounds.latest);
-        let has_authority = self.check_authority(inputs, bundle) == Authority::Sufficient;
-        let kind = match (self.check_predecessor(order), &order.action) {
-            (Some(Decision::Refuse(kind)), _) => Some(kind),
-            (None, CommandAction::Cancel { .. }) if is_due => {
-                if has_authority {
-                    self.cancel_target(inputs.root, order, target);
-                }
-                self.get_cancellation_outcome(target)
-            }
-            (None, CommandAction::Confirm { boot, .. }) if *boot != self.config.boot => Some(OutcomeKind::WrongBoot),
-            (None, CommandAction::Confirm { .. }) if is_due => self.apply_confirmation(inputs, target, has_authority),
+        let authorized = self.list_authorized_targets(inputs, bundle);
+        let kind = match (self.check_predecessor(order), &order.action, order.compute_confirmed_id()) {
+            (Some(Decision::Refuse(kind)), ..) => Some(kind),
+            (None, CommandAction::Confirm { boot, .. }, _) if *boot != self.config.boot => Some(OutcomeKind::WrongBoot),
+            (None, _, Some(target)) if is_due => self.apply_confirmation(inputs, target, !authorized.is_empty()),
+            (None, _, None) if is_due => self.apply_cancellation(inputs.root, id, order, &authorized),
             _ => None,
         };
         let has_expired = self.clock.has_peer_time() && bounds.earliest > order.not_after;
         if kind.is_some() || !has_expired {
             return kind.map_or(Decision::Wait, Decision::Finish);
         }
-        // The target's window has ended too. Without a record, a corrected clock would let it run uncancelled.
-        if matches!(order.action, CommandAction::Cancel { .. }) && self.state.get_stage(&target).is_none() {
-            self.refuse_unseen_target(order, target, OutcomeKind::Expired);
+        // The targets' windows have ended too. Without a record, a corrected clock would let one run uncancelled.
+        for target in order.list_cancellation_targets() {
+            self.refuse_unseen_target(id, &target, OutcomeKind::Expired);
         }
         Decision::Finish(OutcomeKind::Expired)
     }
 
-    fn cancel_target(&mut self, root: &RootState, cancellation: &CommandOrder, target: CommandId) {
-        // The target is blocked in any incarnation, because a recovery command would run in any.
-        let is_obsolete = root.is_incarnation_obsolete(self.config.satellite, cancellation.incarnation);
-        let kind = if is_obsolete { OutcomeKind::WrongIncarnation } else { OutcomeKind::Cancelled };
-        // Only the target itself can show that no boot whose records are lost could have run it. It may never arrive.
-        let needs_target = !is_obsolete && self.may_lack_records_at(cancellation.not_before.add_ms(1));
-        let accepted_at = self.state.records[&cancellation.compute_id()].get_acceptance_time();
-        let has_timed_out = accepted_at.is_some_and(|time| self.clock.get_time() >= time.add_ms(TARGET_TIMEOUT_MS));
-        match self.state.get_stage(&target) {
-            Some(Stage::Pending { .. }) => self.refuse_command(target, kind),
-            None if !needs_target || has_timed_out => self.refuse_unseen_target(cancellation, target, kind),
-            _ => {}
+    /// Lists the commands that the signers of `bundle` may cancel or confirm.
+    fn list_authorized_targets(&self, inputs: &GateInputs, bundle: &CommandBundle) -> Vec<CommandId> {
+        let signed = get_command(bundle);
+        match (self.check_authority(inputs, bundle), &signed.order.action) {
+            (Authority::Sufficient, _) => signed.order.list_target_ids(),
+            (Authority::Unknown, CommandAction::CancelCommands { .. }) => signed
+                .list_authorized_targets(inputs.verifier.get_context(), &inputs.resolve_registry(inputs.root, signed)),
+            _ => Vec::new(),
         }
     }
 
-    /// The target has the same window as its cancellation, so it is blocked for all of it.
-    fn refuse_unseen_target(&mut self, cancellation: &CommandOrder, target: CommandId, kind: OutcomeKind) {
-        let record = self.state.records[&cancellation.compute_id()].clone();
-        self.insert_record(target, Record { runnable_from: cancellation.not_before.add_ms(1), ..record });
-        self.refuse_command(target, kind);
+    /// Cancels the `authorized` targets of the pending cancellation `id`. Returns its outcome once all of its targets have
+    /// started or ended: `executed` only if none of them has run.
+    fn apply_cancellation(
+        &mut self,
+        root: &RootState,
+        id: CommandId,
+        order: &CommandOrder,
+        authorized: &[CommandId],
+    ) -> Option<OutcomeKind> {
+        let record = &self.state.records[&id];
+        let has_timed_out =
+            record.get_acceptance_time().is_some_and(|time| self.clock.get_time() >= time.add_ms(TARGET_TIMEOUT_MS));
+        // An entry that is exempt from the limits must not add any number of records for commands that never existed.
+        let has_capacity =
+            authorized.len() <= 1 || self.state.count_operator_records(record) < self.config.limits.max_record_count;
+        let mut kinds = Vec::new();
+        for target in order.list_cancellation_targets() {
+            let command = target.compute_id(order.satellite);
+            // The target is blocked in any incarnation, because a recovery command would run in any.
+            let is_obsolete = root.is_incarnation_obsolete(order.satellite, target.incarnation);
+            let kind = if is_obsolete { OutcomeKind::WrongIncarnation } else { OutcomeKind::Cancelled };
+            // Only the target itself can show that no boot whose records are lost could have run it. It may never arrive.
+            let needs_target = !is_obsolete && self.may_lack_records_at(target.not_before.add_ms(1));
+            match self.state.get_pending_bundle(&command) {
+                _ if !authorized.contains(&command) => {}
+                Some(pending) if !get_order(pending).action.is_control() => self.refuse_command(command, kind),
+                None if has_capacity && (!needs_target || has_timed_out) => {
+                    self.refuse_unseen_target(id, &target, kind)
+                }
+                _ => {}
+            }
+            kinds.push(match self.state.get_stage(&command) {
+                None => (target.not_after <= self.state.pruned_until).then_some(OutcomeKind::EffectUnknown),
+                Some(Stage::Pending { .. }) => None,
+                Some(Stage::Started) => Some(OutcomeKind::CancelledTooLate),
+                Some(Stage::Finished { kind, .. }) => Some(kind.derive_cancellation_outcome()),
+            });
+        }
+        let kinds = kinds.into_iter().collect::<Option<Vec<_>>>()?;
+        kinds.into_iter().max_by_key(|kind| (*kind == OutcomeKind::CancelledTooLate, kind.is_effect_unknown()))
     }
 
-    fn get_cancellation_outcome(&self, target: CommandId) -> Option<OutcomeKind> {
-        match *self.state.get_stage(&target)? {
-            Stage::Pending { .. } => None,
-            Stage::Started => Some(OutcomeKind::CancelledTooLate),
-            Stage::Finished { kind, .. } => Some(kind.derive_cancellation_outcome()),
+    /// Blocks `target` of the cancellation `id` for its whole window, unless it has a record. One whose record may have been
+    /// pruned may have run, and the gate rejects it anyway.
+    fn refuse_unseen_target(&mut self, id: CommandId, target: &CancellationTarget, kind: OutcomeKind) {
+        let command = target.compute_id(self.config.satellite);
+        if self.state.get_stage(&command).is_none() && target.not_after > self.state.pruned_until {
+            let (runnable_from, not_after) = (target.not_before.add_ms(1), target.not_after);
+            self.insert_record(command, Record { runnable_from, not_after, ..self.state.records[&id].clone() });
+            self.refuse_command(command, kind);
         }
     }
 

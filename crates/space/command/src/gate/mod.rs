@@ -242,7 +242,7 @@ impl Gate {
         let is_exempt = self.is_exempt_from_limits(inputs, bundle);
         if !is_recovery && !is_exempt {
             let current_incarnation = root.get_incarnation(self.config.satellite);
-            if order.incarnation > current_incarnation && order.compute_cancelled_id().is_none() {
+            if order.incarnation > current_incarnation && !order.action.is_cancellation() {
                 return Err(GateError::FutureIncarnation { incarnation: order.incarnation, current_incarnation });
             }
             // This bounds the life of a record.
@@ -325,9 +325,10 @@ impl Gate {
             let mut waiting_commands = Vec::new();
             for command in self.state.list_pending_commands() {
                 let Some(bundle) = self.state.get_pending_bundle(&command).cloned() else { continue };
-                let decision = match get_order(&bundle).compute_target_id() {
-                    Some(target) => self.apply_control_order(inputs, &bundle, target),
-                    None => self.decide_command(inputs, command, &bundle),
+                let decision = if get_order(&bundle).action.is_control() {
+                    self.apply_control_order(inputs, command, &bundle)
+                } else {
+                    self.decide_command(inputs, command, &bundle)
                 };
                 match decision {
                     Decision::Start(execution) if is_idle && request.is_none() => {
@@ -399,10 +400,9 @@ impl Gate {
             if let Some(predecessor) = get_order(bundle).predecessor {
                 self.restore_past_execution(inputs, predecessor, record.center);
             }
-            if let Some(target) = get_order(bundle).compute_cancelled_id()
-                && let Some(outcome) = self.restore_past_execution(inputs, target, record.center)
-            {
-                self.new_outcomes.push(outcome);
+            for target in get_order(bundle).list_cancelled_ids() {
+                let outcome = self.restore_past_execution(inputs, target, record.center);
+                self.new_outcomes.extend(outcome);
             }
             if let Some(&time) = inputs.past_executions.get(&command) {
                 let outcome = self.create_outcome(command, OutcomeKind::Executed, time);

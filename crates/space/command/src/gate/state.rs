@@ -157,6 +157,14 @@ impl GateState {
         true
     }
 
+    /// Counts the records with the category and the operator of `record`.
+    pub(super) fn count_operator_records(&self, record: &Record) -> usize {
+        self.records
+            .values()
+            .filter(|other| (other.category, other.operator) == (record.category, record.operator))
+            .count()
+    }
+
     fn prune_record(&mut self, command: CommandId) {
         self.pruned_until = self.pruned_until.max(self.records[&command].not_after);
         Arc::make_mut(&mut self.records).remove(&command);

@@ -67,12 +67,12 @@ pub fn create_current_boot() -> BootId {
 /// Cancels commands of `satellite` that `courier` lacks, until it has no space for even the smallest cancellation of `OWNER`.
 pub fn fill_cancellation_store(ledger: &mut Ledger, courier: &mut Courier, satellite: NodeId) {
     let mut nonces = 1_000_000..;
-    for order_count in [1, 1] {
+    for order_count in [200, 10, 1] {
         loop {
             let orders =
                 nonces.by_ref().take(order_count).map(|nonce| CommandOrder { satellite, ..create_burn(nonce) });
             let cancellation = ledger.log_cancellation(&Vec::from_iter(orders), &BOTH_OPERATORS);
-            if courier.insert_cancellation(START, Source::Local, cancellation).is_err() {
+            if courier.insert_bundle(START, Source::Local, cancellation).is_err() {
                 break;
             }
         }
@@ -80,7 +80,7 @@ pub fn fill_cancellation_store(ledger: &mut Ledger, courier: &mut Courier, satel
 }
 
 fn cancel_orders(ledger: &mut Ledger, courier: &mut Courier, orders: &[CommandOrder]) -> u64 {
-    courier.insert_cancellation(START, Source::Local, ledger.log_cancellation(orders, &BOTH_OPERATORS)).unwrap();
+    courier.insert_bundle(START, Source::Local, ledger.log_cancellation(orders, &BOTH_OPERATORS)).unwrap();
     ledger.log.get_size() - 1
 }
 
@@ -92,12 +92,12 @@ fn deliver_messages(receiver: &mut Courier, sender: NodeId, messages: &[CourierM
     messages.iter().for_each(|message| receiver.handle_message(START, sender, message.clone(), true));
 }
 
-fn is_cancellation(message: &CourierMessage) -> bool {
-    matches!(message, CourierMessage::Bundles { leaves, .. } if matches!(&leaves[0].leaf.entry, Entry::Command(signed) if signed.order.action.is_control()))
+fn has_cancellation(message: &CourierMessage) -> bool {
+    matches!(message, CourierMessage::Bundles { finality, leaves } if is_cancellation(&leaves[0].clone().into_bundle(finality.clone())))
 }
 
 fn count_commands(courier: &Courier, target: NodeId) -> usize {
-    courier.list_bundles(target).filter(|(_, bundle)| Cancellation::from_order(bundle).is_none()).count()
+    courier.list_bundles(target).filter(|(_, bundle)| !is_cancellation(bundle)).count()
 }
 
 /// The predecessor is another operator's, and the sender has never seen the routine command that it would start.
@@ -118,7 +118,7 @@ fn discard_predecessor_whose_sender_has_a_cancellation_that_was_lost() {
         successor.extensions.owner = Some(THIRD_OPERATOR);
         let mut courier = create_filled_courier(&ledger, sender, &[&burn]);
         let cancellation = ledger.log_cancellation(&[successor], &[THIRD_OPERATOR]);
-        courier.insert_cancellation(START, Source::Local, cancellation).unwrap();
+        courier.insert_bundle(START, Source::Local, cancellation).unwrap();
         open_session(&mut courier, receiver, kind, Vec::new());
         let messages = poll_messages(&mut courier, receiver);
         for lost_index in (0..messages.len()).map(Some).chain([None]) {
@@ -147,6 +147,21 @@ fn send_predecessor_through_carrier_in_the_pass_with_the_cancellation_of_its_suc
 }
 
 #[test]
+fn send_burn_within_a_short_crosslink_behind_a_cancelled_campaign() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.finalize_order(&create_burn(0));
+    let mut carrier = create_filled_courier(&ledger, CARRIER, &[&burn]);
+    let create_step = |number| CommandOrder { not_after: from_hours(48).add_ms(number), ..create_routine(0) };
+    for orders in Vec::from_iter((0..300).map(create_step)).chunks(150) {
+        cancel_orders(&mut ledger, &mut carrier, orders);
+    }
+    let messages = run_pass(&mut carrier, START, TARGET);
+    assert_eq!(list_sent_indexes(&messages).concat().last(), Some(&burn.index));
+    let byte_count = codec::get_encoded_size(&messages);
+    assert!(byte_count < 24_000, "the burn follows {byte_count} bytes, over 12 s at 16 kbps");
+}
+
+#[test]
 fn delay_no_command_for_the_cancellations_of_another_satellite() {
     let mut ledger = Ledger::new();
     let orders = [create_burn(1), CommandOrder { satellite: NodeId(2), ..create_burn(2) }];
@@ -155,7 +170,7 @@ fn delay_no_command_for_the_cancellations_of_another_satellite() {
     let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&bundles[0], &bundles[1]]);
     cancel_orders(&mut ledger, &mut gateway, &[CommandOrder { satellite: NodeId(2), ..create_burn(3) }]);
     let mut messages = run_pass(&mut gateway, START, CARRIER);
-    messages.retain(|message| !is_cancellation(message));
+    messages.retain(|message| !has_cancellation(message));
     let mut carrier = create_filled_courier(&ledger, CARRIER, &[]);
     deliver_messages(&mut carrier, GATEWAY, &messages);
     assert_eq!([TARGET, NodeId(2)].map(|target| count_commands(&carrier, target)), [1, 0]);
@@ -184,7 +199,7 @@ fn send_image_of_a_repeated_load_behind_the_cancellation_of_the_first() {
         let messages = poll_messages(&mut gateway, peer);
         for is_lost in [true, false] {
             let mut receiver = create_filled_courier(&ledger, peer, &[&loads[0]]);
-            let delivered = messages.iter().filter(|message| !(is_lost && is_cancellation(message)));
+            let delivered = messages.iter().filter(|message| !(is_lost && has_cancellation(message)));
             deliver_messages(&mut receiver, GATEWAY, &Vec::from_iter(delivered.cloned()));
             assert_eq!(receiver.read_blob(image).is_some(), !is_lost, "{peer}");
         }
@@ -206,7 +221,7 @@ fn release_no_command_by_a_briefing_that_is_ahead_of_a_cancellation() {
         carrier.open_session(START, TARGET, SessionKind::OneWayPass);
         assert!(!is_released(&carrier, &mut target));
         let mut messages = poll_messages(&mut carrier, TARGET);
-        messages.retain(|message| !(is_lost && is_cancellation(message)));
+        messages.retain(|message| !(is_lost && has_cancellation(message)));
         deliver_messages(&mut target, CARRIER, &messages);
         assert_eq!(is_released(&carrier, &mut target), !is_lost);
     }
@@ -303,7 +318,7 @@ fn keep_deferred_cancellation_and_request_the_commands_that_were_dropped() {
     let mut order = create_burn(0);
     order.extensions.owner = Some(THIRD_OPERATOR);
     let cancellation = ledger.log_cancellation(&[order], &[THIRD_OPERATOR]);
-    assert!(gateway.insert_cancellation(START, Source::Local, cancellation.clone()).is_err());
+    assert!(gateway.insert_bundle(START, Source::Local, cancellation.clone()).is_err());
     for nonce in 0..1000 {
         assert!(
             gateway

@@ -17,7 +17,7 @@ pub fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Couri
 }
 
 /// The records of a courier.
-pub type Disk = (CourierState, Vec<Cancellation>);
+pub type Disk = (CourierState, Vec<Arc<CommandBundle>>);
 
 pub fn restore_courier(ledger: &Ledger, now: MissionTime, node: NodeId, (state, cancellations): Disk) -> Courier {
     let config = create_config(ledger, node, ContactPlan::default());

@@ -1,6 +1,5 @@
 //! One center's log and the root chain over it.
 
-use orbital_command::courier::Cancellation;
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -57,8 +56,19 @@ impl Ledger {
         self.log_command(self.keys.sign_command(order.clone(), operators))
     }
 
-    pub fn log_cancellation(&mut self, orders: &[CommandOrder], signers: &[PrincipalId]) -> Cancellation {
-        Cancellation::Order(self.log_order(&orders[0].create_cancellation([0; 16]), signers))
+    /// Logs one entry that cancels `orders`, for their owner or for two signers.
+    pub fn log_cancellation(&mut self, orders: &[CommandOrder], signers: &[PrincipalId]) -> Arc<CommandBundle> {
+        self.log_targets(orders[0].satellite, orders.iter().map(CancellationTarget::from_order).collect(), signers)
+    }
+
+    pub fn log_targets(
+        &mut self,
+        satellite: NodeId,
+        targets: Vec<CancellationTarget>,
+        signers: &[PrincipalId],
+    ) -> Arc<CommandBundle> {
+        let [order] = CommandOrder::create_cancellations([0; 16], satellite, targets).try_into().unwrap();
+        self.log_order(&order, signers)
     }
 
     /// Returns the bundle with a root-final proof.

@@ -130,7 +130,7 @@ fn move_orders_from_a_record_of_release_a96668e5_to_the_cancellations() {
     let state: CourierState = codec::decode(&codec::encode(&(bundles, 0u32, 0u32, control_records))).unwrap();
     for (node, expected_count) in [(GATEWAY, 1), (CARRIER, 2)] {
         let mut courier = restore_courier(&ledger, START, node, (state.clone(), Vec::new()));
-        assert_eq!(courier.take_cancellations(), Some(vec![Cancellation::Order(order.clone())]));
+        assert_eq!(courier.take_cancellations(), Some(vec![order.clone()]));
         assert_eq!(list_indexes_of_pass(&mut courier, TARGET), [order.index, burn.index][..expected_count]);
     }
 }

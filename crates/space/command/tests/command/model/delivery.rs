@@ -94,7 +94,7 @@ impl Network {
         self.commands.push((gateway, bundle));
     }
 
-    /// Cancels up to 3 of the newest commands with one entry, or one with the order of its owner or its approver.
+    /// Cancels up to 3 of the newest commands with one entry, or one with an order of format 3. Their owner or their approver signs.
     fn cancel_commands(&mut self) {
         let mut orders = self.list_orders();
         orders.drain(..orders.len().saturating_sub(1 + self.draw_number(3)));
@@ -103,13 +103,16 @@ impl Network {
         let cancellation = if self.draw_number(4) == 0 {
             orders.truncate(1);
             let nonce = u128::from(self.draw_count).to_le_bytes();
-            Cancellation::Order(self.satellite.ledger.log_order(&first.create_cancellation(nonce), &[signer]))
+            self.satellite.ledger.log_order(&first.create_cancellation(nonce), &[signer])
         } else {
-            self.satellite.ledger.log_cancellation(&orders, &BOTH_OPERATORS[..1])
+            let commands = self.commands[self.commands.len() - orders.len()..].iter();
+            let targets =
+                commands.map(|(_, bundle)| CancellationTarget::for_signer(bundle.get_command().unwrap(), signer));
+            self.satellite.ledger.log_targets(TARGET, targets.collect(), &[signer])
         };
         self.cancelled.extend(orders.iter().map(CommandOrder::compute_id));
         let (now, gateway) = (self.satellite.now, GATEWAYS[self.draw_number(2)]);
-        self.get_courier(gateway).insert_cancellation(now, Source::Local, cancellation).unwrap();
+        self.get_courier(gateway).insert_bundle(now, Source::Local, cancellation).unwrap();
         self.write_disk(gateway, false);
     }
 
@@ -188,8 +191,7 @@ impl Network {
         let now = self.satellite.now;
         let is_guarded_command = matches!(message, CourierMessage::Guarded { payload: Payload::Bundles { .. }, .. });
         let list_commands = |courier: &Courier| {
-            let commands =
-                courier.list_bundles(TARGET).filter(|(_, bundle)| Cancellation::from_order(bundle).is_none());
+            let commands = courier.list_bundles(TARGET).filter(|(_, bundle)| !is_cancellation(bundle));
             BTreeSet::from_iter(commands.map(|(command, _)| *command))
         };
         let previous_commands = list_commands(&self.couriers[&receiver]);
