@@ -1,13 +1,13 @@
 //! `orbital plan predict`.
 
 use super::loader::{NameOptions, PlanLoader};
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use jiff::Timestamp;
 use orbital_config::{format_duration, read_text, write_text};
-use orbital_contact_plan::{MissionTime, NodeNames, PlanContext, parse_timestamp};
+use orbital_contact_plan::{NodeNames, PlanContext, parse_timestamp};
 use orbital_orbits::{
-    GroundPasses, OpportunityOptions, Predictor, Satellite, Station, convert_passes, number_satellites,
-    parse_selected_elements, parse_stations,
+    GroundPasses, OpportunityOptions, Orbit, Predictor, Satellite, Station, convert_passes, parse_satellites,
+    parse_stations,
 };
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -20,7 +20,7 @@ const DEFAULTS: OpportunityOptions = OpportunityOptions::DEFAULT;
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("outputs").required(true).multiple(true)))]
 pub struct Arguments {
-    /// TLEs, or OMMs in KVN, XML, JSON or CSV. Satellites are numbered from 1 in file order, unless --names lists them.
+    /// TLEs, OMMs or OEMs, in any usual encoding. Satellites are numbered from 1 in file order, unless --names lists them.
     #[arg(long, value_name = "FILE")]
     elements: PathBuf,
     /// CSV with the columns center or name, latitude_deg, longitude_deg, altitude_m and min_elevation_deg (WGS 84).
@@ -88,10 +88,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let loader = PlanLoader::new(PlanContext { epoch: Some(start), names });
 
     let predictor = Predictor::new(&satellites, &stations, start, duration)?;
-    for (node, time_s) in predictor.list_decays() {
-        let time = loader.get_context().format_utc(MissionTime::from_seconds(time_s.into())).unwrap_or_default();
-        eprintln!("warning: satellite {node} has decayed by {time} according to SGP4, and has no passes from then on");
-    }
+    report_gaps(&predictor, &satellites, &arguments)?;
     println!("{} satellites and {} stations from {start}", satellites.len(), stations.len());
     if let Some(path) = &arguments.output {
         let GroundPasses { mut passes, mut cut_passes } = predictor.find_ground_passes()?;
@@ -135,8 +132,7 @@ pub fn read_orbits(
     start: Timestamp,
 ) -> anyhow::Result<(Vec<Satellite>, Vec<Station>)> {
     let element_text = read_text(element_path)?;
-    let satellites = parse_selected_elements(&element_text, names)
-        .and_then(|element_sets| number_satellites(element_sets, names, start))
+    let satellites = parse_satellites(&element_text, names, start)
         .map_err(|reason| anyhow!("{}: {reason}", element_path.display()))?;
     if let Some(description) = orbital_orbits::describe_skipped_header(&element_text, names) {
         eprintln!("note: {}: {description}", element_path.display());
@@ -148,29 +144,38 @@ pub fn read_orbits(
 }
 
 fn check_element_ages(satellites: &[Satellite], arguments: &Arguments) -> anyhow::Result<()> {
-    let find_oldest = |time: Timestamp| {
+    let describe_excess = |end: Timestamp, max_age: Duration| {
         let ages = satellites
             .iter()
-            .map(|satellite| (time.duration_since(satellite.elements.epoch).unsigned_abs(), satellite));
-        ages.max_by_key(|(age, _)| *age).context("there is no satellite")
+            .filter_map(|satellite| Some((satellite.orbit.find_max_element_age(arguments.start..end)?, satellite)));
+        let ((age, epoch), satellite) = ages.max_by_key(|((age, _), _)| *age)?;
+        (age > max_age)
+            .then(|| format!("the epoch of {satellite}, {epoch}, is {}", format_duration(age.as_millis() as u64)))
     };
-    let describe_age = |(age, satellite): (Duration, &Satellite)| {
-        format!(
-            "the epoch of {satellite}, {}, is {}",
-            satellite.elements.epoch,
-            format_duration(age.as_millis() as u64)
-        )
-    };
-    let at_start = find_oldest(arguments.start)?;
-    ensure!(
-        at_start.0 <= arguments.max_element_age,
-        "{} from --start; use elements of that time, or raise --max-element-age",
-        describe_age(at_start)
-    );
-    let at_end = find_oldest(arguments.start.checked_add(arguments.duration).context("--duration is out of range")?)?;
-    let oldest = std::cmp::max_by_key(at_start, at_end, |(age, _)| *age);
-    if oldest.0 > WARNING_ELEMENT_AGE {
-        eprintln!("warning: {} from a part of the period, where passes may be off by minutes", describe_age(oldest));
+    if let Some(excess) = describe_excess(arguments.start, arguments.max_element_age) {
+        bail!("{excess} from --start; use elements of that time, or raise --max-element-age");
+    }
+    let end = arguments.start.checked_add(arguments.duration).context("--duration is out of range")?;
+    if let Some(excess) = describe_excess(end, WARNING_ELEMENT_AGE) {
+        eprintln!("warning: {excess} from a part of the period, where passes may be off by minutes");
+    }
+    Ok(())
+}
+
+fn report_gaps(predictor: &Predictor, satellites: &[Satellite], arguments: &Arguments) -> anyhow::Result<()> {
+    for (node, gap_s) in predictor.list_gaps() {
+        let satellite =
+            satellites.iter().find(|satellite| satellite.node == node).expect("the predictor has these satellites");
+        let [start, end] = [gap_s.start, gap_s.end].map(|time_s| arguments.start + Duration::from_secs(time_s.into()));
+        if matches!(satellite.orbit, Orbit::Elements(_)) {
+            eprintln!(
+                "warning: satellite {node} has decayed by {start} according to SGP4, and has no passes from then until {end}"
+            );
+            continue;
+        }
+        let text = format!("the ephemeris of {satellite} has no states from {start} to {end}");
+        ensure!(gap_s.len() as u64 != arguments.duration.as_secs(), "{text}; check --start");
+        eprintln!("warning: {text}, so that period has no passes");
     }
     Ok(())
 }
@@ -180,8 +185,8 @@ fn add_names(names: &mut NodeNames, satellites: &[Satellite], stations: &[Statio
     let node_numbers: Vec<String> = nodes.map(|node| node.0.to_string()).collect();
     for satellite in satellites {
         // A catalog number that is also a node number would make that number ambiguous.
-        for name in satellite.elements.list_names().filter(|name| !node_numbers.contains(name)) {
-            names.add_name(satellite.node, &name);
+        for name in satellite.names.iter().filter(|name| !node_numbers.contains(name)) {
+            names.add_name(satellite.node, name);
         }
     }
     for station in stations {

@@ -14,11 +14,16 @@ const MISSING_ELEMENTS_TEXT: &str = "No GP data found";
 /// The last line of the header of AMSAT's bulletins.
 const HEADER_END_TEXT: &str = "TO ALL RADIO AMATEURS BT";
 const END_MARKERS: [&str; 2] = ["NNNN", "END"];
+const CLOSING_WORDS: [&str; 5] = ["regards", "thanks", "cheers", "sincerely", "best wishes"];
+/// A name has fewer words, or else no lowercase letter or at most [`MAX_NAME_LENGTH`] characters.
+const MIN_REMARK_WORD_COUNT: usize = 5;
+/// A name with a colon has fewer words.
+const MIN_LABEL_REMARK_WORD_COUNT: usize = 3;
 
 /// Describes the lines that were skipped as a header, if the numbers of the satellites depend on that decision.
 pub fn describe_skipped_header(text: &str, names: &NodeNames) -> Option<String> {
     let text = normalize_text(text);
-    if names.list_nodes().any(NodeId::is_satellite) || !matches!(crate::omm::parse_messages(&text), Ok(None)) {
+    if names.list_nodes().any(NodeId::is_satellite) || !text.lines().map(str::trim).any(is_element_line) {
         return None;
     }
     let lines = list_lines(&text);
@@ -37,8 +42,40 @@ pub(crate) fn normalize_text(text: &str) -> String {
     text.trim_start_matches('\u{feff}').replace('\u{a0}', " ")
 }
 
+/// Omits empty lines, comments, and the remarks after the first element line.
 pub(crate) fn list_lines(text: &str) -> Vec<Line<'_>> {
-    text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).collect()
+    let mut has_elements = false;
+    let mut lines = Vec::new();
+    for (line, number) in text.lines().map(str::trim).zip(1..) {
+        has_elements |= has_element_data(line);
+        if !(line.is_empty() || line.starts_with('#') || has_elements && is_remark(line)) {
+            lines.push((line, number));
+        }
+    }
+    lines.truncate(find_signature(text, &lines).unwrap_or(lines.len()));
+    lines
+}
+
+/// Returns whether `line` is prose or a rule, and thus no name.
+fn is_remark(line: &str) -> bool {
+    let word_count = line.split_whitespace().count();
+    let is_prose = line.ends_with(['.', ',', '!', '?', ';'])
+        || word_count >= MIN_LABEL_REMARK_WORD_COUNT && line.contains(':')
+        || word_count >= MIN_REMARK_WORD_COUNT && line.len() > MAX_NAME_LENGTH;
+    let is_text = is_prose && line.contains(char::is_lowercase) || !line.contains(char::is_alphanumeric);
+    is_text && !line.starts_with("0 ") && !has_element_data(line)
+}
+
+/// Returns the index in `lines` from which the text after the last element line is the end of a mail.
+fn find_signature(text: &str, lines: &[Line<'_>]) -> Option<usize> {
+    let last_index = lines.iter().rposition(|(line, _)| has_element_data(line))?;
+    let (closing_index, _) =
+        (text.lines().map(str::trim).enumerate().skip(lines[last_index].1)).find(|(_, line)| {
+            *line == "--"
+                || is_remark(line) && line.ends_with(',')
+                || CLOSING_WORDS.iter().any(|word| line.to_lowercase().contains(word))
+        })?;
+    Some(lines.partition_point(|(_, number)| *number <= closing_index))
 }
 
 /// Returns the indexes between the header and the trailer. A last line that can be a name stays, since it shows a truncated file.
@@ -81,7 +118,9 @@ fn find_name_without_elements(header: &[Line<'_>], body: &[Line<'_>]) -> Option<
 
 /// Returns whether the line before the element line at `first_index` is a name, and not the end of a header.
 fn has_first_name(lines: &[Line<'_>], first_index: usize) -> bool {
-    let Some(&(text, line_number)) = lines[..first_index].last().filter(|(text, _)| !is_element_line(text)) else {
+    let Some(&(text, line_number)) =
+        lines[..first_index].last().filter(|(text, _)| !is_element_line(text) && !is_remark(text))
+    else {
         return false;
     };
     let last_index = lines.iter().rposition(|(line, _)| has_element_data(line)).unwrap_or(first_index);
@@ -99,7 +138,10 @@ pub(crate) fn find_ambiguous_name<'a>(header: &[Line<'a>], body: &[Line<'_>]) ->
     let names = body.iter().filter(|(text, _)| !has_element_data(text) && !text.starts_with("0 "));
     let max_length = names.map(|(text, _)| text.chars().count()).max()?.max(MAX_NAME_LENGTH);
     let has_name_format = |(text, _): &Line<'_>| {
-        text.chars().count() <= max_length && text.contains(char::is_alphabetic) && !text.contains(':')
+        text.chars().count() <= max_length
+            && text.contains(char::is_alphabetic)
+            && !text.contains(':')
+            && !is_remark(text)
     };
     header.iter().rev().copied().take_while(|(text, _)| *text != HEADER_END_TEXT).find(has_name_format)
 }

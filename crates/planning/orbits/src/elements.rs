@@ -1,13 +1,15 @@
 //! Mean elements, and the node numbers of their satellites.
 
+use crate::satellite::{Orbit, Satellite, find_satellite, group_by_satellite};
 use crate::{omm, tle};
 use jiff::Timestamp;
 use orbital_contact_plan::{NodeId, NodeNames};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-const MAX_SATELLITE_COUNT: usize = NodeId::FIRST_CENTER.0 as usize - 1;
-/// Launch providers and analysts give these temporary catalog numbers to several objects.
-const TEMPORARY_CATALOG_NUMBERS: std::ops::RangeInclusive<u64> = 70_000..=99_999;
+/// Launch providers and analysts give these catalog numbers to an object until it is cataloged, and then reuse them.
+const TEMPORARY_CATALOG_NUMBERS: [RangeInclusive<u64>; 4] =
+    [0..=0, 70_000..=99_999, 270_000..=339_999, 700_000_000..=999_999_999];
 /// About 12 km, or 2 s of flight, in a low orbit.
 const MAX_FIT_DIFFERENCE_DEG: f64 = 0.1;
 
@@ -16,6 +18,8 @@ const MAX_FIT_DIFFERENCE_DEG: f64 = 0.1;
 pub struct ElementSet {
     pub name: Option<String>,
     pub catalog_number: Option<u64>,
+    /// The international designator, as in `98067A`.
+    pub designator: Option<String>,
     pub epoch: Timestamp,
     /// Kozai's mean motion.
     pub revolutions_per_day: f64,
@@ -28,12 +32,6 @@ pub struct ElementSet {
     pub drag_term: f64,
 }
 
-#[derive(Clone, Debug, PartialEq)]
-pub struct Satellite {
-    pub node: NodeId,
-    pub elements: ElementSet,
-}
-
 /// An element set that cannot be used, with what is known of its object.
 pub(crate) struct InvalidElementSet {
     pub name: Option<String>,
@@ -44,7 +42,7 @@ pub(crate) struct InvalidElementSet {
 
 pub(crate) type ParsedElementSet = Result<ElementSet, InvalidElementSet>;
 
-/// Parses TLEs with or without name lines, or OMMs in KVN, XML, JSON or CSV. The content decides which.
+/// Parses TLEs as text or in JSON or CSV, or OMMs in KVN, XML, JSON or CSV. The content decides which.
 pub fn parse_elements(text: &str) -> Result<Vec<ElementSet>, String> {
     parse_selected_elements(text, &NodeNames::default())
 }
@@ -65,7 +63,7 @@ pub fn parse_selected_elements(text: &str, names: &NodeNames) -> Result<Vec<Elem
                 let is_identified = name.is_some() || !catalog_numbers.is_empty();
                 if !has_selection
                     || !is_identified
-                    || find_satellite(names, name.as_deref(), &catalog_numbers)?.is_some()
+                    || find_satellite(names, &list_keys(name.as_deref(), &catalog_numbers))?.is_some()
                 {
                     return Err(reason);
                 }
@@ -76,79 +74,76 @@ pub fn parse_selected_elements(text: &str, names: &NodeNames) -> Result<Vec<Elem
 }
 
 /// The catalog number takes precedence, because catalogs rename objects. It also matches as a TLE prints it.
-fn find_satellite(names: &NodeNames, name: Option<&str>, catalog_numbers: &[u64]) -> Result<Option<NodeId>, String> {
+fn list_keys(name: Option<&str>, catalog_numbers: &[u64]) -> Vec<String> {
     let numbers =
         catalog_numbers.iter().flat_map(|&number| [Some(number.to_string()), tle::format_catalog_number(number)]);
-    let mut keys = numbers.flatten().chain(name.map(str::to_owned));
-    let node = keys.find_map(|key| names.find_node(&key).transpose()).transpose()?;
-    Ok(node.filter(|node| node.is_satellite()))
+    numbers.flatten().chain(name.map(str::to_owned)).collect()
 }
 
 /// Numbers the satellites from 1 in file order. If `names` has satellites, selects and numbers those instead.
 ///
-/// Of several element sets of one satellite, it takes the one whose epoch is nearest to `start`, and of those the last.
+/// Each set applies from its epoch. Those that are superseded at `start` are dropped, and of equal epochs the last one counts.
 pub fn number_satellites(
     element_sets: Vec<ElementSet>,
     names: &NodeNames,
     start: Timestamp,
 ) -> Result<Vec<Satellite>, String> {
-    let named_nodes: Vec<NodeId> = names.list_nodes().filter(|node| node.is_satellite()).collect();
-    let mut objects = BTreeMap::new();
-    let mut candidates: BTreeMap<NodeId, Vec<ElementSet>> = BTreeMap::new();
-    for elements in element_sets {
-        let node = if named_nodes.is_empty() {
-            let next_number = objects.len() + 1;
-            let number = *objects.entry((elements.catalog_number, elements.name.clone())).or_insert(next_number);
-            if number > MAX_SATELLITE_COUNT {
+    let list_set_keys = |set: &ElementSet| list_keys(set.name.as_deref(), set.catalog_number.as_slice());
+    let groups = group_by_satellite(element_sets, names, list_set_keys)?;
+    let satellites = groups.iter().map(|(node, sets)| create_satellite(*node, sets.clone(), start));
+    let satellites = satellites.collect::<Result<Vec<_>, _>>()?;
+    let groups = Vec::from_iter(satellites.iter().zip(groups.values()));
+    for (index, (first, first_sets)) in groups.iter().enumerate() {
+        for (second, second_sets) in &groups[index + 1..] {
+            if let Some(reason) = find_shared_identity(first_sets, second_sets) {
                 return Err(format!(
-                    "the file has more than {MAX_SATELLITE_COUNT} satellites; select some with --names"
+                    "{reason}, so {first} and {second} may be one object; select each object once with --names"
                 ));
             }
-            Some(NodeId(number as u16))
-        } else {
-            find_satellite(names, elements.name.as_deref(), elements.catalog_number.as_slice())?
-        };
-        if let Some(node) = node {
-            candidates.entry(node).or_default().push(elements);
         }
-    }
-    if let Some(&node) = named_nodes.iter().find(|node| !candidates.contains_key(node)) {
-        return Err(format!("no element set matches satellite {node}, `{}`", names.get_name(node).unwrap_or_default()));
-    }
-    let select_nearest = |(node, mut sets): (NodeId, Vec<ElementSet>)| {
-        sets.reverse();
-        sets.sort_by_key(|elements| (elements.epoch.duration_since(start).abs(), elements.epoch));
-        let satellite = Satellite { node, elements: sets.remove(0) };
-        let ElementSet { epoch, catalog_number, .. } = satellite.elements;
-        let is_other_object = |other: &ElementSet| {
-            other.catalog_number != catalog_number
-                || (other.epoch == epoch && !other.has_same_orbit(&satellite.elements))
-        };
-        if sets.iter().any(is_other_object) {
-            return Err(format!("{satellite} matches different objects; give each its own name or catalog number"));
-        }
-        Ok(satellite)
-    };
-    let satellites = candidates.into_iter().map(select_nearest).collect::<Result<Vec<_>, _>>()?;
-    for (index, first) in satellites.iter().enumerate() {
-        satellites[index + 1..].iter().try_for_each(|second| check_distinct_objects(first, second))?;
     }
     Ok(satellites)
 }
 
-/// Invented fleets reuse a catalog number, so two positions at one epoch count as two objects.
-fn check_distinct_objects(first: &Satellite, second: &Satellite) -> Result<(), String> {
-    let [left, right] = [first, second].map(|satellite| &satellite.elements);
+fn create_satellite(node: NodeId, mut sets: Vec<ElementSet>, start: Timestamp) -> Result<Satellite, String> {
+    // An object may have had a temporary number before its permanent one.
+    let numbers =
+        BTreeSet::from_iter(sets.iter().map(|set| (set.get_permanent_number().is_some(), set.catalog_number)));
+    let has_other_number = Vec::from_iter(numbers).windows(2).any(|pair| pair[0].0 == pair[1].0);
+    sets.sort_by_key(|set| set.epoch);
+    let first_epoch = sets[sets.partition_point(|set| set.epoch <= start).saturating_sub(1)].epoch;
+    sets.retain(|set| set.epoch >= first_epoch);
+    let has_other_orbit = sets.windows(2).any(|pair| pair[0].contradicts_set(&pair[1]));
+    let sets = Vec::from_iter(sets.chunk_by(|left, right| left.epoch == right.epoch).filter_map(<[_]>::last).cloned());
+    let names = sets[sets.len() - 1].list_names().collect();
+    let satellite = Satellite { node, names, orbit: Orbit::Elements(sets) };
+    if has_other_number || has_other_orbit {
+        return Err(format!("{satellite} matches different objects; give each its own name or catalog number"));
+    }
+    Ok(satellite)
+}
+
+/// Returns why the sets of two satellites may belong to one object.
+fn find_shared_identity(first_sets: &[ElementSet], second_sets: &[ElementSet]) -> Option<String> {
+    let [left, right] = [first_sets, second_sets].map(|sets| &sets[sets.len() - 1]);
+    let has_same_name = left.name.is_some() && left.name == right.name;
+    let has_same_designator = left.designator.is_some() && left.designator == right.designator;
     let reason = match (left.get_permanent_number(), right.get_permanent_number()) {
-        (Some(number), Some(other)) if number == other && (left.epoch != right.epoch || left.has_same_orbit(right)) => {
-            format!("catalog number {number} has several names")
+        (Some(number), None) | (None, Some(number)) if has_same_name => {
+            return Some(format!("the name of catalog number {number} also has a temporary number or none"));
         }
-        (Some(number), None) | (None, Some(number)) if left.name.is_some() && left.name == right.name => {
-            format!("the name of catalog number {number} also has a temporary number or none")
+        (Some(number), Some(other)) if number == other => format!("catalog number {number} has several names"),
+        (Some(number), None) | (None, Some(number)) if has_same_designator => {
+            format!("the designator of catalog number {number} also has a temporary number or none")
         }
-        _ => return Ok(()),
+        (None, None) if has_same_name && has_same_designator => {
+            "one name and designator have two temporary numbers".into()
+        }
+        _ => return None,
     };
-    Err(format!("{reason}, so {first} and {second} may be one object; select each object once with --names"))
+    // Invented fleets reuse a number or a designator, so two positions at one epoch count as two objects.
+    let are_distinct = first_sets.iter().any(|first| second_sets.iter().any(|second| first.contradicts_set(second)));
+    (!are_distinct).then_some(reason)
 }
 
 impl ElementSet {
@@ -158,7 +153,11 @@ impl ElementSet {
     }
 
     fn get_permanent_number(&self) -> Option<u64> {
-        self.catalog_number.filter(|number| *number != 0 && !TEMPORARY_CATALOG_NUMBERS.contains(number))
+        self.catalog_number.filter(|number| !TEMPORARY_CATALOG_NUMBERS.iter().any(|range| range.contains(number)))
+    }
+
+    fn contradicts_set(&self, other: &Self) -> bool {
+        self.epoch == other.epoch && !self.has_same_orbit(other)
     }
 
     /// Returns whether two sets of one epoch differ by no more than two fits to one object do.
@@ -191,14 +190,17 @@ impl ElementSet {
     }
 }
 
-impl std::fmt::Display for Satellite {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "satellite {}", self.node)?;
-        self.elements.list_names().next().map_or(Ok(()), |name| write!(formatter, " ({})", name.escape_debug()))
-    }
+/// Returns the launch and the piece of `1998-067A` or `98067A` in the second form, and `None` for any other text.
+pub(crate) fn parse_designator(text: &str) -> Option<String> {
+    let text = text.trim();
+    let short =
+        text.split_once('-').map_or(Some(text.to_owned()), |(year, rest)| Some(format!("{}{rest}", year.get(2..)?)))?;
+    let (launch, piece) = short.split_at_checked(5)?;
+    let is_valid = launch.parse::<u32>().is_ok_and(|launch| launch % 1000 != 0) && !piece.is_empty();
+    is_valid.then_some(short)
 }
 
-pub(crate) fn check_range(name: &str, value: f64, range: std::ops::RangeInclusive<f64>) -> Result<f64, String> {
+pub(crate) fn check_range(name: &str, value: f64, range: RangeInclusive<f64>) -> Result<f64, String> {
     if range.contains(&value) {
         return Ok(value);
     }

@@ -3,6 +3,7 @@
 const TOLERANCE_S: f64 = 0.05;
 
 pub(crate) struct IntervalSearch {
+    pub start_s: f64,
     pub end_s: f64,
     /// The function changes by at most this much per second.
     pub max_slope: f64,
@@ -11,16 +12,16 @@ pub(crate) struct IntervalSearch {
 }
 
 impl IntervalSearch {
-    /// Returns the start and end of each interval between 0 and `end_s` in which `compute_margin` is positive.
+    /// Returns the start and end of each interval between `start_s` and `end_s` in which `compute_margin` is positive.
     ///
     /// Each step is the time that the margin needs to reach 0 at `max_slope`, so it passes no change of sign.
     pub fn find_intervals(&self, compute_margin: impl Fn(f64) -> f64) -> Vec<[f64; 2]> {
-        if self.end_s <= 0.0 {
+        if self.end_s <= self.start_s {
             return Vec::new();
         }
-        let mut time_s = 0.0;
-        let mut margin = compute_margin(0.0);
-        let mut boundaries = Vec::from_iter((margin > 0.0).then_some(0.0));
+        let mut time_s = self.start_s;
+        let mut margin = compute_margin(time_s);
+        let mut boundaries = Vec::from_iter((margin > 0.0).then_some(time_s));
         while time_s < self.end_s {
             let next_time_s = (time_s + (margin.abs() / self.max_slope).max(self.min_step_s)).min(self.end_s);
             let next_margin = compute_margin(next_time_s);
@@ -42,6 +43,12 @@ impl IntervalSearch {
     }
 }
 
+/// Joins each interval to the next one if that starts at its end.
+pub(crate) fn join_intervals(intervals: impl Iterator<Item = [f64; 2]>) -> Vec<[f64; 2]> {
+    let intervals = Vec::from_iter(intervals);
+    intervals.chunk_by(|left, right| left[1] == right[0]).map(|run| [run[0][0], run[run.len() - 1][1]]).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -53,7 +60,7 @@ mod tests {
         #[test]
         fn find_every_peak_of_a_cosine(half_width_s in 0.6..2000.0f64, first_peak_s in 2001.0..4000.0f64) {
             let period_s = 1000.0 * std::f64::consts::TAU;
-            let search = IntervalSearch { end_s: 3.0 * period_s, max_slope: 0.001, min_step_s: 1.0 };
+            let search = IntervalSearch { start_s: 0.0, end_s: 3.0 * period_s, max_slope: 0.001, min_step_s: 1.0 };
             let intervals =
                 search.find_intervals(|time_s| ((time_s - first_peak_s) / 1000.0).cos() - (half_width_s / 1000.0).cos());
             prop_assert_eq!(intervals.len(), 3);

@@ -1,4 +1,4 @@
-//! Predicts when satellites see ground stations and each other, from TLE or OMM element sets.
+//! Predicts when satellites see ground stations and each other, from TLE or OMM element sets or OEM ephemerides.
 //!
 //! | Quantity | Convention |
 //! |---|---|
@@ -10,15 +10,21 @@
 mod bulletin;
 mod elements;
 mod ephemeris;
+mod frames;
 mod intervals;
+mod json;
+mod oem;
 mod omm;
 mod predictor;
+mod satellite;
 mod station;
 mod tle;
 mod walker;
 
 pub use bulletin::describe_skipped_header;
-pub use elements::{ElementSet, Satellite, number_satellites, parse_elements, parse_selected_elements};
+pub use elements::{ElementSet, number_satellites, parse_elements, parse_selected_elements};
+pub use oem::Segment;
 pub use predictor::{GroundPasses, OpportunityOptions, Pass, PredictionError, Predictor, convert_passes};
+pub use satellite::{Orbit, Satellite, parse_satellites};
 pub use station::{Station, parse_stations};
 pub use walker::WalkerFleet;

@@ -1,10 +1,9 @@
 //! Orbit mean-elements messages: KVN and XML as in CCSDS 502.0-B-3, and the JSON and CSV of CelesTrak and Space-Track.
 
 use crate::ElementSet;
-use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type};
-use orbital_contact_plan::table::{MINUS_SIGN, Table, normalize_name, parse_integer, split_unit};
+use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type, parse_designator};
+use orbital_contact_plan::table::{MINUS_SIGN, Row, Table, normalize_name, parse_integer, split_unit};
 use orbital_contact_plan::{TableZones, parse_timestamp};
-use serde_json::Value;
 use std::collections::BTreeMap;
 
 /// The metadata under which mean elements are those of SGP4. JSON and CSV omit it.
@@ -16,25 +15,33 @@ const METADATA: [(&str, &[&str]); 4] = [
 ];
 
 /// The keywords and values of one message, in file order.
-type Fields = Vec<(String, String)>;
+pub(crate) type Fields = Vec<(String, String)>;
 
 /// Returns `None` if `text` is in none of the four encodings.
 pub(crate) fn parse_messages(text: &str) -> Result<Option<Vec<ParsedElementSet>>, String> {
     let messages = if text.lines().any(crate::tle::is_element_line) {
         return Ok(None);
     } else if text.trim_start().starts_with('<') {
-        split_xml(text.trim_start())?
+        split_xml(text.trim_start(), "omm")?
     } else if text.trim_start().starts_with(['[', '{']) {
-        split_json(text)?
+        return crate::json::parse_document(text).map(Some);
     } else if text.lines().filter_map(split_kvn_line).any(|(keyword, _)| keyword == "MEAN_ANOMALY") {
         split_kvn(text)
     } else if let Some(table) = Table::parse(text, &["MEAN_ANOMALY"])? {
         return parse_table(&table).map(Some);
+    } else if let Some(table) = Table::parse(text, &["tle1", "line1", "tle_line1"])? {
+        return table.parse_rows(|row| parse_tle_row(&table, row)).map(Some);
     } else {
         return Ok(None);
     };
-    let parse_message = |(fields, number)| OmmMessage::new(fields).parse_elements(&format!("OMM {number}"));
+    let parse_message = |(fields, number)| Message::new(fields).parse_elements(&format!("OMM {number}"));
     Ok(Some(messages.into_iter().zip(1..).map(parse_message).collect()))
+}
+
+fn parse_tle_row(table: &Table, row: &Row) -> Result<ParsedElementSet, String> {
+    let fields = table.list_fields(row).map(|(column, value)| (column.to_owned(), value.to_owned())).collect();
+    crate::tle::parse_record(&fields, &format!("row {}", row.line_number))
+        .ok_or_else(|| "the row has no TLE".to_owned())
 }
 
 fn parse_table(table: &Table) -> Result<Vec<ParsedElementSet>, String> {
@@ -47,7 +54,7 @@ fn parse_table(table: &Table) -> Result<Vec<ParsedElementSet>, String> {
     };
     let time_zones = TableZones::find_in_table(table)?;
     table.parse_rows(|row| {
-        let message = OmmMessage::new(table.list_fields(row).map(convert_field).collect());
+        let message = Message::new(table.list_fields(row).map(convert_field).collect());
         // This tells a message from a title row.
         let epoch = message.get_value("EPOCH")?;
         parse_timestamp(epoch)?;
@@ -56,7 +63,7 @@ fn parse_table(table: &Table) -> Result<Vec<ParsedElementSet>, String> {
     })
 }
 
-fn split_kvn_line(line: &str) -> Option<(&str, &str)> {
+pub(crate) fn split_kvn_line(line: &str) -> Option<(&str, &str)> {
     if line.trim_start().starts_with("COMMENT") {
         return None;
     }
@@ -70,7 +77,8 @@ fn split_kvn(text: &str) -> Vec<Fields> {
     fields.chunk_by(|_, next| next.0 != "CCSDS_OMM_VERS").map(<[_]>::to_vec).collect()
 }
 
-fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
+/// Returns the leaves of each element with the name `record_tag`.
+pub(crate) fn split_xml(text: &str, record_tag: &str) -> Result<Vec<Fields>, String> {
     use quick_xml::events::Event;
     let mut reader = quick_xml::Reader::from_str(text);
     let mut messages = Vec::new();
@@ -94,7 +102,7 @@ fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
                 open_count -= 1;
                 let keyword = tag.local_name().as_ref().to_owned();
                 match content_start.take() {
-                    _ if keyword == "omm" => messages.push(std::mem::take(&mut fields)),
+                    _ if keyword == record_tag => messages.push(std::mem::take(&mut fields)),
                     Some(start) if !["COMMENT", "USER_DEFINED"].contains(&keyword.as_str()) => {
                         let value = quick_xml::escape::unescape(&text[start..offset]);
                         fields
@@ -110,27 +118,11 @@ fn split_xml(text: &str) -> Result<Vec<Fields>, String> {
     }
 }
 
-fn split_json(text: &str) -> Result<Vec<Fields>, String> {
-    let objects = match serde_json::from_str(text).map_err(|error| format!("invalid JSON: {error}"))? {
-        Value::Array(objects) => objects,
-        object => vec![object],
-    };
-    let convert_field = |(keyword, value): (&String, &Value)| match value {
-        Value::Null => None,
-        Value::String(text) => Some((keyword.clone(), text.clone())),
-        other => Some((keyword.clone(), other.to_string())),
-    };
-    Ok(objects
-        .iter()
-        .map(|object| object.as_object().into_iter().flatten().filter_map(convert_field).collect())
-        .collect())
-}
-
 /// The values of each keyword that are not empty.
-struct OmmMessage(BTreeMap<String, Vec<String>>);
+pub(crate) struct Message(BTreeMap<String, Vec<String>>);
 
-impl OmmMessage {
-    fn new(fields: Fields) -> Self {
+impl Message {
+    pub fn new(fields: Fields) -> Self {
         let mut values: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (keyword, value) in fields.iter().filter(|(_, value)| !value.trim().is_empty()) {
             values.entry(normalize_name(keyword)).or_default().push(value.trim().to_owned());
@@ -138,7 +130,7 @@ impl OmmMessage {
         Self(values)
     }
 
-    fn parse_elements(&self, location: &str) -> ParsedElementSet {
+    pub fn parse_elements(&self, location: &str) -> ParsedElementSet {
         convert_message(self).map_err(|reason| InvalidElementSet {
             name: self.get_value("OBJECT_NAME").ok().map(str::to_owned),
             catalog_numbers: Vec::from_iter(self.find_integer("NORAD_CAT_ID").unwrap_or_default()),
@@ -146,7 +138,7 @@ impl OmmMessage {
         })
     }
 
-    fn find_value(&self, keyword: &str) -> Result<Option<&str>, String> {
+    pub fn find_value(&self, keyword: &str) -> Result<Option<&str>, String> {
         match self.0.get(&normalize_name(keyword)).map(Vec::as_slice) {
             None => Ok(None),
             Some([value]) => Ok(Some(value)),
@@ -154,7 +146,7 @@ impl OmmMessage {
         }
     }
 
-    fn get_value(&self, keyword: &str) -> Result<&str, String> {
+    pub fn get_value(&self, keyword: &str) -> Result<&str, String> {
         self.find_value(keyword)?.ok_or_else(|| format!("{keyword} is missing"))
     }
 
@@ -177,7 +169,7 @@ impl OmmMessage {
     }
 }
 
-fn convert_message(message: &OmmMessage) -> Result<ElementSet, String> {
+fn convert_message(message: &Message) -> Result<ElementSet, String> {
     for (keyword, expected) in METADATA {
         if let Some(value) = message.find_value(keyword)?
             && !expected.contains(&value.to_uppercase().as_str())
@@ -188,6 +180,7 @@ fn convert_message(message: &OmmMessage) -> Result<ElementSet, String> {
     check_ephemeris_type(message.find_integer("EPHEMERIS_TYPE")?.unwrap_or(0))?;
     ElementSet {
         name: message.find_value("OBJECT_NAME")?.map(str::to_owned),
+        designator: message.find_value("OBJECT_ID")?.and_then(parse_designator),
         catalog_number: message.find_integer("NORAD_CAT_ID")?,
         epoch: parse_timestamp(message.get_value("EPOCH")?)?,
         revolutions_per_day: message.parse_number("MEAN_MOTION", "rev/day")?,

@@ -1,13 +1,14 @@
 //! Ground passes, crosslink windows and the bookable slots in them.
 
-use crate::ephemeris::{Ephemeris, compute_earth_rotations};
-use crate::intervals::IntervalSearch;
+use crate::ephemeris::{Ephemeris, OrbitArc, compute_earth_rotations};
+use crate::intervals::{IntervalSearch, join_intervals};
 use crate::station::EARTH_RADIUS_KM;
 use crate::{Satellite, Station};
 use glam::DVec3;
 use jiff::Timestamp;
 use orbital_contact_plan::{Contact, ContactPlan, DEFAULT_BYTES_PER_S, MissionTime, NodeId};
 use rayon::prelude::*;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -126,7 +127,7 @@ impl Predictor {
         let duration_s = duration.as_secs() as f64;
         let rotations = compute_earth_rotations(start, duration_s);
         let propagate_satellite =
-            |satellite: &Satellite| match Ephemeris::new(&satellite.elements, start, duration_s, &rotations) {
+            |satellite: &Satellite| match Ephemeris::new(&satellite.orbit, start, duration_s, &rotations) {
                 Ok(ephemeris) => Ok((satellite.node, ephemeris)),
                 Err(reason) => Err(PredictionError::Elements { satellite: satellite.to_string(), reason }),
             };
@@ -134,10 +135,14 @@ impl Predictor {
         Ok(Self { satellites, stations: stations.to_vec(), duration_s })
     }
 
-    /// Lists the satellites that decay before the period ends, each with the second from which it has no passes.
-    pub fn list_decays(&self) -> impl Iterator<Item = (NodeId, u32)> {
-        let decayed = self.satellites.iter().filter(|(_, ephemeris)| ephemeris.end_s < self.duration_s);
-        decayed.map(|(node, ephemeris)| (*node, ephemeris.end_s as u32))
+    /// Lists the periods, in seconds, in which a satellite has no passes because it has decayed or its ephemeris has no states.
+    pub fn list_gaps(&self) -> impl Iterator<Item = (NodeId, Range<u32>)> {
+        self.satellites.iter().flat_map(|(node, ephemeris)| {
+            let gaps = ephemeris
+                .list_gaps(self.duration_s)
+                .map(|[start_s, end_s]| start_s.round() as u32..end_s.round() as u32);
+            gaps.filter(|gap| !gap.is_empty()).map(|gap| (*node, gap))
+        })
     }
 
     /// Finds every period of a second or more in which a satellite is above a station's least elevation.
@@ -226,24 +231,34 @@ impl Pass {
 fn find_station_intervals(ephemeris: &Ephemeris, station: &Station) -> Vec<[f64; 2]> {
     let (location, zenith) = station.compute_location();
     let min_sine = station.min_elevation_deg.to_radians().sin();
-    let max_slope = ephemeris.max_speed_km_per_s * (1.0 + min_sine.abs());
-    IntervalSearch { end_s: ephemeris.end_s, max_slope, min_step_s: 1.0 }.find_intervals(|time_s| {
-        let line_of_sight = ephemeris.compute_position(time_s) - location;
-        line_of_sight.dot(zenith) - min_sine * line_of_sight.length()
-    })
+    join_intervals(ephemeris.arcs.iter().flat_map(|arc| {
+        let max_slope = arc.max_speed_km_per_s * (1.0 + min_sine.abs());
+        IntervalSearch { start_s: arc.start_s, end_s: arc.end_s, max_slope, min_step_s: 1.0 }.find_intervals(|time_s| {
+            let line_of_sight = arc.compute_position(time_s) - location;
+            line_of_sight.dot(zenith) - min_sine * line_of_sight.length()
+        })
+    }))
+}
+
+fn find_crosslink_intervals([first, second]: [&Ephemeris; 2], options: &OpportunityOptions) -> Vec<[f64; 2]> {
+    let pairs = first.arcs.iter().flat_map(|arc| second.select_arcs(arc).iter().map(move |peer_arc| [arc, peer_arc]));
+    join_intervals(pairs.flat_map(|arcs| find_arc_intervals(arcs, options)))
 }
 
 /// The margin is the lesser of the unused range and the height of the line of sight above the clearance, in kilometers.
-fn find_crosslink_intervals([first, second]: [&Ephemeris; 2], options: &OpportunityOptions) -> Vec<[f64; 2]> {
+fn find_arc_intervals([first, second]: [&OrbitArc; 2], options: &OpportunityOptions) -> Vec<[f64; 2]> {
     let max_slope = first.max_speed_km_per_s + second.max_speed_km_per_s;
-    IntervalSearch { end_s: first.end_s.min(second.end_s), max_slope, min_step_s: 30.0 }.find_intervals(|time_s| {
-        let positions = [first.compute_position(time_s), second.compute_position(time_s)];
-        let range_margin_km = options.crosslink_range_km - positions[0].distance(positions[1]);
-        if range_margin_km <= 0.0 {
-            return range_margin_km;
-        }
-        range_margin_km.min(compute_least_radius_km(positions) - EARTH_RADIUS_KM - options.crosslink_clearance_km)
-    })
+    let start_s = first.start_s.max(second.start_s);
+    IntervalSearch { start_s, end_s: first.end_s.min(second.end_s), max_slope, min_step_s: 30.0 }.find_intervals(
+        |time_s| {
+            let positions = [first.compute_position(time_s), second.compute_position(time_s)];
+            let range_margin_km = options.crosslink_range_km - positions[0].distance(positions[1]);
+            if range_margin_km <= 0.0 {
+                return range_margin_km;
+            }
+            range_margin_km.min(compute_least_radius_km(positions) - EARTH_RADIUS_KM - options.crosslink_clearance_km)
+        },
+    )
 }
 
 /// Returns the distance from the Earth's center to the segment between two positions.

@@ -4,9 +4,11 @@
 
 use crate::ElementSet;
 use crate::bulletin::{find_ambiguous_name, find_body, list_lines, normalize_text};
-use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type, check_range};
+use crate::elements::{InvalidElementSet, ParsedElementSet, check_ephemeris_type, check_range, parse_designator};
+use crate::omm::Fields;
 use jiff::SignedDuration;
 use jiff::tz::Offset;
+use orbital_contact_plan::table::normalize_name;
 use std::ops::Range;
 
 const LINE_LENGTH: usize = 69;
@@ -17,6 +19,10 @@ const CATALOG_NUMBER: Range<usize> = 2..7;
 const SEPARATOR_INDEXES: [&[usize]; 2] = [&[1, 8, 17, 32, 43, 52, 61, 63], &[1, 7, 16, 25, 33, 42, 51]];
 /// The first digit of an Alpha-5 catalog number. The letters I and O are not used.
 const ALPHA_5_DIGITS: &str = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ";
+
+/// The keys of an object's name in a record, in the form of [`normalize_name`].
+const NAME_KEYS: [&str; 8] =
+    ["tle0", "line0", "tleline0", "objectname", "satname", "satellitename", "name", "satellite"];
 
 /// The text of a line and its number in the file.
 pub(crate) type Line<'a> = (&'a str, usize);
@@ -53,6 +59,31 @@ pub(crate) fn parse_lines(text: &str, has_selection: bool) -> Result<Vec<ParsedE
     Ok(element_sets)
 }
 
+/// Parses a JSON object or a CSV row with one TLE in its values. Returns `None` if it has no element line.
+pub(crate) fn parse_record(fields: &Fields, location: &str) -> Option<ParsedElementSet> {
+    let lines = Vec::from_iter(fields.iter().flat_map(|(_, value)| value.lines()).map(str::trim));
+    let mut element_lines = Vec::from_iter(lines.iter().copied().filter(|line| is_element_line(line)));
+    element_lines.sort_unstable();
+    element_lines.dedup();
+    let find_name = |name_key: &&str| {
+        let (_, value) = fields.iter().find(|(key, value)| normalize_name(key) == *name_key && !value.is_empty())?;
+        Some(value.trim())
+    };
+    // A value or a list may have all three lines.
+    let (tle_key, _) = fields.iter().find(|(_, value)| value.lines().map(str::trim).any(is_element_line))?;
+    let first_line = fields.iter().find(|(key, _)| key == tle_key).and_then(|(_, value)| value.lines().next());
+    let name = NAME_KEYS.iter().find_map(find_name).or(first_line.map(str::trim).filter(|line| !is_element_line(line)));
+    let name = name.map(|name| name.strip_prefix("0 ").unwrap_or(name).trim().to_owned());
+    let result = match element_lines[..] {
+        [first, second] if first.starts_with('1') && second.starts_with('2') => {
+            parse_element_set(name.clone(), (first, 1), (second, 2))
+        }
+        _ => Err("expected one line 1 and one line 2 of a TLE".to_owned()),
+    };
+    let catalog_numbers = element_lines.into_iter().filter_map(parse_catalog_number).collect();
+    Some(result.map_err(|reason| InvalidElementSet { name, catalog_numbers, reason: format!("{location}: {reason}") }))
+}
+
 /// Returns the five characters with which a TLE prints `number`, if it can.
 pub(crate) fn format_catalog_number(number: u64) -> Option<String> {
     let first_digit = ALPHA_5_DIGITS.chars().nth((number / 10_000).try_into().ok()?)?;
@@ -72,7 +103,9 @@ fn expect_line(line: Option<Line<'_>>, digit: char, previous_number: usize) -> R
     let (text, number) =
         line.ok_or_else(|| format!("line {previous_number}: the file ends before line {digit} of a TLE"))?;
     if !text.starts_with(digit) {
-        return Err(format!("line {number}: expected line {digit} of a TLE, or an OMM file; found `{text:.40}`"));
+        return Err(format!(
+            "line {number}: expected line {digit} of a TLE, or an OMM or OEM file; found `{text:.40}`; a remark must start with `#`"
+        ));
     }
     Ok((text, number))
 }
@@ -110,6 +143,7 @@ fn parse_fields(name: Option<String>, first: &str, second: &str) -> Result<Eleme
     ElementSet {
         name,
         catalog_number,
+        designator: parse_designator(&first[9..17]),
         epoch: parse_epoch(&first[18..32])?,
         drag_term: parse_drag_term(&first[53..61])?,
         inclination_deg: parse_field("inclination", &second[8..16])?,

@@ -7,7 +7,8 @@ const LINES: [&str; 2] = [
     "1 A0001U 27001A   27060.50000000 +.00000073  00000-0 -16389-4 0  999",
     "2 A0001  97.5000  58.7104 0013218  22.8436 337.3366 15.10000000    1",
 ];
-const FIELDS: [(&str, &str); 14] = [
+const FIELDS: [(&str, &str); 15] = [
+    ("OBJECT_ID", "2027-001A"),
     ("OBJECT_NAME", "R&D [1]"),
     ("CENTER_NAME", "EARTH"),
     ("REF_FRAME", "TEME"),
@@ -48,6 +49,7 @@ fn read_same_elements_from_each_format() {
     let expected = ElementSet {
         name: Some("R&D [1]".to_owned()),
         catalog_number: Some(100_001),
+        designator: Some("27001A".to_owned()),
         epoch: "2027-03-01T12:00:00Z".parse().unwrap(),
         revolutions_per_day: 15.1,
         eccentricity: 0.0013218,
@@ -113,9 +115,9 @@ fn number_satellites_by_file_order_or_names() {
         let names = NodeNames::parse_table(&format!("node,name\n{names}")).unwrap();
         let start = "2027-03-01T12:00:00Z".parse().unwrap();
         let satellites = number_satellites(parse_elements(text).unwrap(), &names, start)?;
-        assert!(satellites.iter().all(|satellite| satellite.elements.epoch == start));
-        Ok::<Vec<_>, String>(
-            satellites.iter().map(|item| (item.node.0, item.elements.catalog_number.unwrap())).collect(),
+        assert!(satellites.iter().all(|satellite| satellite.orbit.get_epoch(start) == start));
+        Ok::<Vec<(u16, u64)>, String>(
+            satellites.iter().map(|item| (item.node.0, item.names[0].parse().unwrap())).collect(),
         )
     };
     assert_eq!(list_satellites(&text, ""), Ok(vec![(1, 50_000), (2, 100_001)]));
@@ -167,7 +169,8 @@ fn number_stations_by_column_names_or_file_order() {
 fn read_tle_with_blank_fields_or_a_long_exponent() {
     let expected = parse_elements(&format_tle("", "")).unwrap();
     for (old, new) in [("-4 0  999", "-4       "), ("U 27001A", "        "), ("00000-0", "       ")] {
-        assert_eq!(parse_elements(&format_tle(old, new)).unwrap(), expected, "{old}");
+        let actual = parse_elements(&format_tle(old, new)).unwrap().remove(0);
+        assert_eq!(vec![ElementSet { designator: expected[0].designator.clone(), ..actual }], expected, "{old}");
     }
     for (field, expected) in [("87000-10", 0.87e-10), ("        ", 0.0), (" 00000 0", 0.0), ("+12345+1", 1.2345)] {
         assert_eq!(parse_elements(&format_tle("-16389-4", field)).unwrap()[0].drag_term, expected);
@@ -398,4 +401,74 @@ fn refuse_epoch_under_title_that_states_a_zone() {
     let table = format!("{header}\n{row}").replace("TIME_SYSTEM,", "").replace("UTC,", "");
     assert!(parse_elements(&format!("Epochs in Asia/Tokyo\n{table}")).unwrap_err().contains("zone `Asia/Tokyo`"));
     assert_eq!(parse_elements(&format!("Epochs in UTC\n{table}")).unwrap(), parse_elements(&table).unwrap());
+}
+
+#[test]
+fn never_count_object_with_temporary_number_twice() {
+    let count_satellites = |objects: [(&str, u64, &str); 2], names: &str| {
+        let messages = objects.into_iter().zip(["050T", "060T"]).map(|((name, number, designator), day)| {
+            let message = format_kvn().replace("R&D [1]", name).replace("100001", &number.to_string());
+            message.replace("2027-001A", designator).replace("060T", day)
+        });
+        let names = NodeNames::parse_table(&format!("node,name\n{names}")).unwrap();
+        let element_sets = parse_elements(&String::from_iter(messages)).unwrap();
+        number_satellites(element_sets, &names, Default::default()).map(|satellites| satellites.len())
+    };
+    let cataloged = ("DOVE", 100_321, "2027-001A");
+    for number in [0, 70_123, 270_001, 799_500_123, 900_000_001] {
+        for objects in [
+            [("DOVE", number, "UNKNOWN"), cataloged],
+            [("OBJECT A", number, "2027-001A"), cataloged],
+            [("DOVE", number, "2027-001A"), ("DOVE", 80_000, "2027-001A")],
+        ] {
+            assert!(count_satellites(objects, "").unwrap_err().contains("may be one object"), "{objects:?}");
+        }
+        assert_eq!(count_satellites([("DOVE", number, "2027-001A"), cataloged], "1,DOVE"), Ok(1));
+        assert_eq!(count_satellites([("OBJECT B", number, "2027-001B"), cataloged], ""), Ok(2));
+    }
+}
+
+#[test]
+fn read_tles_in_json_and_csv() {
+    let [first, second] = LINES.map(|line| append_checksum(line).trim().to_owned());
+    let expected = parse_elements(&format!("DOVE\n{first}\n{second}\n").repeat(2)).unwrap();
+    for record in [
+        r#"{"tle0": "0 DOVE", "tle1": "L1", "tle2": "L2", "tle_source": "Operator", "norad_cat_id": 100001}"#,
+        r#"{"@id": "1", "name": "DOVE", "date": "2027-03-01T12:00:00+00:00", "line1": "L1", "line2": "L2"}"#,
+        r#"{"OBJECT_NAME": "DOVE", "EPOCH": "2027-03-01", "TLE_LINE1": "L1", "TLE_LINE2": "L2"}"#,
+        r#"{"info": {"satid": 100001, "satname": "DOVE"}, "tle": "L1\r\nL2"}"#,
+        r#"{"tle": ["DOVE", "L1", "L2"]}"#,
+        r#"{"name": "DOVE", "tle": {"line1": "L1", "line2": "L2"}}"#,
+        r#""DOVE\nL1\nL2""#,
+    ] {
+        let record = record.replace("L1", &first).replace("L2", &second);
+        for document in ["[R, R]", r#"{"totalItems": 2, "view": {"page": 1}, "member": [R, R]}"#] {
+            if record.starts_with('{') || document.starts_with('[') {
+                assert_eq!(parse_elements(&document.replace('R', &record)).as_ref(), Ok(&expected), "{record}");
+            }
+        }
+        assert!(parse_elements(&format!("[{record}, {{\"name\": \"WREN\"}}]")).is_err());
+        assert!(
+            parse_elements(&format!("[{}]", record.replace("97.5", "97.6"))).unwrap_err().contains("record 1: line 2")
+        );
+    }
+    let rows = format!("DOVE,{first},{second}\n").repeat(2);
+    assert_eq!(parse_elements(&format!("Name,Line 1,Line 2\n{rows}")), Ok(expected));
+}
+
+#[test]
+fn read_tles_in_mail_with_remarks() {
+    let header = "From: Flight dynamics <fd@example.org>\nSubject: Elements\n\nHi all,\n\nHere they are:\n";
+    for name in ["", "DOVE\n"] {
+        let [first, second] = [format_tle("", ""), format_tle("27060", "27061")].map(|tle| format!("{name}{tle}"));
+        let expected = parse_elements(&format!("{first}{second}")).unwrap();
+        for remark in ["\nAfter the burn:\n\n", "Please use the next one from noon on\n", "Updated.\n", "-----\n"] {
+            for signature in ["", "\nBest,\nAnna\n", "Kind regards\nAnna\n", "-- \nAnna\nFlight dynamics\n"] {
+                let mail = format!("{header}{first}{remark}{second}{signature}");
+                assert_eq!(parse_elements(&mail).as_ref(), Ok(&expected), "{mail}");
+            }
+        }
+    }
+    let text = format!("DOVE\n{0}WREN\nNo elements yet.\nLARK\n{0}", format_tle("", ""));
+    assert!(parse_elements(&text).unwrap_err().contains("expected line 1"));
 }

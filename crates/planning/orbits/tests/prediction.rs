@@ -66,7 +66,12 @@ fn limit_crosslinks_by_range_and_clearance() {
         [(0.0, 1.0, 10), (20.0, 2450.0, 10), (20.0, 2330.0, 0), (20.0, 0.0, 0), (36.0, 9000.0, 10), (42.0, 9000.0, 0)]
     {
         let leader = create_low_orbit();
-        let follower = ElementSet { name: None, mean_anomaly_deg: leader.mean_anomaly_deg - separation_deg, ..leader };
+        let follower = ElementSet {
+            name: None,
+            designator: None,
+            mean_anomaly_deg: leader.mean_anomaly_deg - separation_deg,
+            ..leader
+        };
         let options = OpportunityOptions { crosslink_range_km: range_km, ..OpportunityOptions::default() };
         let plan = create_predictor(vec![leader, follower], EPOCH, 5400).find_opportunities(&options).unwrap();
         let slots = plan.get_contacts().iter().filter(|slot| (slot.sender, slot.receiver) == (NodeId(2), NodeId(1)));
@@ -79,7 +84,9 @@ fn limit_crosslinks_by_range_and_clearance() {
 fn end_passes_at_decay() {
     let elements = ElementSet { revolutions_per_day: 16.3, drag_term: 0.005, ..create_low_orbit() };
     let predictor = create_predictor(vec![elements.clone()], EPOCH, 30 * 86_400);
-    let [(NodeId(1), decay_s)] = Vec::from_iter(predictor.list_decays())[..] else { panic!("expected one decay") };
+    let [(NodeId(1), std::ops::Range { start: decay_s, .. })] = Vec::from_iter(predictor.list_gaps())[..] else {
+        panic!("expected one decay")
+    };
     assert!(predictor.find_ground_passes().unwrap().passes.last().unwrap().end_s <= decay_s);
     for day in 3..=30 {
         let predictor = create_predictor(vec![elements.clone()], &format!("2027-03-{day:02}T00:00:00Z"), 86_400);
@@ -96,7 +103,7 @@ fn report_decay_that_precedes_the_start() {
         let elements = ElementSet { revolutions_per_day, drag_term, ..create_low_orbit() };
         let is_decayed = |hour: &i64| {
             let start = epoch + jiff::SignedDuration::from_hours(*hour);
-            create_predictor(vec![elements.clone()], &start.to_string(), 600).list_decays().any(|decay| decay.1 == 0)
+            create_predictor(vec![elements.clone()], &start.to_string(), 600).list_gaps().any(|gap| gap.1.start == 0)
         };
         let decay_hour = (0..720).find(is_decayed).unwrap();
         let orbiting_hours = Vec::from_iter((decay_hour + 2..720).filter(|hour| !is_decayed(hour)));
@@ -113,4 +120,58 @@ fn predict_passes_of_published_fleet() {
     assert_eq!(element_sets.len(), 205);
     let predictor = create_predictor(element_sets, "2018-12-15T00:00:00Z", 86_400);
     assert_eq!(predictor.find_ground_passes().unwrap().passes.len(), 4061, "the count of Skyfield 1.55");
+}
+
+/// The second set is 150 s behind the first, and each epoch is tried so that some fall within a pass.
+#[test]
+fn use_each_element_set_from_its_epoch() {
+    let first = create_low_orbit();
+    let list_passes = |sets: &[&ElementSet]| {
+        let sets = sets.iter().copied().cloned().collect();
+        create_predictor(sets, EPOCH, 86_400).find_ground_passes().unwrap().passes
+    };
+    let first_passes = list_passes(&[&first]);
+    let mut spanning_count = 0;
+    for switch_s in (30_000..36_000).step_by(250) {
+        let revolution_count = first.revolutions_per_day * f64::from(switch_s - 150) / 86_400.0;
+        let second = ElementSet {
+            epoch: EPOCH.parse::<jiff::Timestamp>().unwrap() + Duration::from_secs(switch_s.into()),
+            mean_anomaly_deg: (first.mean_anomaly_deg + 360.0 * revolution_count) % 360.0,
+            ..first.clone()
+        };
+        let is_visible = |passes: &[Pass], peer, time_s| {
+            passes.iter().any(|pass| pass.peer == peer && (pass.start_s..pass.end_s).contains(&time_s))
+        };
+        let [passes, second_passes] = [list_passes(&[&second, &first]), list_passes(&[&second])];
+        assert_ne!(first_passes.last(), second_passes.last());
+        for peer in [1001, 1002, 1003].map(NodeId) {
+            let is_expected =
+                |time_s| is_visible(if time_s < switch_s { &first_passes } else { &second_passes }, peer, time_s);
+            for time_s in (1..86_400).step_by(20) {
+                assert!(
+                    (time_s - 1..=time_s + 1).any(|near_s| is_expected(near_s) == is_visible(&passes, peer, time_s))
+                );
+            }
+            if is_expected(switch_s - 1) && is_expected(switch_s) {
+                assert!(
+                    passes.iter().any(|pass| pass.peer == peer && pass.start_s < switch_s && switch_s < pass.end_s)
+                );
+                spanning_count += 1;
+            }
+        }
+    }
+    assert!(spanning_count > 0);
+}
+
+#[test]
+fn measure_element_age_from_the_set_in_use() {
+    let first = create_low_orbit();
+    let add_days = |day_count: u64| first.epoch + Duration::from_secs(day_count * 86_400);
+    let sets = [0, 10, 13].map(|day_count| ElementSet { epoch: add_days(day_count), ..first.clone() });
+    let orbit = number_satellites(sets.to_vec(), &NodeNames::default(), add_days(9)).unwrap().remove(0).orbit;
+    assert_eq!([9, 12, 99].map(|day_count| orbit.get_epoch(add_days(day_count))), [0, 10, 13].map(add_days));
+    assert_eq!(
+        orbit.find_max_element_age(add_days(9)..add_days(20)),
+        Some((Duration::from_secs(864_000), first.epoch))
+    );
 }

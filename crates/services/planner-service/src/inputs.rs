@@ -3,9 +3,7 @@
 use anyhow::{Context, anyhow, ensure};
 use orbital_config::{PlannerConfig, SlotConfig, read_node_names, read_text};
 use orbital_contact_plan::{Contact, ContactPlan, PlanContext, UtcScale};
-use orbital_orbits::{
-    OpportunityOptions, Predictor, Satellite, Station, number_satellites, parse_selected_elements, parse_stations,
-};
+use orbital_orbits::{OpportunityOptions, Predictor, Satellite, Station, parse_satellites, parse_stations};
 use orbital_protocol::{MissionTime, Registry};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -54,9 +52,10 @@ impl InputFiles {
     }
 
     pub fn compute_element_age_h(&self, now: MissionTime) -> Option<u64> {
-        let epoch =
-            self.get_inputs()?.orbits.as_ref()?.satellites.iter().map(|satellite| satellite.elements.epoch).min()?;
-        Some(self.utc.to_timestamp(now)?.duration_since(epoch).as_hours().try_into().unwrap_or(0))
+        let now = self.utc.to_timestamp(now)?;
+        let satellites = &self.get_inputs()?.orbits.as_ref()?.satellites;
+        let epoch = satellites.iter().map(|satellite| satellite.orbit.get_epoch(now)).min()?;
+        Some(now.duration_since(epoch).as_hours().try_into().unwrap_or(0))
     }
 
     /// Takes the files' content if it or the registry has changed. After an error, the previous content is still renewed.
@@ -98,9 +97,7 @@ impl InputFiles {
             return Ok(Inputs { opportunities: read_passes(path, &context, now)?, budget, orbits: None });
         };
         let timestamp = self.utc.to_timestamp(now).context("the mission time is after the year 9999")?;
-        let satellites = parse_file(element_path, |text| {
-            number_satellites(parse_selected_elements(text, &context.names)?, &context.names, timestamp)
-        })?;
+        let satellites = parse_file(element_path, |text| parse_satellites(text, &context.names, timestamp))?;
         let stations = parse_file(station_path, |text| parse_stations(text, &context.names))?;
         for member in &registry.committee.members {
             let has_elements = satellites.iter().any(|satellite| satellite.node == member.id);
@@ -140,6 +137,15 @@ impl Orbits {
         let start = utc.to_timestamp(MissionTime(start_ms)).context("the mission time is after the year 9999")?;
         let duration_ms = (now.0 - start_ms + horizon_ms + EXTRA_PREDICTION_MS).next_multiple_of(slot_period_ms);
         let predictor = Predictor::new(&self.satellites, &self.stations, start, Duration::from_millis(duration_ms))?;
+        for (node, gap_s) in predictor.list_gaps() {
+            let [start, end] = [gap_s.start, gap_s.end].map(|time_s| MissionTime(start_ms + 1000 * u64::from(time_s)));
+            if end > now && start < now.add_ms(horizon_ms) {
+                let [start, end] = [start, end].map(|time| utc.format_time(time));
+                tracing::warn!(
+                    "satellite {node} has no orbit from {start} to {end}: it has decayed, or its ephemeris ends"
+                );
+            }
+        }
         let shift_contact = |contact: &Contact| Contact {
             start: contact.start.add_ms(start_ms),
             end: contact.end.add_ms(start_ms),
@@ -190,6 +196,36 @@ mod tests {
     const HORIZON_MS: u64 = 24 * HOUR_MS;
     /// 2030-01-01T00:00:00Z.
     const UTC: UtcScale = UtcScale::new(1_893_456_000_000);
+
+    #[test]
+    fn predict_from_each_element_set_after_its_epoch() {
+        let directory = tempfile::tempdir().unwrap();
+        let [elements, stations] = ["fleet.tle", "stations.csv"].map(|name| directory.path().join(name));
+        std::fs::write(&stations, WalkerFleet::DEFAULT.format_stations()).unwrap();
+        let config = PlannerConfig { elements: Some(elements.clone()), stations: Some(stations), ..Default::default() };
+        let registry = &TestFleet::create_stand_in(&FleetSpec::new(31, 6)).genesis.registry;
+        let predict_second_day = |epochs_h: &[u64]| {
+            let epochs = epochs_h.iter().map(|hour| UTC.to_timestamp(MissionTime(hour * HOUR_MS)).unwrap());
+            let tles = String::from_iter(epochs.map(|epoch| WalkerFleet::DEFAULT.format_tles(epoch).unwrap()));
+            std::fs::write(&elements, tles).unwrap();
+            let mut files = InputFiles::new(config.clone(), UTC, HORIZON_MS);
+            files.refresh_inputs(MissionTime::ZERO, registry, &ContactPlan::default()).unwrap();
+            let opportunities = &files.get_inputs().unwrap().opportunities;
+            let passes =
+                opportunities.filter_contacts(|contact| contact.sender.is_center() && contact.start.0 > 24 * HOUR_MS);
+            (passes, files.compute_element_age_h(MissionTime(24 * HOUR_MS)))
+        };
+        let (expected, _) = predict_second_day(&[12]);
+        // The search for the bounds of a pass may round to the other second.
+        let is_predicted = |plan: &ContactPlan, contact: &Contact| {
+            let is_near = |other: &Contact| other.start.0.abs_diff(contact.start.0) <= 1000;
+            plan.get_contacts().iter().any(|other| other.receiver == contact.receiver && is_near(other))
+        };
+        let has_expected_passes = |plan| expected.get_contacts().iter().all(|contact| is_predicted(&plan, contact));
+        let (passes, age_h) = predict_second_day(&[0, 12]);
+        assert_eq!(age_h, Some(12));
+        assert!(has_expected_passes(passes) && !has_expected_passes(predict_second_day(&[0]).0));
+    }
 
     #[test]
     fn keep_predicting_from_last_valid_elements() {
