@@ -2,7 +2,7 @@
 
 use super::order_text::TextContext;
 use orbital_client::CommandStage;
-use orbital_contact_plan::{NodePeriod, Notice, PlanDifference, UtcScale};
+use orbital_contact_plan::{NodePeriod, Notice, PlanDifference, Repetition, UtcScale};
 use orbital_protocol::{
     ChainEvent, ChainLink, DeliveryEvent, Entry, Outcome, PlanChange, PrincipalId, VerifiedEntry, escape_text,
     quote_text,
@@ -91,6 +91,9 @@ fn format_plan_change(change: &PlanChange, utc: UtcScale) -> String {
         return format!("plan-change of planner {}: {}", change.planner, format_notice(&notice, utc));
     }
     let title = format!("plan-change {} of planner {}", change.sequence, change.planner);
+    if let Ok(Repetition { differences }) = Repetition::decode(&change.difference) {
+        return format!("{title}: repeats edits of {} earlier changes", differences.len());
+    }
     let PlanDifference { cleared_starts, removed, added } = match PlanDifference::decode(&change.difference) {
         Ok(difference) => difference,
         Err(error) => return format!("{title}: NOT DECODED, so it changes nothing: {error}"),
@@ -139,6 +142,8 @@ mod tests {
         let contact = Contact { start, end, sender: NodeId(1), receiver: NodeId(1001), bytes_per_s: 2_000 };
         let mut difference = PlanDifference { added: ContactPlan::new([contact]), ..PlanDifference::default() };
         assert_eq!(format_difference(difference.encode()), "plan-change 4 of planner 9: 1 passes added and 0 removed");
+        let repetition = Repetition { differences: vec![(2, difference.clone())] };
+        assert!(format_difference(repetition.encode()).ends_with("repeats edits of 1 earlier changes"));
         difference.cleared_starts = start..end;
         let text = format_difference(difference.encode());
         assert!(text.contains("passes from 1970-01-01T00:01:00Z to 1970-01-01T00:02:00Z cleared"), "{text}");

@@ -35,7 +35,11 @@ pub const TARGETS: &[Target] = &[
     }),
     define_target("plan-text", |bytes| drop(orbital_contact_plan::ContactPlan::parse(&String::from_utf8_lossy(bytes)))),
     define_target("plan-binary", |bytes| {
-        drop((orbital_contact_plan::ContactPlan::decode(bytes), orbital_contact_plan::PlanDifference::decode(bytes)))
+        drop((
+            orbital_contact_plan::ContactPlan::decode(bytes),
+            orbital_contact_plan::PlanDifference::decode(bytes),
+            orbital_contact_plan::Repetition::decode(bytes),
+        ))
     }),
     define_target("ccsds-capture", |bytes| {
         drop(

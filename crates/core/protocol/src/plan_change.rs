@@ -18,11 +18,11 @@ pub struct PlanChange {
     pub planner: PrincipalId,
     /// The digest of [`Registry::contact_plan`]. Another plan from governance voids the change.
     pub base_plan: Hash,
-    /// Changes apply in ascending order of this number, and then of their hash.
+    /// Changes apply in ascending order of this number, and then of their hash. Repeated edits keep their original number.
     pub sequence: u64,
     /// Nodes discard the change at this time.
     pub expires_at: MissionTime,
-    /// An encoded `orbital_contact_plan::PlanDifference`. One that does not decode changes nothing.
+    /// An encoded `orbital_contact_plan::PlanDifference`, a repetition of several, or a notice. One that does not decode changes nothing.
     #[serde(with = "hex")]
     pub difference: Vec<u8>,
 }
@@ -72,6 +72,7 @@ pub struct PlanStatus {
 #[derive(Debug, Clone, Default)]
 pub struct PlanChangeSet {
     base_plan: Hash,
+    format: FleetFormat,
     planner_keys: BTreeMap<PrincipalId, Ed25519PublicKey>,
     /// The key is the sequence number and the hash.
     changes: BTreeMap<(u64, Hash), Arc<SignedPlanChange>>,
@@ -91,6 +92,7 @@ impl PlanChangeSet {
         let keys: BTreeMap<_, _> = planners.map(|(id, principal)| (*id, principal.key)).collect();
         let previous_keys = std::mem::replace(&mut self.planner_keys, keys.clone());
         self.base_plan = registry.contact_plan.digest;
+        self.format = registry.get_format();
         self.retain_changes(|change| {
             change.base_plan == registry.contact_plan.digest
                 && keys.get(&change.planner) == previous_keys.get(&change.planner)
@@ -142,6 +144,11 @@ impl PlanChangeSet {
 
     pub fn copy_changes(&self) -> Vec<Arc<SignedPlanChange>> {
         self.changes.values().cloned().collect()
+    }
+
+    /// Returns the format in which a planner may draft changes.
+    pub fn get_format(&self) -> FleetFormat {
+        self.format
     }
 
     /// Returns how many changes of one planner a node keeps.

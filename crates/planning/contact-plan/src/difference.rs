@@ -1,5 +1,6 @@
 //! Differences between plans, and the plan that results from a base plan and the planners' changes.
 
+use crate::repetition::{OrderedDifference, order_differences};
 use crate::{Contact, ContactPlan, MissionTime, NodeId, PlanError};
 use orbital_protocol::PlanChangeSet;
 use orbital_protocol::codec::DecodeError;
@@ -97,11 +98,12 @@ impl ContactPlan {
 
     /// Returns the plan before [`MAX_ADDED_CONTACTS_PER_HOUR`] applies.
     pub(crate) fn apply_differences(&self, changes: &PlanChangeSet) -> Self {
-        let encodings = changes.list_changes().map(|(_, signed)| &signed.change.difference[..]);
         let mut contacts = BTreeSet::from_iter(self.get_contacts().iter().copied());
         let create_bound =
             |start| Contact { start, end: start, sender: NodeId(0), receiver: NodeId(0), bytes_per_s: 0 };
-        for PlanDifference { cleared_starts, removed, added } in encodings.flat_map(PlanDifference::decode) {
+        for PlanDifference { cleared_starts, removed, added } in
+            order_differences(changes).iter().filter_map(OrderedDifference::decode)
+        {
             contacts
                 .extract_if(create_bound(cleared_starts.start)..create_bound(cleared_starts.end), |_| true)
                 .for_each(drop);

@@ -1,16 +1,17 @@
 //! Computes the changes that turn the fleet's plan into another.
 
-use crate::edits::{Edits, SplitEdits, split_edits};
+use crate::edits::{Edits, EncodedEdits, SplitEdits, split_edits};
 use crate::marked_edits::list_marked_requests;
+use crate::migration;
 use crate::notice::is_notice;
+use crate::repetition::{OrderedDifference, order_differences};
 use crate::{
     Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, NoticeSummary,
-    PlanDifference,
 };
 use orbital_protocol::{
     Hash, MAX_PLAN_CHANGE_COUNT, PlanChange, PlanChangeSet, PrincipalId, Registry, SignedPlanChange,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
@@ -74,7 +75,7 @@ impl FleetPlan {
         available.merge_plan(&self.current.filter_contacts(|contact| contact.start <= now))
     }
 
-    /// Lists the changes that are no notices, in the order in which they apply.
+    /// Lists the changes that are no notices, in the order of their sequence numbers.
     pub fn list_differences(&self) -> impl DoubleEndedIterator<Item = &PlanChange> {
         self.changes.list_changes().map(|(_, signed)| &signed.change).filter(|change| !is_notice(change))
     }
@@ -194,6 +195,7 @@ impl FleetPlan {
             removed: self.current.subtract_plan(&target),
             added: target.subtract_plan(&self.current),
             is_marked: false,
+            original_sequence: None,
         };
         // Contacts that nodes ignore as too dense must not take the place of removed ones, or displace added ones.
         let unlimited = self.base.0.apply_differences(&self.changes);
@@ -240,32 +242,31 @@ impl FleetPlan {
     ///
     /// An edit that restores the base plan is needed too. The change that it has reverted can return after its eviction, from
     /// a node that has kept it, whenever the share has room.
-    fn list_needed_edits(&self, target: &ContactPlan, planner: PrincipalId, min_end: MissionTime) -> Vec<Edits> {
+    fn list_needed_edits(&self, target: &ContactPlan, planner: PrincipalId, min_end: MissionTime) -> Vec<Vec<Edits>> {
         let known = self.collect_known_contacts();
-        let mut own_edits = Vec::new();
-        for change in self.list_differences().filter(|change| change.planner == planner) {
-            let difference = PlanDifference::decode(&change.difference).unwrap_or_default();
+        let is_own = |change: &PlanChange| change.planner == planner && !is_notice(change);
+        let is_in_plan = |plan: &ContactPlan, contact: &Contact| plan.get_contacts().binary_search(contact).is_ok();
+        let own_changes = self.changes.list_changes().enumerate().filter(|(_, (_, signed))| is_own(&signed.change));
+        let mut own_edits = BTreeMap::from_iter(own_changes.map(|(index, _)| (index, Vec::new())));
+        let mut later_contacts = BTreeSet::new();
+        for ordered in order_differences(&self.changes).iter().rev().filter(|ordered| is_own(ordered.change)) {
+            let difference = ordered.decode().unwrap_or_default();
             let cleared = select_starts(&known, &difference.cleared_starts);
             let removed = ContactPlan::new([cleared, difference.removed.get_contacts()].concat());
-            let is_marked = PlanDifference::has_request_marker(&change.difference);
-            own_edits.push(Edits {
-                removed: removed.subtract_plan(&difference.added),
-                added: difference.added,
-                is_marked,
-            });
+            let [removed, added] = [(removed.subtract_plan(&difference.added), false), (difference.added, true)].map(
+                |(contacts, is_addition)| {
+                    ContactPlan::new(contacts.get_contacts().iter().copied().filter(|contact| {
+                        contact.end > min_end
+                            && later_contacts.insert(*contact)
+                            && [&self.current, target].iter().all(|plan| is_in_plan(plan, contact) == is_addition)
+                    }))
+                },
+            );
+            let original_sequence = migration::allows_repetitions(&self.changes).then_some(ordered.sequence);
+            let edits = Edits { removed, added, is_marked: ordered.has_request_marker(), original_sequence };
+            own_edits.entry(ordered.change_index).or_default().push(edits);
         }
-        let is_in_plan = |plan: &ContactPlan, contact: &Contact| plan.get_contacts().binary_search(contact).is_ok();
-        let mut later_contacts = BTreeSet::new();
-        for Edits { removed, added, .. } in own_edits.iter_mut().rev() {
-            for (contacts, is_addition) in [(removed, false), (added, true)] {
-                *contacts = ContactPlan::new(contacts.get_contacts().iter().copied().filter(|contact| {
-                    contact.end > min_end
-                        && later_contacts.insert(*contact)
-                        && [&self.current, target].iter().all(|plan| is_in_plan(plan, contact) == is_addition)
-                }));
-            }
-        }
-        own_edits
+        own_edits.into_values().collect()
     }
 
     /// Returns what `target` would revert of the changes to contacts that end after `now`.
@@ -281,32 +282,29 @@ impl FleetPlan {
 
     /// Returns the base plan with every contact that a change has added, even if a later one has removed it.
     fn collect_known_contacts(&self) -> ContactPlan {
-        let differences =
-            self.changes.list_changes().flat_map(|(_, signed)| PlanDifference::decode(&signed.change.difference));
+        let ordered = order_differences(&self.changes);
+        let differences = ordered.iter().filter_map(OrderedDifference::decode);
         let added = ContactPlan::new(differences.flat_map(|difference| difference.added.get_contacts().to_vec()));
         self.base.0.merge_plan(&added)
     }
 
     /// The last difference has the earliest contacts and gets the greatest sequence number, so nodes send it first.
-    /// Repetitions directly follow the differences that they replace, and so precede the new edits of every draft that has seen
-    /// those, even one that has not arrived yet.
+    /// Repetitions directly follow the differences that they replace, and so are evicted next.
     fn wrap_differences(
         &self,
         SplitEdits { repeated, replaced_count, requested }: SplitEdits,
         planner: PrincipalId,
         now: MissionTime,
     ) -> Result<Vec<PlanChange>, DraftError> {
-        let wrap_difference = |difference: PlanDifference, predecessor: Option<&PlanChange>, offset: u64| {
+        let wrap_difference = |EncodedEdits { bytes, last_end }, predecessor: Option<&PlanChange>, offset: u64| {
             let (last_sequence, last_planner) =
                 predecessor.map_or((0, planner), |change| (change.sequence, change.planner));
-            let contacts = [difference.removed.get_contacts(), difference.added.get_contacts()];
-            let last_end = contacts.into_iter().flatten().map(|contact| contact.end).fold(now, MissionTime::max);
             Ok(PlanChange {
                 planner,
                 base_plan: self.base.1,
                 sequence: last_sequence.checked_add(offset).ok_or(DraftError::SequenceExhausted(last_planner))?,
-                expires_at: last_end.add_ms(RETENTION_MS),
-                difference: difference.encode(),
+                expires_at: last_end.max(now).add_ms(RETENTION_MS),
+                difference: bytes,
             })
         };
         let last_replaced =

@@ -5,7 +5,7 @@
 //! therefore keeps every contact that was not removed, however many of the differences are logged.
 
 use crate::difference::REQUEST_MARKER;
-use crate::{Contact, ContactPlan, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
+use crate::{Contact, ContactPlan, MAX_DIFFERENCE_CONTACT_COUNT, MissionTime, PlanDifference, Repetition};
 use orbital_protocol::MAX_PLAN_DIFFERENCE_BYTES;
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -16,6 +16,8 @@ pub(crate) struct Edits {
     pub added: ContactPlan,
     /// Whether their differences have the [`REQUEST_MARKER`].
     pub is_marked: bool,
+    /// The number under which the edits apply, if it is not that of the change that carries them.
+    pub original_sequence: Option<u64>,
 }
 
 /// An edit of one contact, or of both directions of a pass.
@@ -25,6 +27,13 @@ struct PassEdit {
     is_two_way: bool,
     is_addition: bool,
     is_marked: bool,
+    original_sequence: Option<u64>,
+}
+
+/// The content of one change.
+pub(crate) struct EncodedEdits {
+    pub bytes: Vec<u8>,
+    pub last_end: MissionTime,
 }
 
 impl Edits {
@@ -35,7 +44,7 @@ impl Edits {
             *contacts = contacts.subtract_plan(&marked);
             marked
         });
-        Self { removed, added, is_marked: true }
+        Self { removed, added, is_marked: true, original_sequence: None }
     }
 
     /// Lists the edits, latest start first.
@@ -48,6 +57,7 @@ impl Edits {
                 is_two_way,
                 is_addition,
                 is_marked: self.is_marked,
+                original_sequence: self.original_sequence,
             }));
         }
         edits.sort_by_key(|edit| Reverse(edit.contact.start));
@@ -58,10 +68,10 @@ impl Edits {
 /// The differences of one update, each list in the order of logging.
 #[derive(Default)]
 pub(crate) struct SplitEdits {
-    pub repeated: Vec<PlanDifference>,
+    pub repeated: Vec<EncodedEdits>,
     /// How many of the planner's oldest differences `repeated` replaces.
     pub replaced_count: usize,
-    pub requested: Vec<PlanDifference>,
+    pub requested: Vec<EncodedEdits>,
 }
 
 /// Returns the differences that make the `requested` edits, or `None` if they exceed `capacity`.
@@ -71,7 +81,7 @@ pub(crate) struct SplitEdits {
 ///
 /// Repetitions are the planner's oldest needed differences. They therefore replace half of `capacity` at once, so that the
 /// following updates do not have to repeat them.
-pub(crate) fn split_edits(requested: &[Edits], held: Vec<Edits>, capacity: usize) -> Option<SplitEdits> {
+pub(crate) fn split_edits(requested: &[Edits], held: Vec<Vec<Edits>>, capacity: usize) -> Option<SplitEdits> {
     let mut split = SplitEdits::default();
     let mut edits = VecDeque::from_iter(requested.iter().flat_map(Edits::list_pass_edits));
     while !edits.is_empty() && split.requested.len() <= capacity {
@@ -82,7 +92,7 @@ pub(crate) fn split_edits(requested: &[Edits], held: Vec<Edits>, capacity: usize
         let difference_count = split.requested.len() + split.repeated.len() + usize::from(!edits.is_empty());
         let kept_count = capacity.checked_sub(difference_count)?;
         if held.len() > kept_count || !edits.is_empty() && held.len() > capacity / 2 {
-            edits.extend(held.pop_front()?.list_pass_edits());
+            edits.extend(held.pop_front()?.iter().flat_map(Edits::list_pass_edits));
             split.replaced_count += 1;
         } else if edits.is_empty() {
             return Some(split);
@@ -93,21 +103,31 @@ pub(crate) fn split_edits(requested: &[Edits], held: Vec<Edits>, capacity: usize
 }
 
 /// Removes as many of the first `edits` as fit in one difference. Marked edits come last, in differences of their own.
-fn take_difference(edits: &mut VecDeque<PassEdit>) -> PlanDifference {
+fn take_difference(edits: &mut VecDeque<PassEdit>) -> EncodedEdits {
     edits.make_contiguous().sort_by_key(|edit| edit.is_marked);
     let same_kind = edits.iter().copied().take_while(|edit| edit.is_marked == edits[0].is_marked);
     let candidates = Vec::from_iter(same_kind.take(MAX_DIFFERENCE_CONTACT_COUNT));
     let edit_count = count_fitting_edits(&candidates);
     edits.drain(..edit_count);
-    create_difference(&candidates[..edit_count])
+    let taken = &candidates[..edit_count];
+    let last_end = taken.iter().map(|edit| edit.contact.end).fold(MissionTime::ZERO, MissionTime::max);
+    EncodedEdits { bytes: encode_edits(taken), last_end }
 }
 
 fn count_fitting_edits(edits: &[PassEdit]) -> usize {
     Vec::from_iter(1..=edits.len()).partition_point(|&edit_count| {
-        let difference = create_difference(&edits[..edit_count]);
-        difference.count_contacts() <= MAX_DIFFERENCE_CONTACT_COUNT
-            && difference.encode().len() <= MAX_PLAN_DIFFERENCE_BYTES
+        let edits = &edits[..edit_count];
+        edits.iter().map(|edit| 1 + usize::from(edit.is_two_way)).sum::<usize>() <= MAX_DIFFERENCE_CONTACT_COUNT
+            && encode_edits(edits).len() <= MAX_PLAN_DIFFERENCE_BYTES
     })
+}
+
+/// Either all of `edits` have an original sequence number, or none.
+fn encode_edits(edits: &[PassEdit]) -> Vec<u8> {
+    let groups = edits.chunk_by(|left, right| left.original_sequence == right.original_sequence);
+    let differences: Option<_> =
+        groups.map(|group| Some((group[0].original_sequence?, create_difference(group)))).collect();
+    differences.map_or_else(|| create_difference(edits).encode(), |differences| Repetition { differences }.encode())
 }
 
 fn create_difference(edits: &[PassEdit]) -> PlanDifference {

@@ -1,6 +1,7 @@
 //! Operators' requests that are marked differences instead of notices. They need no notice, so their number has no limit.
 
-use crate::{BookingRequest, Contact, ContactPlan, MissionTime, PlanDifference};
+use crate::repetition::order_differences;
+use crate::{BookingRequest, Contact, ContactPlan, MissionTime};
 use orbital_protocol::{PlanChangeSet, PrincipalId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,10 +41,9 @@ pub(crate) fn list_marked_requests(changes: &PlanChangeSet, now: MissionTime) ->
 /// Applies the differences from the first marked one on.
 fn collect_contact_states(changes: &PlanChangeSet) -> BTreeMap<Contact, ContactState> {
     let mut states = BTreeMap::<Contact, ContactState>::new();
-    let changes = changes.list_changes().map(|(_, signed)| &signed.change);
-    for change in changes.skip_while(|change| !PlanDifference::has_request_marker(&change.difference)) {
-        let Ok(difference) = PlanDifference::decode(&change.difference) else { continue };
-        let requester = PlanDifference::has_request_marker(&change.difference).then_some(change.planner);
+    for ordered in order_differences(changes).iter().skip_while(|ordered| !ordered.has_request_marker()) {
+        let Some(difference) = ordered.decode() else { continue };
+        let requester = ordered.has_request_marker().then_some(ordered.change.planner);
         for (plan, is_added) in [(difference.removed, false), (difference.added, true)] {
             for contact in plan.get_contacts() {
                 if requester.is_some() || states.get(contact).is_none_or(|state| state.is_added != is_added) {

@@ -75,8 +75,8 @@ fn apply_concurrent_cancellation_of_pass_that_another_planner_repeats() {
 
 /// One planner adds `pass_count` passes in as many updates. The other drafts the cancellation of each, which arrives after
 /// `delay_count` further updates. A share has room for 12 differences.
-fn check_delayed_cancellations(pass_count: u16, delay_count: u16) {
-    let mut fixture = Fixture::new(ContactPlan::default(), 32);
+fn check_delayed_cancellations(format: FleetFormat, pass_count: u16, delay_count: u16) {
+    let mut fixture = Fixture::create_in_format(ContactPlan::default(), 32, format);
     let now = MissionTime::ZERO;
     for count in 1..=pass_count {
         fixture.update_plan(&create_plan(count, 600, 0), PLANNERS[0], now).unwrap();
@@ -100,19 +100,54 @@ fn check_delayed_cancellations(pass_count: u16, delay_count: u16) {
 
 #[test]
 fn apply_cancellation_that_is_delayed_across_two_updates_of_planner_with_full_share() {
-    check_delayed_cancellations(40, 2);
+    for format in [FleetFormat::V3, FleetFormat::V4] {
+        check_delayed_cancellations(format, 40, 2);
+    }
 }
 
 #[test]
 fn apply_cancellation_that_is_delayed_across_half_of_the_differences_of_a_share() {
-    for pass_count in 1..=30 {
-        check_delayed_cancellations(pass_count, 6);
+    for format in [FleetFormat::V3, FleetFormat::V4] {
+        for pass_count in 1..=30 {
+            check_delayed_cancellations(format, pass_count, 6);
+        }
     }
 }
 
-/// Nodes order and evict changes by the same number; see `journal/bug-repeated-edit-reverts-concurrent-change.md`.
+#[test]
+fn apply_cancellation_that_is_delayed_across_a_whole_share_of_updates() {
+    for delay_count in [7, 16, 100] {
+        check_delayed_cancellations(FleetFormat::V4, 40, delay_count);
+    }
+}
+
 #[test]
 #[should_panic(expected = "a repeated edit has reverted the delayed cancellation")]
-fn apply_cancellation_that_is_delayed_across_a_whole_share_of_updates() {
-    check_delayed_cancellations(40, 16);
+fn apply_cancellation_that_is_delayed_across_a_whole_share_of_updates_in_format_3() {
+    check_delayed_cancellations(FleetFormat::V3, 40, 16);
+}
+
+#[test]
+fn log_no_repetition_in_format_3() {
+    for format in [FleetFormat::V3, FleetFormat::V4] {
+        let mut fixture = Fixture::create_in_format(ContactPlan::default(), 32, format);
+        for pass_count in 1..=20 {
+            fixture.update_plan(&create_plan(pass_count, 600, 0), PLANNERS[0], MissionTime::ZERO).unwrap();
+        }
+        let are_plain =
+            fixture.changes.list_changes().all(|(_, signed)| PlanDifference::decode(&signed.change.difference).is_ok());
+        assert_eq!(are_plain, format == FleetFormat::V3);
+    }
+}
+
+#[test]
+fn revert_repeated_edit_that_claims_a_greater_number_than_its_change() {
+    let mut fixture = Fixture::new(ContactPlan::default(), 2);
+    let difference = PlanDifference { added: create_plan(1, 600, 0), ..PlanDifference::default() };
+    let bytes = Repetition { differences: vec![(u64::MAX, difference.clone())] }.encode();
+    assert_eq!(bytes[..12], [3, 1, 255, 255, 255, 255, 255, 255, 255, 255, 255, 1]);
+    assert!(Repetition::decode(&[&bytes[..], &[0]].concat()).is_err());
+    fixture.insert_difference(PLANNERS[0], 1, bytes);
+    assert_eq!(fixture.get_plan().current, difference.added);
+    fixture.update_plan(&ContactPlan::default(), PLANNERS[1], MissionTime::ZERO).unwrap();
 }

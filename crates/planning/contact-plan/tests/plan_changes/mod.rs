@@ -23,7 +23,12 @@ struct Fixture {
 
 impl Fixture {
     fn new(base: ContactPlan, planner_count: usize) -> Self {
+        Self::create_in_format(base, planner_count, FleetFormat::NEWEST)
+    }
+
+    fn create_in_format(base: ContactPlan, planner_count: usize, format: FleetFormat) -> Self {
         let mut spec = FleetSpec::new(4, 1).with_witness_votes();
+        spec.format = format;
         for number in 0..planner_count {
             spec.add_principal(format!("planner-{number}"), vec![Role::Planner]);
         }
