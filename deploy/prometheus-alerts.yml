@@ -40,7 +40,7 @@ groups:
         expr: orbital_center_unmirrored_anchored_entries > 0
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "Center {{ $labels.center }} has anchored {{ $value }} entries that no other center holds." }
+        annotations: { summary: "Center {{ $labels.center }} has anchored {{ $value }} entries that no other center is known to hold." }
       - alert: OrbitalCenterStopped
         expr: orbital_center_accepting == 0
         for: 30s

@@ -29,7 +29,7 @@ class Position(NamedTuple):
 
 @dataclass(frozen=True)
 class VerifiedEntry:
-    """Every field comes from a proof that has been verified from genesis."""
+    """Every field but `holding_center_count` comes from a proof that has been verified from genesis."""
 
     status: Status
     center: int
@@ -48,6 +48,8 @@ class VerifiedEntry:
     # Whether `head` is a witnessed header, not a final head. The status is final, but the block may be abandoned.
     is_witnessed: bool = False
     _cursor_suffix: str = field(default="", repr=False, compare=False)
+    # The server's lower bound on the centers that hold the entry. Only get_entry and wait_until_ruled set it.
+    holding_center_count: int | None = field(default=None, compare=False)
     # In format 4: the identifier whose upper 24 bits are `stream_tag`.
     stream_id: int | None = None
 

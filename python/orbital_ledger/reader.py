@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 import httpx
@@ -43,7 +44,7 @@ class LogReader:
         answer = self._transport.send_request("GET", f"{self.path}/entries/{position}", parameters)
         entry = self.verify_proof(answer["proof"])
         require(entry.position == position and leaf_hash in (None, entry.leaf_hash), "proof is for another entry")
-        return entry
+        return replace(entry, holding_center_count=answer.get("holding_center_count"))
 
     def read_entries(self, start: Position) -> Iterator[VerifiedEntry]:
         (epoch, index), limit = start, FIRST_PAGE_SIZE

@@ -1,7 +1,9 @@
 """The metrics, and the alert rules that read them."""
 
+import json
 import re
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -203,3 +205,27 @@ def test_report_center_as_unhealthy_while_its_syncs_hang(hanging_deployment: Dep
         finally:
             trigger_path.unlink()
         wait_until(lambda: probe_health() == 200)
+
+
+def test_report_entry_that_is_root_final_at_one_center_only(two_center_deployment: Deployment) -> None:
+    deployment = two_center_deployment
+
+    def count_unmirrored_entries() -> int:
+        metrics = deployment.open_http("auditor").get("/metrics").text
+        return int(re.findall(r'unmirrored_anchored_entries{center="1001"} (\d+)', metrics)[0])
+
+    def read_with_cli(*options: str) -> str:
+        return deployment.run_orbital("get", entry.position.entry_index, *options).stdout
+
+    deployment.kill_nodes("validator-1002", signal.SIGSTOP)
+    try:
+        operator = deployment.create_client("operator-1")
+        entry = operator.wait_until_ruled(operator.submit_entries([create_operator_action("one copy")]))
+        assert (entry.status, entry.holding_center_count) == ("root-final", 1)
+        assert "held by    1 center" in read_with_cli()
+        wait_until(lambda: count_unmirrored_entries() > 0)
+    finally:
+        deployment.kill_nodes("validator-1002", signal.SIGCONT)
+    wait_until(lambda: operator.get_entry(entry.position).holding_center_count == 2)
+    assert json.loads(read_with_cli("--json"))["holding_center_count"] == 2
+    wait_until(lambda: count_unmirrored_entries() == 0)

@@ -31,6 +31,8 @@ pub struct Arguments {
 struct EntryReport {
     #[serde(flatten)]
     entry: VerifiedEntry,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    holding_center_count: Option<usize>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     other_branches: Vec<VerifiedEntry>,
 }
@@ -55,12 +57,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if let Some(path) = &arguments.proof {
             orbital_config::write_text(path, &proven.proof.to_json())?;
         }
-        let rivals = session.client.list_rival_entries(&proven).await;
-        let report =
-            EntryReport { entry: proven.entry, other_branches: rivals.into_iter().map(|rival| rival.entry).collect() };
+        let (rivals, holding_center_count) = tokio::join!(
+            session.client.list_rival_entries(&proven),
+            session.client.fetch_holding_center_count(&proven.entry)
+        );
+        let other_branches = rivals.into_iter().map(|rival| rival.entry).collect();
+        let report = EntryReport { entry: proven.entry, holding_center_count, other_branches };
         let entries = std::iter::once(&report.entry).chain(&report.other_branches);
         let context = session.create_text_context(entries.filter_map(|entry| entry.leaf.entry.get_order())).await;
         let mut text = format_entry(&report.entry, &context)?;
+        match holding_center_count {
+            Some(1) => text += "\n  held by    1 center, and no other reports a copy",
+            Some(count) => text += &format!("\n  held by    {count} centers"),
+            None => {}
+        }
         for entry in &report.other_branches {
             let leaf_hash = entry.leaf.compute_hash();
             text += &format!(

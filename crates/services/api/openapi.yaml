@@ -597,6 +597,11 @@ components:
       required: [proof, is_witnessed]
       properties:
         is_witnessed: { type: boolean, description: "Whether `proof` is against a witnessed header, not a final head." }
+        holding_center_count:
+          type: integer
+          description: >-
+            An unproven lower bound on the centers that hold the entry, from the server's last poll of their validators.
+            Present in the read of a ground-final or root-final entry.
         other_branches:
           type: array
           description: The entries that other branches have at the position. Absent if there is none.

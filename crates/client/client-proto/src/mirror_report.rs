@@ -1,7 +1,7 @@
 //! How much of a center's logs the other centers hold, from their validators' own reports.
 
 use orbital_protocol::ledger::{MirrorStatus, ValidatorStatus, list_mirror_centers};
-use orbital_protocol::{LogId, LogState, NodeId, RootSnapshot};
+use orbital_protocol::{LogId, LogState, NodeId, Registry, RootSnapshot};
 use serde::Serialize;
 
 /// Each figure is one that more validators of one center than can be faulty have reached.
@@ -12,9 +12,9 @@ pub struct MirrorReport {
     /// How far the best mirror of the current epoch is behind, in wall time. `None` also if it has not caught up since
     /// its start.
     pub lag_ms: Option<u64>,
-    /// In all epochs, the entries under a certified anchor that no other center holds. For a mirror that does not report,
-    /// it uses the size that the mirror last confirmed to the center, and is `None` without one.
-    pub unmirrored_anchored_count: Option<u64>,
+    /// In all epochs, the entries under a certified anchor that no other center is known to hold. If no mirror reports,
+    /// it uses the size that one has confirmed to the center since its validators started.
+    pub unmirrored_anchored_count: u64,
     /// For how long the mirrors have lacked an anchor that is due, in wall time, by the center's own validators.
     pub anchor_wait_ms: Option<u64>,
 }
@@ -33,16 +33,8 @@ impl MirrorReport {
         if !registry.parameters.has_wan || mirror_centers.is_empty() {
             return None;
         }
-        // Returns the largest value that an honest validator of `reporter` has reached.
-        let find_vouched_value = |reporter: NodeId, get_value: &dyn Fn(&ValidatorStatus) -> Option<u64>| {
-            let validators = registry.centers.get(&reporter)?.epochs.last()?;
-            let own_statuses = statuses.iter().filter(|(center, _)| *center == reporter);
-            let mut values: Vec<_> = own_statuses.filter_map(|(_, status)| get_value(status)).collect();
-            values.sort_unstable();
-            values.into_iter().nth_back(validators.members.len() - validators.get_quorum_size())
-        };
         let find_copy_value = |reporter: NodeId, log: LogId, get_value: fn(&MirrorStatus) -> Option<u64>| {
-            find_vouched_value(reporter, &|status| {
+            find_vouched_value(registry, statuses, reporter, |status| {
                 get_value(status.mirrors.iter().find(|mirror| mirror.log == log && mirror.is_full_copy())?)
             })
         };
@@ -52,12 +44,12 @@ impl MirrorReport {
         let find_mirrored_size = |log| find_best_value(log, |mirror| Some(mirror.size));
         let count_unmirrored_entries = |(&log, state): (&LogId, &LogState)| {
             let is_pending = |status: &ValidatorStatus| status.log == log && state.status.is_active();
-            let pending_size = find_vouched_value(center, &|status| is_pending(status).then_some(status.anchored_size));
+            let pending_size = find_vouched_value(registry, statuses, center, |status| {
+                is_pending(status).then_some(status.anchored_size)
+            });
             let confirmed_size = find_copy_value(center, log, |mirror| (mirror.size > 0).then_some(mirror.size));
-            match state.get_size().max(pending_size.unwrap_or(0)) {
-                0 => Some(0),
-                anchored_size => Some(anchored_size.saturating_sub(find_mirrored_size(log).or(confirmed_size)?)),
-            }
+            let anchored_size = state.get_size().max(pending_size.unwrap_or(0));
+            anchored_size.saturating_sub(find_mirrored_size(log).or(confirmed_size).unwrap_or(0))
         };
         let logs = head.state.chain.logs.iter().filter(|(log, _)| log.center == center);
         // The complement makes the smallest lag the largest value.
@@ -65,10 +57,22 @@ impl MirrorReport {
         Some(Self {
             mirrored_size: find_mirrored_size(current_log),
             lag_ms: lag_ms.filter(|lag_ms| *lag_ms != MirrorStatus::UNKNOWN_LAG_MS),
-            unmirrored_anchored_count: logs
-                .map(count_unmirrored_entries)
-                .try_fold(0u64, |sum, count| Some(sum.saturating_add(count?))),
+            unmirrored_anchored_count: logs.map(count_unmirrored_entries).fold(0, u64::saturating_add),
             anchor_wait_ms: find_copy_value(center, current_log, |mirror| mirror.lag_ms),
         })
     }
+}
+
+/// Returns the largest value that an honest validator of `reporter` has reached.
+pub(crate) fn find_vouched_value(
+    registry: &Registry,
+    statuses: &[(NodeId, &ValidatorStatus)],
+    reporter: NodeId,
+    get_value: impl Fn(&ValidatorStatus) -> Option<u64>,
+) -> Option<u64> {
+    let validators = registry.centers.get(&reporter)?.epochs.last()?;
+    let own_statuses = statuses.iter().filter(|(center, _)| *center == reporter);
+    let mut values: Vec<_> = own_statuses.filter_map(|(_, status)| get_value(status)).collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(validators.members.len() - validators.get_quorum_size())
 }

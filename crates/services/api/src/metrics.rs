@@ -66,8 +66,8 @@ const CENTER_METRICS: &[Metric<CenterOverview>] = &[
     ("center_mirror_lag_seconds", "Wall time by which the best mirror is behind, at most", |center| {
         Some(center.mirror.as_ref()?.lag_ms?.div_ceil(1000))
     }),
-    ("center_unmirrored_anchored_entries", "Entries under an anchor that no other center holds", |center| {
-        center.mirror.as_ref()?.unmirrored_anchored_count
+    ("center_unmirrored_anchored_entries", "Entries under an anchor that no other center is known to hold", |center| {
+        Some(center.mirror.as_ref()?.unmirrored_anchored_count)
     }),
     (
         "center_mirror_anchor_wait_seconds",

@@ -199,9 +199,13 @@ async fn collect_health(state: &ServerState) -> (FleetHealth, BTreeMap<NodeId, D
     (health, next_passes.collect(), notices)
 }
 
+/// Lists each validator's status with its center.
+pub(crate) fn list_statuses(centers: &[CenterOverview]) -> Vec<(NodeId, &ValidatorStatus)> {
+    centers.iter().flat_map(|center| center.validators.iter().map(|status| (center.center, status))).collect()
+}
+
 fn add_mirror_reports(head: &RootSnapshot, centers: Vec<CenterOverview>) -> Vec<CenterOverview> {
-    let statuses: Vec<_> =
-        centers.iter().flat_map(|center| center.validators.iter().map(|status| (center.center, status))).collect();
+    let statuses = list_statuses(&centers);
     let summarize_center = |center: &CenterOverview| {
         if centers.len() > 1 { MirrorReport::summarize_statuses(head, center.center, &statuses) } else { None }
     };

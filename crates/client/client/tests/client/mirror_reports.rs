@@ -23,10 +23,10 @@ fn count_only_full_copies_that_three_validators_report() {
     let overstated = (900, Some(0));
     let control_only = (900, None);
     let unknown =
-        MirrorReport { mirrored_size: None, lag_ms: None, unmirrored_anchored_count: None, anchor_wait_ms: Some(0) };
+        MirrorReport { mirrored_size: None, lag_ms: None, unmirrored_anchored_count: 500, anchor_wait_ms: Some(0) };
     assert_eq!(summarize_copies(&[overstated, overstated, control_only], (0, Some(0))), unknown);
     let expected =
-        MirrorReport { mirrored_size: Some(400), lag_ms: Some(7_000), unmirrored_anchored_count: Some(100), ..unknown };
+        MirrorReport { mirrored_size: Some(400), lag_ms: Some(7_000), unmirrored_anchored_count: 100, ..unknown };
     let copies = [overstated, overstated, (400, Some(7_000)), (100, Some(9_000))];
     assert_eq!(summarize_copies(&copies, (0, Some(0))), expected);
 }
@@ -39,7 +39,7 @@ fn report_no_lag_for_a_mirror_that_has_not_caught_up_since_its_start() {
 
 #[test]
 fn count_as_mirrored_what_a_stopped_mirror_has_confirmed() {
-    assert_eq!(summarize_copies(&[], (500, Some(0))).unmirrored_anchored_count, Some(0));
+    assert_eq!(summarize_copies(&[], (500, Some(0))).unmirrored_anchored_count, 0);
     let report = summarize_copies(&[], (300, Some(20_000)));
-    assert_eq!((report.unmirrored_anchored_count, report.anchor_wait_ms), (Some(200), Some(20_000)));
+    assert_eq!((report.unmirrored_anchored_count, report.anchor_wait_ms), (200, Some(20_000)));
 }

@@ -3,10 +3,11 @@
 use super::{Path, Query, SharedState};
 use crate::{
     error::{ApiError, ApiResult},
+    overview::list_statuses,
     position::Position,
 };
 use axum::{Json, extract::State};
-use orbital_client::{ClientError, EntryLocation, ProvenEntry};
+use orbital_client::{ClientError, EntryLocation, ProvenEntry, count_holding_centers};
 use orbital_history::CommandCatalog;
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,9 @@ pub(super) struct ProvenEntryBody {
     proof: EntryProof,
     /// Whether `proof` is against a witnessed header, not a final head.
     is_witnessed: bool,
+    /// An unproven lower bound, in the answer to a read of a ground-final or root-final entry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    holding_center_count: Option<usize>,
     /// The entries that other branches have at the position.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     other_branches: Vec<ProvenEntryBody>,
@@ -79,6 +83,7 @@ impl ProvenEntryBody {
             entry: EntryBody::new(log.center, Position { epoch: log.epoch, index }, status, leaf),
             proof,
             is_witnessed,
+            holding_center_count: None,
             other_branches: Vec::new(),
         }
     }
@@ -118,7 +123,13 @@ pub(super) async fn get_entry(
             Err(_) => state.client.get_entry(location, leaf_hash).await?,
         };
     let other_branches = state.client.list_rival_entries(&proven).await.into_iter().map(ProvenEntryBody::new).collect();
-    Ok(Json(ProvenEntryBody { other_branches, ..ProvenEntryBody::new(proven) }))
+    // The statuses are those of the server's last poll, so a silent center delays no read.
+    let report = state.fleet_report.borrow().clone();
+    let holding_center_count = report.and_then(|report| {
+        let head = state.client.get_session().get_head();
+        count_holding_centers(&head.state.registry, &list_statuses(&report.centers), &proven.entry)
+    });
+    Ok(Json(ProvenEntryBody { holding_center_count, other_branches, ..ProvenEntryBody::new(proven) }))
 }
 
 #[derive(Serialize)]
