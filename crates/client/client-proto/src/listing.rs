@@ -4,6 +4,7 @@ use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, ProvenEntry};
 use futures::StreamExt;
+use futures::future::join_all;
 use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, Refusal, Request};
 use orbital_protocol::{EntryStatus, Leaf, LogId};
 use parking_lot::Mutex;
@@ -42,7 +43,11 @@ impl Client {
             location.log == log && *location >= start && leaf.entry.is_control()
         };
         let mut listing = self.collect_listing(log, &request, &is_expected, Agreement::Quorum).await?;
-        // A contested or orphaned entry may be on a single validator. A root-final one shows that the lists are incomplete.
+        let reaches_tail = listing.proven_end.is_none_or(|end| !self.is_anchored(end));
+        if reaches_tail && self.get_session().may_have_branches(log) {
+            Box::pin(self.add_entries_of_all_holders(log, &request, &is_expected, &mut listing)).await;
+        }
+        // A root-final entry shows that the lists are incomplete.
         let is_branch_tail = self.get_session().may_have_branches(log)
             && listing.entries.iter().all(|(_, proven)| proven.entry.status != EntryStatus::RootFinal);
         if listing.proven_end.is_none() && !listing.has_unproven_entry && is_branch_tail {
@@ -83,45 +88,9 @@ impl Client {
         agreement: Agreement,
     ) -> Result<Listing, ClientError> {
         let entries = &Mutex::new(BTreeMap::new());
-        // Each validator proves the entries that it names, so one that names false ones delays only its own answer.
-        // Returns `location` unless it has another kind of entry, or one that can never become final.
-        let prove_entry = |channel, location: EntryLocation| async move {
-            if entries.lock().contains_key(&location) {
-                return Ok(Some(location));
-            }
-            match self.fetch_entry(channel, location, None).await {
-                Ok(proven) if is_expected(&location, &proven.entry.leaf) => {
-                    drop(entries.lock().insert(location, proven))
-                }
-                Ok(_) => return Ok(None),
-                Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {}
-                // A block that was committed just before its log closed or forked may never get a receipt.
-                Err(ClientError::Refused(Refusal::Pending)) if !self.get_session().is_log_open(location.log) => {
-                    let state = self.get_session().get_root_log(location.log);
-                    if state.is_some_and(|state| !state.status.is_active() && location.index >= state.get_size()) {
-                        return Ok(None);
-                    }
-                }
-                Err(error) => return Err(error),
-            }
-            Ok(Some(location))
-        };
         let fetch_list = |channel: Arc<Channel>| async move {
-            let mut locations = expect_response!(channel, request.clone(), Locations);
-            if locations.len() > MAX_LOCATION_COUNT as usize
-                || locations.iter().any(|location| location.log.center != log.center)
-            {
-                return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
-            }
-            // In the same order, all validators would prove the same entries at the same time.
-            locations.shuffle(&mut *self.get_session().0.random.lock());
-            let proofs = futures::stream::iter(locations).map(|location| prove_entry(channel.clone(), location));
-            let mut proofs = proofs.buffer_unordered(MAX_CONCURRENT_PROOF_COUNT);
-            let mut list = Vec::new();
-            while let Some(result) = proofs.next().await {
-                list.extend(result?);
-            }
-            list.sort_unstable();
+            let locations = fetch_locations(&channel, log, request).await?;
+            let list = self.prove_locations(channel, locations, is_expected, entries).await?;
             match list.first() {
                 // A validator that names an entry and cannot prove its status must not count toward its absence.
                 Some(_) if entries.lock().is_empty() => Err(Refusal::Unavailable.into()),
@@ -145,4 +114,85 @@ impl Client {
             entries: entries.into_iter().collect(),
         })
     }
+
+    /// A contested or orphaned entry may be on a single validator, which no quorum needs to include.
+    async fn add_entries_of_all_holders(
+        &self,
+        log: LogId,
+        request: &Request,
+        is_expected: &impl Fn(&EntryLocation, &Leaf) -> bool,
+        listing: &mut Listing,
+    ) {
+        let entries = &Mutex::new(BTreeMap::from_iter(std::mem::take(&mut listing.entries)));
+        let timeouts = self.get_timeouts();
+        // Returns the end of the holder's list, if it may hold further entries.
+        let read_holder = |slot| async move {
+            let fetch_list = async {
+                let channel = self.connect_holder(log, slot).await.ok()?;
+                Some((fetch_locations(&channel, log, request).await.ok()?, channel))
+            };
+            let (locations, channel) = self.limit_time(timeouts.failover * 10, fetch_list).await??;
+            let is_full = locations.len() == MAX_LOCATION_COUNT as usize;
+            let proofs = self.prove_locations(channel, locations, is_expected, entries);
+            let list = self.limit_time(timeouts.request / 4, proofs).await?.ok()?;
+            list.into_iter().rfind(|location| is_full && entries.lock().contains_key(location))
+        };
+        let page_end = join_all(self.list_holders().map(read_holder)).await.into_iter().flatten().min();
+        listing.entries = std::mem::take(&mut *entries.lock()).into_iter().collect();
+        listing.entries.retain(|(location, _)| page_end.is_none_or(|end| *location <= end));
+    }
+
+    /// Adds each of `locations` that `channel` proves to `entries`. Returns them in order, without those that have another
+    /// kind of entry or one that can never become final.
+    ///
+    /// Each validator proves the entries that it names, so one that names false ones delays only its own answer.
+    async fn prove_locations(
+        &self,
+        channel: Arc<Channel>,
+        mut locations: Vec<EntryLocation>,
+        is_expected: &impl Fn(&EntryLocation, &Leaf) -> bool,
+        entries: &Mutex<BTreeMap<EntryLocation, ProvenEntry>>,
+    ) -> Result<Vec<EntryLocation>, ClientError> {
+        let prove_entry = |channel, location: EntryLocation| async move {
+            if entries.lock().contains_key(&location) {
+                return Ok(Some(location));
+            }
+            match self.fetch_entry(channel, location, None).await {
+                Ok(proven) if is_expected(&location, &proven.entry.leaf) => {
+                    drop(entries.lock().insert(location, proven))
+                }
+                Ok(_) => return Ok(None),
+                Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => {}
+                // A block that was committed just before its log closed or forked may never get a receipt.
+                Err(ClientError::Refused(Refusal::Pending)) if !self.get_session().is_log_open(location.log) => {
+                    let state = self.get_session().get_root_log(location.log);
+                    if state.is_some_and(|state| !state.status.is_active() && location.index >= state.get_size()) {
+                        return Ok(None);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+            Ok(Some(location))
+        };
+        // In the same order, all validators would prove the same entries at the same time.
+        locations.shuffle(&mut *self.get_session().0.random.lock());
+        let proofs = futures::stream::iter(locations).map(|location| prove_entry(channel.clone(), location));
+        let mut proofs = proofs.buffer_unordered(MAX_CONCURRENT_PROOF_COUNT);
+        let mut list = Vec::new();
+        while let Some(result) = proofs.next().await {
+            list.extend(result?);
+        }
+        list.sort_unstable();
+        Ok(list)
+    }
+}
+
+async fn fetch_locations(channel: &Channel, log: LogId, request: &Request) -> Result<Vec<EntryLocation>, ClientError> {
+    let locations = expect_response!(channel, request.clone(), Locations);
+    if locations.len() > MAX_LOCATION_COUNT as usize
+        || locations.iter().any(|location| location.log.center != log.center)
+    {
+        return Err(ClientError::from_invalid_answer("the locations are too many or of another center"));
+    }
+    Ok(locations)
 }

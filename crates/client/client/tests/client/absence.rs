@@ -57,6 +57,24 @@ async fn end_page_where_an_honest_validator_has_listed_every_entry() {
 }
 
 #[tokio::test]
+async fn list_orphaned_entries_that_only_a_minority_of_a_mirror_holds() {
+    let fleet = MockFleet::start_fleet();
+    append_commands(&fleet, 40);
+    let head = finalize_governance(&FLEET.genesis.create_snapshot(), vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    for center in [CENTER, OTHER_CENTER] {
+        fleet.update_validators(center, 1..=7, |validator| {
+            validator.head = head.clone().into();
+            validator.branch = 1;
+            validator.mirrored_branch = Some(1);
+        });
+    }
+    fleet.update_validators(OTHER_CENTER, 6..=7, |validator| validator.mirrored_branch = Some(0));
+    let client = fleet.create_client(OPERATOR);
+    client.get_session().accept_head(head).unwrap();
+    assert_eq!(list_indexes(&client, 0).await.unwrap(), Vec::from_iter(0..40));
+}
+
+#[tokio::test]
 async fn list_entry_that_one_validator_of_the_quorum_names() {
     let fleet = MockFleet::start_fleet();
     append_commands(&fleet, 3);
