@@ -33,6 +33,7 @@ mod driver;
 mod durable;
 mod handles;
 mod relog;
+mod relog_markers;
 mod state_file;
 
 pub use durable::*;

@@ -1,8 +1,10 @@
 //! Copies the orphaned entries of a closed epoch into an outbox.
 
+use crate::relog_markers::{LoggedCopies, RelogMarker};
 use crate::{CertifiedTrees, Client, ClientError, Outbox, OutboxError, SignedBranchBatch};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Checkpoint, Entry, LogId, RegistryHistory, ValidatorId, codec};
+use futures::future::join_all;
+use orbital_protocol::{Checkpoint, Entry, LogId, MissionTime, RegistryHistory, ValidatorId, codec};
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 /// keys. They may have been counted in another branch, so they are ignored.
 const CURSOR_KEY: u64 = 0;
 const CURSOR_FORMAT_VERSION: u8 = 1;
+/// Between the centers. A larger difference can cause second copies.
+const MAX_CLOCK_DIFFERENCE_MS: u64 = 60_000;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, serde::Serialize)]
@@ -99,12 +103,13 @@ struct RelogRun<'a> {
     outbox: &'a Outbox,
     registries: Arc<RegistryHistory>,
     cursor: Cursor,
+    logged_copies: LoggedCopies,
     report: RelogReport,
 }
 
 impl Client {
     /// Appends to `outbox` every entry outside the anchor of the closed `log` that is no control entry, has its author's
-    /// signature and was not appended by an earlier call. Returns once they have receipts, so `outbox` needs a submitter.
+    /// signature and has no copy from an earlier call of any profile. Returns once they have receipts, so `outbox` needs a submitter.
     pub async fn relog_entries(&self, log: LogId, outbox: &Outbox) -> Result<RelogReport, RelogError> {
         let mut report = RelogReport { log, copied_count: 0, skipped_count: 0, omissions: Vec::new() };
         if !self.get_session().may_have_branches(log) {
@@ -117,7 +122,12 @@ impl Client {
         if report.omissions.is_empty() && self.get_session().has_forked(log) && self.is_single_branch(&trees).await {
             report.omissions.push(RelogOmission::MissingBranch);
         }
-        let mut run = RelogRun { client: self, outbox, registries: self.collect_registries().await, cursor, report };
+        let registries = self.collect_registries().await;
+        let logged_copies = match self.find_earliest_end_time(&trees).await {
+            Some(start_time) => self.collect_logged_copies(log, start_time, &registries).await?,
+            None => LoggedCopies::default(),
+        };
+        let mut run = RelogRun { client: self, outbox, registries, cursor, logged_copies, report };
         for (tree, indexes) in run.cursor.rejected_ranges.clone() {
             let result = run.copy_range(tree, indexes, false).await;
             run.record_read_failure(tree, result)?;
@@ -131,6 +141,14 @@ impl Client {
             run.report.omissions.push(RelogOmission::InvalidSignature { tree, indexes });
         }
         Ok(run.report)
+    }
+
+    /// Returns a time before which no copy was logged, unless no tree has entries that can be read.
+    async fn find_earliest_end_time(&self, certified: &CertifiedTrees) -> Option<MissionTime> {
+        let trees = certified.trees.iter().filter(|tree| tree.size > 0 && **tree != certified.anchor);
+        let batches = join_all(trees.map(|tree| self.read_branch_entries(*tree, tree.size - 1, 1))).await;
+        let end_time = batches.into_iter().flatten().map(|batch| batch.leaves[0].time).min()?;
+        Some(MissionTime(end_time.0.saturating_sub(MAX_CLOCK_DIFFERENCE_MS)))
     }
 
     /// Returns whether the anchor and every tree are proven to be prefixes of the largest of them.
@@ -220,7 +238,10 @@ impl RelogRun<'_> {
             }
             self.cursor.record_rejections(tree, &batch_indexes, &entries);
             index = batch_indexes.end;
-            self.store_batch(tree, batch_indexes, entries.into_iter().flatten().collect())?;
+            let signed_entries = batch_indexes.clone().zip(entries).filter_map(|(index, entry)| Some((index, entry?)));
+            let new_entries = signed_entries.filter(|(index, entry)| !self.logged_copies.take_copy(*index, entry));
+            let new_entries = new_entries.map(|(_, entry)| entry).collect();
+            self.store_batch(tree, batch_indexes, new_entries)?;
             self.wait_for_receipts().await?;
         }
         Ok(())
@@ -239,12 +260,8 @@ impl RelogRun<'_> {
         self.report.copied_count += entry_count as u64;
         self.report.skipped_count += (signed_count - entry_count) as u64;
         if entry_count > 0 {
-            // The copies have another submitter and time, so an operator action names their origin.
-            let origin = serde_json::json!({
-                "event": "entries-relogged", "tree": tree, "first_index": indexes.start, "end_index": indexes.end,
-                "entry_count": entry_count,
-            });
-            entries.insert(0, Entry::OperatorAction { bytes: origin.to_string().into_bytes() });
+            let marker = RelogMarker { tree, first_index: indexes.start, end_index: indexes.end, entry_count };
+            entries.insert(0, marker.create_entry());
         }
         let cursor = codec::encode_versioned(CURSOR_FORMAT_VERSION, &self.cursor);
         let (result, _) = self.outbox.update_contents(|contents| {

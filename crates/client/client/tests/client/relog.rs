@@ -84,6 +84,35 @@ async fn copy_each_entry_once_when_a_larger_branch_appears_between_two_calls() {
 }
 
 #[tokio::test]
+async fn copy_each_entry_once_from_two_profiles() {
+    let mut fixture = Fixture::close_log(MockFleet::start_fleet(), Vec::new());
+    for tags in [0..3, 3..8] {
+        let expected = create_entries(0..tags.end);
+        fixture.append_submission(0, tags, OPERATOR);
+        for _profile in 0..2 {
+            fixture.directory = tempfile::tempdir().unwrap();
+            assert!(fixture.relog_entries().await.is_empty());
+            assert_eq!(fixture.list_copies(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn copy_the_entries_that_a_marker_claims_and_its_run_lacks() {
+    let fixture = Fixture::close_log(MockFleet::start_fleet(), Vec::new());
+    fixture.append_submission(0, 0..4, OPERATOR);
+    let tree = Checkpoint::read(&fixture.fleet.lock_world().logs[&(LOG, 0)], LOG, 4).unwrap();
+    let marker = serde_json::json!({"event": "entries-relogged", "tree": tree, "first_index": 0, "end_index": 4, "entry_count": 4});
+    let submitter = fixture.fleet.create_client(OPERATOR).open_submitter(OTHER_CENTER);
+    let marker = vec![Entry::OperatorAction { bytes: marker.to_string().into_bytes() }];
+    for entries in [[marker, create_entries([0])].concat(), create_entries([1, 9])] {
+        submitter.submit_entries(entries).await.unwrap();
+    }
+    assert!(fixture.relog_entries().await.is_empty());
+    assert_eq!(fixture.list_copies(), create_entries([0, 1, 9, 2, 3]));
+}
+
+#[tokio::test]
 async fn copy_from_any_center_and_name_one_that_does_not_answer() {
     let gateway = create_keys(KeyOwner::Gateway(NEW_CENTER)).get_node_keys();
     let validators = FLEET.fleet.create_validator_set(LogId { center: NEW_CENTER, epoch: 0 }, 7);
