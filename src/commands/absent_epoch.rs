@@ -4,11 +4,23 @@
 //! repeat its backup.
 
 use super::{center_copy::CenterCopy, store::create_verifier};
-use orbital_protocol::{EpochStatus, Genesis, LogId, RegistryHistory, RootSnapshot};
+use orbital_protocol::{Genesis, RegistryHistory, RootSnapshot};
+
+#[derive(clap::Args, Clone, Copy, Default)]
+pub struct AbsentEpochArguments {
+    /// Accept a backup by release 59c83e23 that lacks a retired center's last epoch, if you know that it was never open.
+    #[arg(long)]
+    allow_absent_last_epoch: bool,
+}
 
 impl CenterCopy {
     /// Turns `absent_last_log` into an omission if it can have had entries. `head` is the result of [`Self::audit_logs`].
-    pub fn audit_absent_epoch(&mut self, genesis: &Genesis, head: &RootSnapshot) -> anyhow::Result<()> {
+    pub fn audit_absent_epoch(
+        &mut self,
+        genesis: &Genesis,
+        head: &RootSnapshot,
+        arguments: AbsentEpochArguments,
+    ) -> anyhow::Result<()> {
         let Some(log) = self.absent_last_log.take() else { return Ok(()) };
         let verifier = create_verifier(genesis);
         let history = RegistryHistory::reconstruct(
@@ -22,20 +34,12 @@ impl CenterCopy {
             if !history.was_never_open(log) {
                 self.omissions.push(omission);
             }
-        } else if !matches_orderly_retirement(&self.heads, log) {
-            self.omissions
-                .push(format!("{omission}; --keys-from can supply the governance operations that rule that out"));
+        } else if !arguments.allow_absent_last_epoch {
+            self.omissions.push(format!(
+                "{omission}; pass --keys-from with a copy that has the governance operations, or \
+                 --allow-absent-last-epoch if the center was retired by one operation that opened and closed that epoch"
+            ));
         }
         Ok(())
     }
-}
-
-/// Returns whether none of `heads` shows `log` as open, and one shows the previous epoch being closed by its validators.
-fn matches_orderly_retirement(heads: &[RootSnapshot], log: LogId) -> bool {
-    let list_states = |epoch| heads.iter().filter_map(move |head| head.state.chain.logs.get(&LogId { epoch, ..log }));
-    list_states(log.epoch).all(|state| !state.status.is_active())
-        && list_states(log.epoch - 1).any(|state| {
-            let has_closing_entry = state.certificate.as_ref().is_some_and(|anchor| anchor.statement.is_closing);
-            has_closing_entry || state.status == EpochStatus::Closing
-        })
 }

@@ -1,12 +1,12 @@
 //! `orbital audit`: checks a stored or archived log against its authors and the root chain.
 
+use super::absent_epoch::AbsentEpochArguments;
+use super::audit_fleet::{FleetConnection, find_default_profile};
 use super::center_copy::CenterCopy;
 use anyhow::{Context, ensure};
 use orbital_audit::{Cause, LogReport, find_first_altered_entry};
-use orbital_client::Client;
-use orbital_config::{ClientProfile, ConfigFile};
-use orbital_protocol::{Genesis, RootSnapshot};
-use std::path::{Path, PathBuf};
+use orbital_protocol::Genesis;
+use std::path::PathBuf;
 
 /// Rehash a validator's data or an archive, check it from genesis, and name the first altered entry.
 #[derive(clap::Args)]
@@ -24,10 +24,15 @@ pub struct Arguments {
     /// The archive of --reference, if that is a data directory with released segments.
     #[arg(long, value_name = "LOCATION", requires = "reference")]
     reference_archive: Option<String>,
-    /// Also check against the current root head, fetched with this client profile. Without it, a copy that was rolled
-    /// back together with its stored head passes.
+    /// The client profile with which to fetch the current root head [default: ORBITAL_PROFILE, or the auditor of the
+    /// local cluster].
     #[arg(long)]
     profile: Option<PathBuf>,
+    /// Ask no node. A copy that is old, or was rolled back together with its stored head, then passes.
+    #[arg(long = "offline", conflicts_with = "profile")]
+    is_offline: bool,
+    #[command(flatten)]
+    absent_epoch: AbsentEpochArguments,
     /// A copy of another center, whose governance operations name keys of this center's authors. Repeatable.
     #[arg(long, value_name = "SOURCE")]
     keys_from: Vec<String>,
@@ -42,17 +47,25 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = orbital_config::read_genesis(&arguments.genesis)?;
     let mut copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
     copy.add_operations_from(&arguments.keys_from)?;
-    let current_head = arguments.profile.as_deref().map(fetch_head).transpose()?;
     if arguments.history.is_requested() {
-        return arguments.history.write_proof(
-            &genesis,
-            copy,
-            current_head,
-            arguments.profile.as_deref(),
-            arguments.json,
-        );
+        // A history proof states how far it reaches, so an old copy gives no wrong one.
+        let profile = arguments.profile.as_deref();
+        let current_head = profile.map(FleetConnection::open).transpose()?.map(|fleet| fleet.get_head());
+        return arguments.history.write_proof(&genesis, copy, current_head, profile, arguments.json);
     }
-    let (mut reports, head) = copy.audit_logs(&genesis, current_head, |_, _| Ok(()))?;
+    let fleet = if arguments.is_offline {
+        None
+    } else {
+        Some(FleetConnection::open(&arguments.profile.map_or_else(find_default_profile, Ok)?)?)
+    };
+    let clear_invented_entries = |reports: &mut [LogReport]| {
+        reports
+            .iter_mut()
+            .try_for_each(|report| fleet.iter().try_for_each(|fleet| fleet.clear_invented_entries(report)))
+    };
+    let (mut reports, head) =
+        copy.audit_logs(&genesis, fleet.as_ref().map(FleetConnection::get_head), |_, _| Ok(()))?;
+    clear_invented_entries(&mut reports)?;
     let is_intact = reports.iter().all(|report| report.finding.is_none());
     if !is_intact && let Some(location) = arguments.reference.as_deref() {
         let reference = CenterCopy::open_location(location, arguments.reference_archive.as_deref())?;
@@ -63,13 +76,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let archive_location = if copy.is_archive() { Some(&*arguments.source) } else { arguments.archive.as_deref() };
     let verifier = super::store::create_verifier(&genesis);
     copy.audit_archived_branches(verifier.get_context(), &head);
-    copy.audit_absent_epoch(&genesis, &head)?;
+    copy.audit_absent_epoch(&genesis, &head, arguments.absent_epoch)?;
     for mut mirror in copy.open_mirrors(archive_location, &head)? {
         mirror.audit_archived_branches(verifier.get_context(), &head);
-        mirror.audit_absent_epoch(&genesis, &head)?;
+        mirror.audit_absent_epoch(&genesis, &head, arguments.absent_epoch)?;
         copy.omissions.extend(mirror.omissions.iter().map(|omission| format!("mirror-{}/{omission}", mirror.center)));
         mirror_reports.extend(mirror.audit_logs(&genesis, Some(head.clone()), |_, _| Ok(()))?.0);
     }
+    clear_invented_entries(&mut mirror_reports)?;
     let is_intact = is_intact
         && copy.omissions.is_empty()
         && mirror_reports.iter().all(|report| report.finding.is_none() || is_lagging(report));
@@ -79,6 +93,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.json {
         let result = serde_json::json!({
             "is_intact": is_intact,
+            "is_offline": arguments.is_offline,
             "root_height": root_height,
             "logs": reports,
             "mirrored_logs": mirror_reports,
@@ -88,6 +103,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         println!("{result:#}");
     } else {
         println!("root head at height {root_height} verified from genesis");
+        if arguments.is_offline {
+            println!("not audited: whether the root has anchored later entries, since --offline asks no node");
+        }
         reports.iter().for_each(|report| println!("{report}"));
         for report @ LogReport { log, entry_count, .. } in &mirror_reports {
             match is_lagging(report) {
@@ -111,16 +129,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 fn is_lagging(report: &LogReport) -> bool {
     let cause = report.finding.as_ref().map(|finding| &finding.cause);
     matches!(cause, Some(Cause::Missing { .. })) && report.unverified_signature_count == 0
-}
-
-/// Asks the profile's center and all others, since the audited one may have been removed.
-fn fetch_head(profile_path: &Path) -> anyhow::Result<RootSnapshot> {
-    let profile = ClientProfile::read_file(profile_path)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let client = Client::from_profile(&profile)?;
-        client.refresh_head(profile.center).await.context("cannot fetch the current root head")?;
-        Ok((*client.get_session().get_head()).clone())
-    })
 }
 
 fn narrow_findings(

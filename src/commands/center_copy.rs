@@ -2,14 +2,17 @@
 
 use anyhow::{Context, ensure};
 use orbital_audit::{Auditor, Cause, Finding, LogCopy, LogReport};
-use orbital_protocol::{Genesis, LogId, LoggedOperation, NodeId, Receipt, RootAnchor, RootSnapshot, StandardScheme};
+use orbital_protocol::{
+    Genesis, LogId, LoggedOperation, NodeId, Receipt, RootAnchor, RootSnapshot, SignedGovernance, StandardScheme,
+};
 use orbital_storage::archive::{LogArchive, ObjectStore, is_receipt_lost};
 use orbital_storage::log::{LogInspection, inspect_log};
 use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, list_stored_epochs,
-    read_matching_head, read_mirrored_operations, read_restored_operations, read_stored_state, read_witnessed_anchor,
+    open_revocation_store, read_matching_head, read_mirrored_operations, read_restored_operations, read_stored_state,
+    read_witnessed_anchor,
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,6 +44,8 @@ pub struct CenterCopy {
     tail_offsets: BTreeMap<u32, u64>,
     /// Unverified governance operations of other centers.
     pub operations: Vec<LoggedOperation>,
+    /// Unverified revocations that were not root-final yet, of any center.
+    pub revocations: Vec<SignedGovernance>,
     /// `None` for an archive.
     data_directory: Option<PathBuf>,
     is_mirror: bool,
@@ -62,6 +67,8 @@ impl CenterCopy {
         );
         let mut copy = Self::create_empty(NodeId::FIRST_CENTER);
         if is_store {
+            // A running validator stores a head before it removes the revocations that the head has superseded.
+            copy.revocations = open_revocation_store(&Directory::open(location)?)?.list_revocations();
             copy.open_store(Path::new(location), archive_location.map(Path::new))?;
             copy.add_local_operations(Path::new(location), archive_location.map(Path::new))?;
         } else {
@@ -93,6 +100,7 @@ impl CenterCopy {
             unmatched_receipts: Vec::new(),
             tail_offsets: BTreeMap::new(),
             operations: Vec::new(),
+            revocations: Vec::new(),
             data_directory: None,
             is_mirror: false,
         }
@@ -298,11 +306,9 @@ impl CenterCopy {
         let mut signature_finding = None;
         for branch in &inspection.orphaned_branches {
             match auditor.audit_orphaned_branch(branch.clone())?.finding {
-                finding @ (None
-                | Some(Finding {
-                    cause: Cause::BranchSignature { .. } | Cause::UnknownKey { .. }, ..
-                })) => {
-                    signature_finding = signature_finding.or(finding);
+                None => {}
+                Some(finding @ Finding { cause: Cause::BranchSignature { .. } | Cause::UnknownKey { .. }, .. }) => {
+                    signature_finding = Some(finding.merge_into(signature_finding));
                 }
                 finding => return Ok(finding),
             }
@@ -386,6 +392,11 @@ impl CenterCopy {
     fn add_archived_log(&mut self, archive: LogArchive, epoch: u32) -> anyhow::Result<u32> {
         let operations = self.omit_damaged_object(archive.read_operations())?;
         self.operations.extend(operations);
+        for revocation in self.omit_damaged_object(archive.read_revocations())? {
+            if !self.revocations.contains(&revocation) {
+                self.revocations.push(revocation);
+            }
+        }
         // A running archiver writes the head before the tail that extends it, and the witnessed anchor last.
         let witnessed_anchor = self.omit_damaged_object(archive.read_witnessed_anchor())?;
         let mut tail = self.omit_damaged_object(archive.read_tail())?;

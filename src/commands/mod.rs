@@ -39,6 +39,7 @@ mod verify;
 mod workload;
 
 // Shared by several subcommands.
+mod audit_fleet;
 mod audit_history;
 mod backup_location;
 mod capture;

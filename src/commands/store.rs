@@ -1,5 +1,6 @@
 //! `orbital store`: backs up and restores a validator's logs.
 
+use super::absent_epoch::AbsentEpochArguments;
 use super::archived_branches::visit_branches;
 use super::backup_location::{BackupLocation, record_location};
 use super::center_copy::CenterCopy;
@@ -14,8 +15,8 @@ use orbital_storage::marked_directory::initialize_directory;
 use orbital_storage::object_stores::open_object_store;
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogReader, LogRecord, StorageError};
 use orbital_validator::{
-    get_log_directory, has_write_ahead_log, write_matching_head, write_restored_operations, write_stored_state,
-    write_witnessed_anchor,
+    get_log_directory, has_write_ahead_log, open_revocation_store, write_matching_head, write_restored_operations,
+    write_stored_state, write_witnessed_anchor,
 };
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::{
@@ -70,6 +71,8 @@ enum Action {
         #[arg(long)]
         allow_lost_entries: bool,
         #[command(flatten)]
+        absent_epoch: AbsentEpochArguments,
+        #[command(flatten)]
         keys: KeyArguments,
     },
 }
@@ -100,8 +103,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             allow_unconditional_writes,
             &keys,
         ),
-        Action::Restore { config, from, allow_lost_entries, keys } => {
-            restore_logs(&ValidatorConfig::read_file(&config)?, &from, allow_lost_entries, &keys)
+        Action::Restore { config, from, allow_lost_entries, absent_epoch, keys } => {
+            restore_logs(&ValidatorConfig::read_file(&config)?, &from, allow_lost_entries, absent_epoch, &keys)
         }
     }
 }
@@ -215,7 +218,9 @@ fn upload_logs(
     let mut heads = [&copy.heads[..], &[genesis.create_snapshot()]].concat();
     heads.sort_by_key(|head| std::cmp::Reverse(head.head.header.get_position()));
     for &log in heads[0].state.chain.logs.keys().filter(|log| log.center == copy.center) {
-        LogArchive::new(objects.clone(), log.epoch).claim_epoch(log, &verifier)?;
+        let archive = LogArchive::new(objects.clone(), log.epoch);
+        archive.claim_epoch(log, &verifier)?;
+        archive.add_revocations(&copy.revocations)?;
     }
     let mut errors = Vec::new();
     for log_copy in copy.logs.values() {
@@ -310,7 +315,7 @@ fn audit_backup(genesis: &Genesis, location: &str) -> anyhow::Result<(CenterCopy
     copy.check_omissions()?;
     let (reports, head) = require_unaltered(&copy, genesis)?;
     copy.audit_archived_branches(create_verifier(genesis).get_context(), &head);
-    copy.audit_absent_epoch(genesis, &head)?;
+    copy.audit_absent_epoch(genesis, &head, AbsentEpochArguments::default())?;
     copy.check_omissions()?;
     Ok((copy, reports))
 }
@@ -399,6 +404,7 @@ fn restore_logs(
     config: &ValidatorConfig,
     location: &str,
     allows_lost_entries: bool,
+    absent_epoch: AbsentEpochArguments,
     keys: &KeyArguments,
 ) -> anyhow::Result<()> {
     let data_directory = &config.node.data_directory;
@@ -482,6 +488,8 @@ fn restore_logs(
         }
     }
     write_restored_operations(&Directory::open(&staging_directory)?, &copy.operations)?;
+    open_revocation_store(&Directory::open(&staging_directory)?)?
+        .update_store(&copy.revocations, &head.state.registry)?;
     record_location(&staging_directory, location);
     // The trees do not cover the signatures of the losing branches.
     if has_branches {
@@ -493,7 +501,7 @@ fn restore_logs(
         }
     }
     copy.omissions.extend(omissions);
-    copy.audit_absent_epoch(&genesis, &head)?;
+    copy.audit_absent_epoch(&genesis, &head, absent_epoch)?;
     install_staged_files(data_directory)?;
     reports.iter().for_each(|report| println!("{}", describe_extent(report)));
     copy.check_omissions().context("everything else was restored")?;

@@ -80,7 +80,8 @@ fn check_search(server: &TestServer, submission: &LoggedSubmission) {
 
 /// Returns the report on epoch 0 of an audit without findings.
 fn audit_source(fleet: &TestFleet, source: &str) -> Option<Value> {
-    let (text, _) = fleet.try_orbital(&format!("audit {source} --genesis cluster/genesis.json --json")).ok()?;
+    let (text, _) =
+        fleet.try_orbital(&format!("audit {source} --genesis cluster/genesis.json --offline --json")).ok()?;
     Some(serde_json::from_str::<Value>(&text).unwrap()["logs"][0].take())
 }
 

@@ -273,6 +273,9 @@ async fn anchor_without_archive_after_an_upgrade() {
     let mut find_governance =
         async || connection.send_request(Request::FindGovernance { log: LOG, skip_count: 0 }).await;
     assert_eq!(find_governance().await, Err(Refusal::NotReady));
+    let log_path = archived.center.cluster.get_log_path(get_process_id(1));
+    let names_step = async || fs::read_to_string(&log_path).unwrap().contains("make the archive reachable");
+    wait_until("the validator names the step to take", names_step).await;
     fs::rename(&hidden_path, &archived.mount_path).unwrap();
     let expected = Ok(Response::Locations(vec![EntryLocation { log: LOG, index: 0 }]));
     wait_until("the released entry is indexed", async || find_governance().await == expected).await;

@@ -25,8 +25,11 @@ pub fn audit_source(center: &TestCenter, arguments: &[&dyn AsRef<OsStr>]) -> Res
 
 pub fn run_audit(center: &TestCenter, arguments: &[&dyn AsRef<OsStr>]) -> Result<Value, String> {
     let genesis_path = center.cluster.get_genesis_path();
-    let output =
-        run_orbital(&[&[&"audit" as &dyn AsRef<OsStr>, &"--json", &"--genesis", &genesis_path], arguments].concat());
+    let mut arguments = [&[&"audit" as &dyn AsRef<OsStr>, &"--json", &"--genesis", &genesis_path], arguments].concat();
+    if !arguments.iter().any(|argument| argument.as_ref() == "--profile") {
+        arguments.push(&"--offline");
+    }
+    let output = run_orbital(&arguments);
     let report: Value =
         serde_json::from_slice(&output.stdout).map_err(|_| String::from_utf8_lossy(&output.stderr).into_owned())?;
     assert_eq!(report["is_intact"], output.status.success());
@@ -233,9 +236,8 @@ async fn verify_note_and_proofs_with_go_sumdb() {
     }
 }
 
-/// A known bug: without `--profile`, a copy that was rolled back with its head equals one that was taken earlier.
+/// A copy that was rolled back with its head equals one that was taken earlier.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the audit passes a rolled-back copy")]
 async fn report_rolled_back_copy_without_profile() {
     let mut center = TestCenter::create();
     let create_record = |sequence| {
@@ -249,6 +251,8 @@ async fn report_rolled_back_copy_without_profile() {
         let head = center.fleet.finalize_log(&center.head, &reader, LOG);
         orbital_validator::write_stored_head(&source, LOG, head).unwrap();
     }
-    let report = audit_source(&center, &[&source]).unwrap();
-    assert_ne!(report["finding"], Value::Null, "the audit passes a rolled-back copy");
+    let output = run_orbital(&[&"audit", &source, &"--genesis", &center.cluster.get_genesis_path()]);
+    assert!(!output.status.success(), "the audit passes a rolled-back copy");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--offline"), "{output:?}");
+    assert_eq!(run_audit(&center, &[&source]).unwrap()["is_offline"], true);
 }

@@ -197,7 +197,6 @@ async fn decide_by_the_operations_whether_the_absent_last_epoch_was_open() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the exit code is 0")]
 async fn fail_on_an_absent_epoch_that_an_earlier_backup_cannot_tell_from_a_retirement() {
     let stored = back_up_retired_center(false, |opening, closing| vec![vec![opening], vec![closing]]);
     stored.assert_failure(2, "restore", "epoch-1 is absent");
@@ -263,7 +262,7 @@ async fn repair_root_final_records_from_a_validator_of_another_branch() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restore_everything_else_beside_a_damaged_object() {
-    for (name, expected) in [("tail", 2), ("head", 0), ("witnessed", 3), ("governance", 3)] {
+    for (name, expected) in [("tail", 2), ("head", 0), ("witnessed", 3), ("governance", 3), ("revocations", 3)] {
         let stored = StoredCenter::create(2);
         stored.run_store(1, "backup").unwrap();
         stored.destroy_object(&format!("epoch-2/{name}"), false);

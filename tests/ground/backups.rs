@@ -166,8 +166,17 @@ async fn accept_backup_without_the_epoch_that_a_retirement_opens_and_closes() {
     stored.run_store(1, "backup").unwrap();
     fs::remove_dir_all(Path::new(&stored.backup).join("epoch-3")).unwrap();
     fs::remove_file(Path::new(&stored.backup).join("epoch-2/successor")).unwrap();
-    assert_eq!(stored.audit_epochs(&stored.backup), json!([true, [2, 2, 3, 0]]));
-    stored.run_store(2, "restore").unwrap();
+    // The backup lacks the operation, so it equals one that has lost an epoch with entries.
+    const OPTION: &str = "--allow-absent-last-epoch";
+    assert_eq!(stored.audit_epochs(&stored.backup), json!([false, [2, 2, 3, 0]]));
+    assert_eq!(run_audit(&stored.center, &[&stored.backup, &OPTION]).unwrap()["is_intact"], true);
+    assert!(stored.run_store(4, "restore").unwrap_err().contains(OPTION));
+    let config_path = stored.center.cluster.get_config_path(get_process_id(2));
+    let output = run_orbital(&[&"store", &"restore", &"--config", &config_path, &"--from", &stored.backup, &OPTION]);
+    assert!(output.status.success(), "{output:?}");
+    for number in [2, 4] {
+        assert_eq!(stored.audit_epochs(get_data_path(&stored.center, number)), json!([true, [2, 2, 3, 0]]));
+    }
 
     fs::remove_dir_all(Path::new(&stored.backup).join("epoch-2")).unwrap();
     let error = stored.run_store(3, "restore").unwrap_err();
@@ -343,14 +352,39 @@ async fn report_damage_beside_a_losing_branch_that_lacks_a_signature() {
     assert_eq!(audit_source(&center, &[&data_path]).unwrap()["finding"]["cause"]["kind"], "receipt");
 }
 
-/// A known bug: this store has the same bytes as one in which an insider has destroyed a valid signature.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the audit fails at an honest validator")]
-async fn pass_the_audit_of_a_losing_branch_with_an_invented_entry() {
+/// Validators 2 to 4 hold the same branch as validator 1, with the signature of `is_signed`. Returns the findings of the
+/// audit of validator 1, whose copy has an invalid signature, while two and three of them run.
+async fn audit_beside_other_holders(is_signed: bool) -> Vec<Value> {
     let mut center = TestCenter::create();
+    let first_head = center.head.clone();
+    let backup = back_up_losing_branch(&mut center, is_signed);
+    (2..=4).for_each(|number| assert_branch_is_restored(&center, number, &backup));
+    fs::remove_dir_all(get_data_path(&center, 1)).unwrap();
+    fs::remove_dir_all(&backup).unwrap();
+    center.head = first_head;
     back_up_losing_branch(&mut center, false);
-    let report = run_audit(&center, &[&get_data_path(&center, 1)]).unwrap();
-    assert_eq!(report["is_intact"], true, "the audit fails at an honest validator");
+    let _gateway = super::gateway::TestGateway::start(&center);
+    let profile_path = center.cluster.get_profile_path("auditor");
+    let mut findings = Vec::new();
+    for numbers in [&[2, 3, 5, 6, 7][..], &[4]] {
+        for &number in numbers {
+            center.start_process(number);
+            center.get_status(number).await;
+        }
+        let report = audit_source(&center, &[&get_data_path(&center, 1), &"--profile", &profile_path]).unwrap();
+        findings.push(report["finding"]["cause"]["kind"].clone());
+    }
+    findings
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pass_the_audit_of_a_losing_branch_with_an_invented_entry() {
+    assert_eq!(audit_beside_other_holders(false).await, [json!("branch-signature"), Value::Null]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fail_the_audit_of_a_losing_branch_whose_signature_was_destroyed() {
+    assert_eq!(audit_beside_other_holders(true).await, [json!("branch-signature"), json!("branch-signature")]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

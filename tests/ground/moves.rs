@@ -241,6 +241,51 @@ async fn report_new_validator_as_incomplete_until_validators_of_a_forked_epoch_h
     moved.stop_thread();
 }
 
+/// No other validator runs. That of `log` must list `LOG` as incomplete with the first `destroyed` epochs, and no log with the second.
+async fn check_wait_for_replaced_validators(
+    center: &TestCenter,
+    gateway: &TestGateway,
+    log: LogId,
+    destroyed: [&[u32]; 2],
+) {
+    let predecessor = ProcessId::Validator { center: log.center, number: ValidatorId(1) };
+    let moved = MovedValidator::start(center, gateway, predecessor, log).restart_thread(|config| {
+        config.validators.clear();
+        config.destroyed_epochs = destroyed[0].to_vec();
+    });
+    moved.wait_for_status(log).await;
+    tokio::time::sleep(2 * orbital_transfer::SURVEY_TIMEOUT).await;
+    let copies = moved.wait_for_status(log).await.mirrors;
+    assert!(copies.iter().any(|copy| copy.log == LOG && !copy.is_full_copy()), "{LOG} is complete in {copies:?}");
+    let moved = moved.restart_thread(|config| config.destroyed_epochs = destroyed[1].to_vec());
+    wait_until("no log is incomplete", async || !moved.wait_for_status(log).await.has_incomplete_epoch()).await;
+    moved.stop_thread();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_new_validator_as_incomplete_until_the_writers_of_an_older_epoch_have_answered() {
+    let mut center = TestCenter::create();
+    let gateway = TestGateway::start(&center);
+    for epoch in [1, 2] {
+        let validators = center.fleet.fleet.create_validator_set(LogId { epoch, ..LOG }, 7);
+        gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+        gateway
+            .finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LogId { epoch: epoch - 1, ..LOG } });
+    }
+    check_wait_for_replaced_validators(&center, &gateway, LogId { epoch: 2, ..LOG }, [&[1], &[0, 1]]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_moved_mirror_of_a_dead_center_as_incomplete_until_its_replaced_validators_have_answered() {
+    let mut center = TestCenter::create_in_fleet(2);
+    let gateway = TestGateway::start_at(&center, MIRROR_CENTER);
+    let [closed_log, next_log] = [0, 1].map(|epoch| LogId { center: MIRROR_CENTER, epoch });
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: MIRROR_CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: closed_log });
+    check_wait_for_replaced_validators(&center, &gateway, next_log, [&[], &[0]]).await;
+}
+
 async fn check_status_stays_incomplete(moved: &MovedValidator, log: LogId) {
     assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the first status for {log} is complete");
     tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;

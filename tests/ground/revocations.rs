@@ -1,8 +1,8 @@
 //! What a key can still do while its revocation is pending.
 
-use super::{center::*, gateway::TestGateway, mirrors::*};
+use super::{archives::*, audit::get_data_path, center::*, gateway::TestGateway, maintenance::replace_log, mirrors::*};
 use orbital_client::{ClientError, Refusal, Session, SessionOptions};
-use orbital_config::ValidatorAddress;
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorAddress, ValidatorConfig};
 use orbital_net::ledger::{ClientMessage, Request};
 use orbital_net::{Service, bind_listener};
 use orbital_protocol::*;
@@ -100,6 +100,36 @@ async fn keep_revocation_of_another_center_through_restart() {
     center.connect_client(CLIENTS[1], 1).await;
     assert!(center.try_connect(CLIENTS[0], 1).await.is_none(), "validator 1 accepts the revoked key");
     assert_eq!(timeout(TIMEOUT, gateway.operations.recv()).await.unwrap(), Some(revocation));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keep_revocation_of_another_center_through_a_restore() {
+    let mut center = TestCenter::create();
+    let [archive_path, backup_path] = ["archive", "backup"].map(|name| center.cluster.get_directory().join(name));
+    initialize_archive(&archive_path);
+    let archive = ArchiveConfig { location: archive_path.clone(), retained_bytes: 0 };
+    let config_path = center.cluster.get_config_path(get_process_id(1));
+    ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
+    let data_path = get_data_path(&center, 1);
+    let signed = center.sign_submission(LOG, CLIENTS[1], 0, 1, 0);
+    let record = orbital_storage::LogRecord { first_index: 0, time: MissionTime::ZERO, signed };
+    let head = center.fleet.clone().finalize_log(&center.head.clone(), &replace_log(&mut center, 1, &[record]), LOG);
+    orbital_validator::write_stored_head(&data_path, LOG, head.clone()).unwrap();
+    let revocation = center.fleet.sign_governance(0, vec![GovernanceAction::RevokePrincipal { id: CLIENTS[0] }]);
+    let store = orbital_validator::open_revocation_store(&orbital_storage::Directory::open(&data_path).unwrap());
+    store.unwrap().update_store(&[revocation], &head.state.registry).unwrap();
+    center.start_process(1);
+    wait_until("the revocation is archived", async || archive_path.join("epoch-0/revocations").exists()).await;
+    run_store(&center, 1, "backup", backup_path.to_str().unwrap()).unwrap();
+    center.kill_process(1);
+
+    for (number, source) in [(2, archive_path), (3, backup_path)] {
+        run_store(&center, number, "restore", source.to_str().unwrap()).unwrap();
+        center.start_process(number);
+        center.connect_client(CLIENTS[1], number).await;
+        assert!(center.try_connect(CLIENTS[0], number).await.is_none(), "validator {number} accepts the revoked key");
+        center.kill_process(number);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

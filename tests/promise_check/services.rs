@@ -41,7 +41,7 @@ pub fn start_services(options: &mut RecorderOptions) -> [ChildProcess; 2] {
 pub fn run_audit(cluster: &Cluster, validator: ProcessId) -> Audit {
     let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
     command
-        .args(["audit", "--json", "--genesis"])
+        .args(["audit", "--offline", "--json", "--genesis"])
         .args([cluster.get_genesis_path(), cluster.get_data_directory(validator)]);
     serde_json::from_slice(&command.output().unwrap().stdout).unwrap()
 }

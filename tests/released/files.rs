@@ -26,7 +26,7 @@ fn audit_restore_and_extend_released_backup() {
 
 fn audit_restore_and_extend_backup(version: &str) {
     let data = ReleasedData::unpack_archive(version);
-    let audit_source = |source: &str| data.run_json(&format!("audit {source} {GENESIS}"))["logs"].clone();
+    let audit_source = |source: &str| data.run_json(&format!("audit {source} {GENESIS} --offline"))["logs"].clone();
     let store = audit_source("cluster/validator-1001-1/data");
     let backup = audit_source("backup");
     assert_eq!(backup[0]["root_final_count"], data.read_text("expected/log-1001-0.jsonl").lines().count());

@@ -15,7 +15,7 @@ REFERENCE_VALIDATOR = 4
 
 def write_audit(machine: Machine, name: str, *source: Argument, complete_until_ms: int | None = None) -> None:
     audit = json.loads(
-        machine.run_orbital("audit", *source, "--genesis=cluster/genesis.json", "--json", has_verdict=True)
+        machine.run_orbital("audit", *source, "--genesis=cluster/genesis.json", "--offline", "--json", has_verdict=True)
     )
     audit["complete_until_ms"] = complete_until_ms
     machine.create_output_path("audits", f"{name}.json").write_text(json.dumps(audit))

@@ -2,12 +2,16 @@
 //! has no signature.
 
 use crate::channel::{Channel, expect_response};
+use crate::query::{Agreement, count_voters};
 use crate::{Client, ClientError};
+use futures::future::join_all;
 use orbital_merkle::CompactRange;
 use orbital_protocol::ledger::{Refusal, Request, SubmissionRange};
-use orbital_protocol::{Checkpoint, Entry, LogId, RegistryHistory, SignedSubmission};
+use orbital_protocol::{
+    Checkpoint, Ed25519PublicKey, Entry, EpochStatus, Hash, LogId, RegistryHistory, SignedSubmission, codec,
+};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Consecutive entries of a certified tree, of any status.
@@ -48,6 +52,54 @@ impl Client {
         let result = self.query_holders(tree, start_index, merge_answer).await;
         let batch = merged.lock().take();
         batch.ok_or_else(|| result.expect_err("a successful attempt stores its batch"))
+    }
+
+    /// Returns whether an honest validator holds each of `submissions` in a branch of `log`: at that first index, and with
+    /// that hash of its encoding. No proof covers a signature, so this takes equal answers from more than can be faulty.
+    pub async fn confirm_branch_submissions(
+        &self,
+        log: LogId,
+        submissions: &[(u64, Hash)],
+    ) -> Result<bool, ClientError> {
+        let trees = self.collect_certified_trees(log).await?.trees;
+        let mut holders = BTreeMap::<Hash, BTreeSet<Ed25519PublicKey>>::new();
+        for &(start_index, hash) in submissions {
+            for &tree in trees.iter().filter(|tree| start_index < tree.size) {
+                if holders.get(&hash).is_some_and(|keys| self.has_honest_validator(log, keys)) {
+                    break;
+                }
+                let request = &Request::ReadBranchSubmissions { tree, start_index };
+                let read_holder = |slot| {
+                    self.limit_request(log.center, self.get_timeouts().request / 4, async move {
+                        let channel = self.connect_holder(log, slot).await?;
+                        Ok((channel.key, expect_response!(channel, request.clone(), BranchSubmissions).submissions))
+                    })
+                };
+                for (key, held) in join_all(self.list_holders().map(read_holder)).await.into_iter().flatten() {
+                    for (_, signed) in held {
+                        holders.entry(Hash::compute(&codec::encode(&signed))).or_default().insert(key);
+                    }
+                }
+            }
+            if !holders.get(&hash).is_some_and(|keys| self.has_honest_validator(log, keys)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The culprits of the fork of `log` do not count.
+    fn has_honest_validator(&self, log: LogId, keys: &BTreeSet<Ed25519PublicKey>) -> bool {
+        let state = &self.get_session().get_head().state;
+        let is_culprit = |key: &Ed25519PublicKey| {
+            let number = state.registry.get_validators(log).and_then(|validators| validators.find_validator(key));
+            let status = state.chain.logs.get(&log).map(|log| &log.status);
+            matches!((status, number), (Some(EpochStatus::Forked { culprits }), Some(number)) if culprits.contains(&number))
+        };
+        state.registry.centers.values().flat_map(|center| &center.epochs).any(|validators| {
+            count_voters(validators, keys.iter().filter(|key| !is_culprit(key)))
+                >= Agreement::OneHonest.get_answer_count(validators)
+        })
     }
 
     fn verify_submissions(

@@ -228,7 +228,9 @@ impl Scan {
                 self.unverified_signature_count += 1;
                 self.unknown_key.get_or_insert(create_finding(Cause::UnknownKey { client, sequence }));
             } else if self.is_orphaned {
-                self.branch_signature.get_or_insert(create_finding(Cause::BranchSignature { client, sequence }));
+                let submissions = vec![(start, Hash::compute(&codec::encode(&record.signed)))];
+                let finding = create_finding(Cause::BranchSignature { client, sequence, submissions });
+                self.branch_signature = Some(finding.merge_into(self.branch_signature.take()));
             } else {
                 return Err(create_finding(Cause::Signature { client, sequence }));
             }

@@ -27,6 +27,19 @@ pub struct Finding {
     pub cause: Cause,
 }
 
+impl Finding {
+    /// Returns `earlier` if there is one, with the submissions of both if they are [`Cause::BranchSignature`].
+    pub fn merge_into(self, earlier: Option<Self>) -> Self {
+        let Some(mut earlier) = earlier else { return self };
+        if let Cause::BranchSignature { submissions, .. } = &mut earlier.cause
+            && let Cause::BranchSignature { submissions: later, .. } = self.cause
+        {
+            submissions.extend(later);
+        }
+        earlier
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum Cause {
@@ -38,7 +51,13 @@ pub enum Cause {
         "in a losing branch, submission {sequence} of client {client} does not have that client's signature; the culprits \
          of the fork may have invented it"
     )]
-    BranchSignature { client: PrincipalId, sequence: u64 },
+    BranchSignature {
+        client: PrincipalId,
+        sequence: u64,
+        /// Every such submission: its first index and its hash, which covers the signature.
+        #[serde(skip)]
+        submissions: Vec<(u64, Hash)>,
+    },
     #[error("the record is for another log, or its index, sequence number or time is out of order")]
     Order,
     #[error("the entries do not match the store's own tree")]

@@ -5,6 +5,7 @@
 //! later, ground-final records and their receipt. `epoch-E/owner` is written first, and names the genesis and the log.
 //! `epoch-E/witnessed` is written after the tail, and holds an anchor within it that witness votes have made root-final.
 //! `epoch-E/governance` holds operations that other centers logged, which name the keys of this log's authors.
+//! `epoch-E/revocations` holds the revocations that were pending at the validator, whichever center has logged them.
 //! `epoch-E/branches` lists the losing branches, whose records are in `epoch-E/branch-ROOT-N`. An absent list would read as
 //! an archive without a fork, so the head, whose absence is noticed, repeats it.
 //! `epoch-E/successor` shows that epoch E + 1 has had objects.
@@ -13,7 +14,7 @@ use crate::checksum::{append_checksum, strip_checksum};
 use crate::{FORMAT_VERSION, LogRecord, StorageError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{
-    Checkpoint, Hash, LogId, LoggedOperation, Receipt, RootAnchor, RootSnapshot, RootVerifier, codec,
+    Checkpoint, Hash, LogId, LoggedOperation, Receipt, RootAnchor, RootSnapshot, RootVerifier, SignedGovernance, codec,
 };
 use std::io;
 use std::ops::Range;
@@ -207,22 +208,33 @@ impl LogArchive {
         Ok(operations.into_iter().map(|(logged_at, governance)| LoggedOperation { logged_at, governance }).collect())
     }
 
-    /// Keeps the stored operations, unless their object is damaged.
     pub fn add_operations(&self, operations: &[LoggedOperation]) -> Result<(), StorageError> {
-        let stored = discard_corrupt(self.read_operations().map(Some))?;
+        let items = Vec::from_iter(operations.iter().map(|logged| (logged.logged_at, logged.governance.clone())));
+        self.extend_list("governance", &items)
+    }
+
+    /// Returns unverified operations.
+    pub fn read_revocations(&self) -> Result<Vec<SignedGovernance>, StorageError> {
+        Ok(self.read_value("revocations")?.unwrap_or_default())
+    }
+
+    pub fn add_revocations(&self, revocations: &[SignedGovernance]) -> Result<(), StorageError> {
+        self.extend_list("revocations", revocations)
+    }
+
+    /// Keeps the stored items, unless their object is damaged.
+    fn extend_list<T>(&self, name: &str, items: &[T]) -> Result<(), StorageError>
+    where
+        T: BorshSerialize + BorshDeserialize + Clone + PartialEq,
+    {
+        let stored = discard_corrupt(self.read_value::<Vec<T>>(name).map(|list| Some(list.unwrap_or_default())))?;
         let mut merged = stored.clone().unwrap_or_default();
-        for operation in operations {
-            if !merged.contains(operation) {
-                merged.push(operation.clone());
+        for item in items {
+            if !merged.contains(item) {
+                merged.push(item.clone());
             }
         }
-        if stored.as_ref() == Some(&merged) {
-            return Ok(());
-        }
-        self.write_value(
-            "governance",
-            &Vec::from_iter(merged.iter().map(|operation| (operation.logged_at, &operation.governance))),
-        )
+        if stored.as_ref() == Some(&merged) { Ok(()) } else { self.write_value(name, &merged) }
     }
 
     /// Checks that the objects, if there are any, are of `log` and of the genesis of `verifier`.

@@ -9,6 +9,7 @@ use orbital_protocol::{Receipt, codec};
 pub fn replay_committed_blocks(
     log: &mut impl LedgerLog,
     records: &[WalRecord],
+    has_forked: bool,
     mut report_append: impl FnMut(AppendedBatch),
 ) -> Result<(), LedgerError> {
     let mut tree = CommittedTree::from_records(records);
@@ -17,10 +18,20 @@ pub fn replay_committed_blocks(
             break;
         }
         if let Some((_, submissions)) = find_missing_submissions(&mut tree, log, &block)? {
+            if has_forked && !identifies_branch(records) {
+                return Err(LedgerError::UnknownBranch { height: block.parent.height + 1 });
+            }
             report_append(log.append_batch(block.payload.time, submissions)?);
         }
     }
     Ok(())
+}
+
+/// Returns whether `records` show which entries precede their first committed block, by a tree or a receipt. Those of release
+/// 59c83e23 do not, so after a fork their blocks can be of another branch than the log's.
+fn identifies_branch(records: &[WalRecord]) -> bool {
+    records.iter().any(|record| matches!(record, Record::Application(_)))
+        || list_committed_blocks(records).first().is_none_or(|block| block.parent.position == 0)
 }
 
 /// Fails if a committed block of `records` contradicts `log`. Consensus takes those within the log as applied.

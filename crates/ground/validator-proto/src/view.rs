@@ -71,8 +71,8 @@ pub struct EpochView<Reader> {
     pub(crate) has_uncopied_source: bool,
     /// See [`orbital_transfer::Replicator::may_lack_tail`].
     pub(crate) may_lack_tail: bool,
-    /// See [`orbital_transfer::Replicator::lacks_answers_of_writers`].
-    pub(crate) lacks_answers_of_writers: bool,
+    /// See [`orbital_transfer::Replicator::lacks_answers_of_holders`].
+    pub(crate) lacks_answers_of_holders: bool,
     pub(crate) lag: CopyLag,
     /// What other centers hold of a log that this validator anchors. Its time is monotonic.
     pub(crate) mirror_progress: Option<MirrorProgress>,
@@ -200,7 +200,7 @@ impl<Reader> NodeView<Reader> {
     }
 
     /// Returns whether every log that this validator must store in full is open.
-    pub(crate) fn has_opened_every_log(&self) -> bool {
+    pub fn has_opened_every_log(&self) -> bool {
         let state = &self.snapshot.state;
         let is_full =
             |log: &&LogId| self.config.select_copy_kind(&state.registry, log.center, false) == Some(CopyKind::Full);
@@ -236,20 +236,17 @@ impl<Reader: BranchReader> NodeView<Reader> {
         Some(logs.any(|(log, state)| state.get_size() > 0 && self.config.find_member(&self.snapshot, *log).is_some()))
     }
 
-    /// Returns the newest log of the center, up to the own epoch, that does not list this validator's key.
-    pub fn find_predecessor_log(&self) -> Option<LogId> {
+    /// Returns the log of the replaced validators that may hold more of `log`, also those that have never connected.
+    pub fn find_awaited_predecessors(&self, log: LogId) -> Option<LogId> {
         let own_log = self.get_own_epoch().log;
-        Some(self.list_epochs().rfind(|epoch| epoch.log <= own_log && epoch.own_id.is_none())?.log)
-    }
-
-    /// Returns [`Self::find_predecessor_log`] if its validators may hold more of it, also those that have never connected.
-    pub fn find_awaited_log(&self) -> Option<LogId> {
-        let epoch = &self.copies[&self.find_predecessor_log()?];
-        let is_awaited = epoch.log == self.get_own_epoch().log
-            || epoch.get_root_log().status.is_active()
-            || epoch.is_incomplete()
-            || epoch.lacks_answers_of_writers;
-        is_awaited.then_some(epoch.log)
+        let is_replaced = |epoch: &&Arc<EpochView<Reader>>| epoch.log <= own_log && epoch.own_id.is_none();
+        let copy = self.copies.get(&log)?;
+        let may_lack_entries = copy.is_incomplete() || copy.lacks_answers_of_holders;
+        if log.center != own_log.center {
+            return self.list_epochs().rfind(is_replaced).filter(|_| may_lack_entries).map(|epoch| epoch.log);
+        }
+        let is_awaited = log == own_log || copy.get_root_log().status.is_active() || may_lack_entries;
+        (is_replaced(&copy) && is_awaited).then_some(log)
     }
 }
 

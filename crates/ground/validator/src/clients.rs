@@ -141,15 +141,25 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
     }
 }
 
-/// Lists the log of the replaced validators as incomplete, unless this disk has once had all that they hold.
-fn add_awaited_log(node: &Node, status: &mut ValidatorStatus) {
+/// Lists each log of which replaced validators may hold more as incomplete, unless this disk has once had all that they hold.
+fn add_awaited_logs(node: &Node, status: &mut ValidatorStatus) {
+    if node.disk_origin.get_origin() != (DiskOrigin::First { awaits_predecessors: true }) {
+        return;
+    }
     let view = node.get_view();
-    if node.disk_origin.get_origin() == (DiskOrigin::First { awaits_predecessors: true })
-        && let Some(log) = view.find_awaited_log()
-        && !node.config.destroyed_epochs.contains(&log.epoch)
-        && status.mirrors.iter().all(|copy| copy.log != log)
-    {
-        status.mirrors.push(MirrorStatus { log, size: view.copies[&log].get_matching_size(), lag_ms: None });
+    let registry = &view.snapshot.state.registry;
+    // The same validators can have run several epochs.
+    let is_destroyed = |log: LogId| {
+        let has_same_validators =
+            |&epoch| registry.get_validators(LogId { epoch, ..log }) == registry.get_validators(log);
+        node.config.destroyed_epochs.iter().any(has_same_validators)
+    };
+    for (&log, copy) in &view.copies {
+        if view.find_awaited_predecessors(log).is_some_and(|predecessor_log| !is_destroyed(predecessor_log))
+            && status.mirrors.iter().all(|listed| listed.log != log || (listed.is_full_copy() && log != status.log))
+        {
+            status.mirrors.push(MirrorStatus { log, size: copy.get_matching_size(), lag_ms: None });
+        }
     }
 }
 
@@ -220,7 +230,7 @@ impl ClientConnection {
                 status.scrub_error_count = node.scrub_error_count.load(Ordering::Relaxed);
                 status.available_disk_bytes = node.measure_available_disk_bytes();
                 status.is_ready &= !node.epochs.read().get(&status.log).is_some_and(|epoch| epoch.is_wal_blocked());
-                add_awaited_log(&node, status);
+                add_awaited_logs(&node, status);
             }
             if let Ok(Response::Diagnostics(diagnostics)) = &mut result {
                 diagnostics.archive = node.archive.as_ref().map(Archive::get_status);

@@ -4,10 +4,11 @@
 
 use crate::epoch::decode_stored;
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::codec;
+use orbital_protocol::{LogId, codec};
 use orbital_storage::{Directory, LogReader, StateStore, StorageError};
 use orbital_validator_proto::NodeView;
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 
 const STORE_NAME: &str = "disk-origin";
 const FORMAT_VERSION: u8 = 1;
@@ -27,6 +28,8 @@ pub(crate) struct DiskOriginStore {
     /// It is not locked during I/O.
     origin: Mutex<DiskOrigin>,
     stored_origin: Mutex<Option<DiskOrigin>>,
+    /// The logs that awaited no replaced validator at their last sync.
+    complete_logs: Mutex<BTreeSet<LogId>>,
 }
 
 impl DiskOriginStore {
@@ -40,6 +43,7 @@ impl DiskOriginStore {
             data_directory: data_directory.clone(),
             origin: Mutex::new(stored_origin.unwrap_or(DiskOrigin::Unknown)),
             stored_origin: Mutex::new(stored_origin),
+            complete_logs: Mutex::default(),
         };
         if let Err(error) = store.write_origin() {
             tracing::warn!(%error, "cannot record that the data directory is new");
@@ -63,9 +67,19 @@ impl DiskOriginStore {
         }
     }
 
-    /// Call it once the log of the replaced validators is complete and durable.
-    pub fn finish_handover(&self) {
-        if let DiskOrigin::First { awaits_predecessors } = &mut *self.origin.lock() {
+    /// Call it once `log` is durable as `view` shows it. The handover ends when no log awaits a replaced validator.
+    pub fn record_synced_log(&self, view: &NodeView<LogReader>, log: LogId) {
+        let mut complete_logs = self.complete_logs.lock();
+        if view.find_awaited_predecessors(log).is_none() {
+            complete_logs.insert(log);
+        } else {
+            complete_logs.remove(&log);
+        }
+        let is_complete = |log: &LogId| complete_logs.contains(log) && view.find_awaited_predecessors(*log).is_none();
+        if let DiskOrigin::First { awaits_predecessors } = &mut *self.origin.lock()
+            && view.has_opened_every_log()
+            && view.copies.keys().all(is_complete)
+        {
             *awaits_predecessors = false;
         }
     }

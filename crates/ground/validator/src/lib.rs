@@ -44,7 +44,7 @@ use anyhow::Context;
 use node::Node;
 use orbital_config::{ConfigWatcher, ValidatorConfig};
 use orbital_net::Connection;
-use orbital_storage::{Directory, DirectoryLock};
+use orbital_storage::{Directory, DirectoryLock, RevocationStore, StorageError};
 use std::{path::Path, pin::Pin, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -54,6 +54,11 @@ const READ_THREAD_COUNT: usize = 16;
 /// Replaces each authenticated connection to a peer or client before the validator uses it, for example with a relay.
 pub type ConnectionWrapper =
     Box<dyn Fn(Connection) -> Pin<Box<dyn Future<Output = anyhow::Result<Connection>> + Send>> + Send + Sync>;
+
+/// Opens the pending revocations in a validator's data directory.
+pub fn open_revocation_store(data_directory: &Directory) -> Result<RevocationStore, StorageError> {
+    RevocationStore::open(data_directory, "revocations")
+}
 
 /// Runs a validator until SIGTERM or SIGINT, or until a failure after which it must not acknowledge anything. It follows
 /// the gateways' addresses in its configuration file.

@@ -104,7 +104,7 @@ impl Node {
             archive: config.archive.as_ref().map(|archive| Archive::open(archive, &directory)).transpose()?,
             disk_origin: DiskOriginStore::open(&directory)?,
             operations: KnownOperations::open(&directory)?,
-            revocations: RevocationStore::open(&directory, "revocations")?,
+            revocations: crate::open_revocation_store(&directory)?,
             client_limits: ClientLimits::new(),
             peer_limits: PeerLimits::default(),
             scrub_error_count: AtomicU64::new(0),

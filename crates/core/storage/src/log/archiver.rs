@@ -508,6 +508,12 @@ impl LogReader {
         self.branch.get_released_offset()
     }
 
+    /// Returns whether the control entries of a released segment are in the archive only, as release 59c83e23 leaves them.
+    pub fn lacks_pinned_pages(&self) -> bool {
+        let mut released_segments = 0..self.get_released_offset() / self.branch.format.segment_bytes;
+        released_segments.any(|number| !self.branch.has_pinned_file(number).unwrap_or(false))
+    }
+
     pub fn get_record_stream_length(&self) -> u64 {
         self.branch.tip.read().position.get_length(StreamKind::Records)
     }

@@ -402,16 +402,22 @@ fn write_missing_and_damaged_pinned_pages_again_from_archive() {
     check_pinned_reads(&open_log(&disk).get_reader(), &model).unwrap();
 }
 
-/// A known bug: an earlier release has left no pinned pages, so its released control entries are in the archive only.
+/// An earlier release has left no pinned pages, so its released control entries are in the archive only.
 #[test]
-#[should_panic(expected = "the first start needs the archive")]
-fn read_control_entries_without_archive_after_an_upgrade() {
+fn detect_and_restore_missing_pinned_pages_after_an_upgrade() {
     let disk = FaultyDisk::new(0);
     let model = create_sparse_model(1);
-    archive_log(&create_log(&disk, &model), &Arc::default(), &create_snapshot(&model, model.get_size())).unwrap();
+    let store = Arc::default();
+    archive_log(&create_log(&disk, &model), &store, &create_snapshot(&model, model.get_size())).unwrap();
     let paths = disk.read_files().into_keys().filter(|path| path.to_string_lossy().contains("pinned"));
     paths.for_each(|path| disk.remove_file(&path).unwrap());
-    assert!(check_pinned_reads(&open_log(&disk).get_reader(), &model).is_ok(), "the first start needs the archive");
+    let log = open_log(&disk);
+    assert!(log.get_reader().lacks_pinned_pages());
+    assert!(check_pinned_reads(&log.get_reader(), &model).is_err());
+    let mut archiver = open_archiver(&log, &store);
+    run_steps(|| archiver.restore_pinned_pages()).unwrap();
+    assert!(!log.get_reader().lacks_pinned_pages());
+    check_pinned_reads(&open_log(&disk).get_reader(), &model).unwrap();
 }
 
 #[test]

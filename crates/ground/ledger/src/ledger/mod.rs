@@ -40,6 +40,11 @@ pub enum LedgerError {
     NotAValidator(LogId),
     #[error("the committed block at height {height} does not continue the log at size {size}: the center has forked")]
     DivergentBlock { height: u64, size: u64 },
+    #[error(
+        "the center has forked, and an earlier release has not recorded the branch of the block at height {height}; \
+         keep the other validators running, which supply every entry that has a receipt"
+    )]
+    UnknownBranch { height: u64 },
     #[error(transparent)]
     Config(#[from] orbital_bft::ConfigError),
     #[error("the entry log failed: {0}")]

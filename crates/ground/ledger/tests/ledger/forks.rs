@@ -184,7 +184,8 @@ fn replay_onto_released_entries(
     let mut log = ReleasedLog(first.ledgers[&HONEST].get_log().clone());
     let mut records = second.disks[&ValidatorId(2)].wal.clone();
     records.retain(|record| !matches!(record, WalRecord::Block(block) if block.parent.height < omitted_count));
-    replay_committed_blocks(&mut log, &records, drop)
+    records.retain(|record| omitted_count == 0 || !matches!(record, WalRecord::Application(_)));
+    replay_committed_blocks(&mut log, &records, true, drop)
 }
 
 #[test]
@@ -203,9 +204,8 @@ fn append_no_block_of_branch_that_differs_only_in_released_entries() {
     );
 }
 
-/// A known bug: the write-ahead log of an earlier release holds no hash of the entries before its first block.
+/// The write-ahead log of an earlier release holds no hash of the entries before its first block.
 #[test]
-#[should_panic(expected = "appended a block of the other branch")]
 fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_earlier_release() {
     assert!(
         replay_onto_released_entries(CLIENTS[1], CLIENTS[2], 0, 2).is_err(),
@@ -213,7 +213,7 @@ fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_
     );
 }
 
-/// The input differs from that of the previous test only in hashes of omitted blocks, and the entry is acknowledged.
+/// The input differs from that of the previous test only in hashes of omitted blocks, and the root knows no fork.
 #[test]
 fn append_block_of_own_branch_from_the_write_ahead_log_of_an_earlier_release() {
     let (_, mut network) = create_branches(CLIENTS[1]);
@@ -224,7 +224,7 @@ fn append_block_of_own_branch_from_the_write_ahead_log_of_an_earlier_release() {
         WalRecord::Block(block) => block.parent.height >= 2,
         record => !matches!(record, WalRecord::Application(_)),
     });
-    replay_committed_blocks(&mut log, &records, drop).unwrap();
+    replay_committed_blocks(&mut log, &records, false, drop).unwrap();
     assert_eq!(log.0.get_size(), 3);
 }
 
@@ -248,6 +248,6 @@ fn append_no_block_of_branch_that_differs_only_before_the_write_ahead_log() {
         }
         let mut log = MemoryLog::default();
         log.append_records(&held[..2]).unwrap().unwrap();
-        assert_eq!(replay_committed_blocks(&mut ReleasedLog(log), &records, drop).is_err(), is_other_branch);
+        assert_eq!(replay_committed_blocks(&mut ReleasedLog(log), &records, false, drop).is_err(), is_other_branch);
     }
 }

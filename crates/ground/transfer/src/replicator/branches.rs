@@ -125,7 +125,6 @@ impl Replicator {
             Some(LogResponse::Branches(receipts)) if receipts.len() <= MAX_BRANCH_COUNT => receipts,
             Some(LogResponse::Unavailable) => Vec::new(),
             Some(_) => return Err(SourceFault::UnexpectedResponse),
-            // An earlier release closes the connection.
             None => Vec::new(),
         };
         let validators = self.head.state.registry.get_validators(self.config.log).expect("the head names the log");

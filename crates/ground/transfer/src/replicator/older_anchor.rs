@@ -27,7 +27,7 @@ impl Replicator {
         let anchor = match reply.map(|reply| reply.response) {
             Some(LogResponse::MatchingAnchor(anchor)) if anchor.get_checkpoint().log == self.config.log => *anchor,
             Some(_) => return Err(SourceFault::UnexpectedResponse),
-            // The source has none, or runs an earlier release.
+            // The source has none.
             None => return Ok(()),
         };
         if anchor.get_size() > self.matching_size.max(self.older_anchor_size)

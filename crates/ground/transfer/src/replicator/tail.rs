@@ -2,7 +2,7 @@
 
 use super::{Replicator, sources::Source};
 use crate::SourceId;
-use orbital_protocol::EpochStatus;
+use orbital_protocol::{EpochStatus, NodeId, ValidatorSet};
 use std::{collections::BTreeSet, time::Duration};
 
 /// What the sources have stated since the log's status last changed.
@@ -41,32 +41,42 @@ impl Replicator {
         self.get_proven_size() < survey.required_size || self.sources.list_polled_sources().any(is_unanswered)
     }
 
-    /// Returns whether a log of the own center is active, or a quorum of its validators, which can hold a receipt that no
-    /// other source has, has yet to answer since it was closed without a closing entry. After a fork, no more answers
-    /// are needed than there are validators besides the culprits, whose hosts are rebuilt.
-    pub fn lacks_answers_of_writers(&self) -> bool {
+    /// Returns whether validators that have not answered can hold a receipt that no other source has: a quorum of those that
+    /// wrote the log, and for a mirror also a quorum of this center's replaced ones. A log of the own center that is active
+    /// always can. After a fork, no more answers are needed than there are validators besides the culprits, whose hosts
+    /// are rebuilt.
+    pub fn lacks_answers_of_holders(&self) -> bool {
         let log = self.config.log;
-        if log.center != self.config.own_center || !(self.may_have_tail() || self.has_forked()) {
+        let own_center = self.config.own_center;
+        let status = &self.get_log_state().status;
+        if !(self.may_have_tail() || self.has_forked()) {
             return false;
         }
-        if self.get_log_state().status.is_active() {
-            return true;
+        let centers = &self.head.state.registry.centers;
+        let writers = &centers[&log.center].epochs[log.epoch as usize];
+        let silent_count = self.count_silent_validators(log.center, writers);
+        if log.center == own_center {
+            let culprit_count = if let EpochStatus::Forked { culprits } = status { culprits.len() } else { 0 };
+            return status.is_active() || (silent_count >= writers.get_quorum_size() && silent_count > culprit_count);
         }
-        let epochs = &self.head.state.registry.centers[&log.center].epochs;
-        let writers = &epochs[log.epoch as usize];
-        let is_writer = |source: &&SourceId| {
-            // A validator that has kept its key answers as a peer.
-            let keys = epochs.last().and_then(|validators| validators.get_keys(source.number));
-            let has_kept_key = keys.is_some_and(|keys| writers.find_validator(&keys.ed25519).is_some());
-            source.center == SourceId::PREDECESSOR_CENTER || (source.center == log.center && has_kept_key)
+        let own_epochs = centers.get(&own_center).map_or(&[][..], |center| &center.epochs);
+        let replaced = own_epochs.iter().rfind(|validators| Some(*validators) != own_epochs.last());
+        silent_count >= writers.get_quorum_size()
+            && replaced.is_some_and(|replaced| {
+                self.count_silent_validators(own_center, replaced) >= replaced.get_quorum_size()
+            })
+    }
+
+    /// Counts the `validators` of `center` that have not answered. One that has kept its key answers as a current one.
+    fn count_silent_validators(&self, center: NodeId, validators: &ValidatorSet) -> usize {
+        let current = self.head.state.registry.centers[&center].epochs.last();
+        let is_member = |source: &&SourceId| {
+            let keys = current.and_then(|current| current.get_keys(source.number));
+            let has_kept_key = keys.is_some_and(|keys| validators.find_validator(&keys.ed25519).is_some());
+            (source.center == SourceId::PREDECESSOR_CENTER && center == self.config.own_center)
+                || (source.center == center && has_kept_key)
         };
-        let answer_count = self.tail_survey.answered_sources.iter().filter(is_writer).count();
-        let silent_count = writers.members.len().saturating_sub(answer_count);
-        let culprit_count = match &self.get_log_state().status {
-            EpochStatus::Forked { culprits } => culprits.len(),
-            _ => 0,
-        };
-        silent_count >= writers.get_quorum_size() && silent_count > culprit_count
+        validators.members.len().saturating_sub(self.tail_survey.answered_sources.iter().filter(is_member).count())
     }
 
     /// Follows the reply to a request for a summary that was sent at `sent_at`.

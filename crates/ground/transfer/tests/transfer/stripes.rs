@@ -225,7 +225,7 @@ impl MirrorCenter {
                 LogResponse::Summary(LogSummary { size: log.get_size(), matching_size: 0, receipt: receipt.clone() })
             }
             LogRequest::CertifiedRecords { from_index } => {
-                assert_ne!(source.center, LOG.center, "a center of an earlier version cannot decode {request:?}");
+                assert_ne!(source.center, LOG.center, "only peers get {request:?}");
                 match CertifiedChunk::read_chunk(log, receipt.as_deref(), peer.extension.as_ref(), from_index) {
                     Some(chunk) if self.is_faulty(source.number.get_index()) => self.falsify_chunk(chunk),
                     Some(chunk) => LogResponse::CertifiedRecords(Box::new(chunk)),

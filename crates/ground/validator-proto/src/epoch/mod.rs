@@ -97,7 +97,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             may_lack_branch: false,
             has_uncopied_source: false,
             may_lack_tail: true,
-            lacks_answers_of_writers: true,
+            lacks_answers_of_holders: true,
             lag: CopyLag::Unknown,
             mirror_progress: None,
             tree_cache: Arc::default(),
@@ -364,7 +364,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         view.may_lack_branch = output.may_lack_branch;
         view.has_uncopied_source = output.has_uncopied_source;
         view.may_lack_tail = output.may_lack_tail;
-        view.lacks_answers_of_writers = output.lacks_answers_of_writers;
+        view.lacks_answers_of_holders = output.lacks_answers_of_holders;
         view.lag = output.lag;
         view.mirror_progress = output.mirror_progress;
     }

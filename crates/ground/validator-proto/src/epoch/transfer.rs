@@ -66,7 +66,7 @@ pub(crate) struct TransferOutput<Reader> {
     pub may_lack_branch: bool,
     pub has_uncopied_source: bool,
     pub may_lack_tail: bool,
-    pub lacks_answers_of_writers: bool,
+    pub lacks_answers_of_holders: bool,
     pub has_caught_up_with_peers: bool,
     pub lag: CopyLag,
     pub mirror_progress: Option<MirrorProgress>,
@@ -163,7 +163,8 @@ impl<Log: EpochLog> TransferStage<Log> {
             Err(error) => return tracing::error!(log = %epoch.log, "cannot read the write-ahead log: {error}"),
         };
         let report_append = |appended| self.events.push(TransferEvent::Appended(appended));
-        if let Err(error) = replay_committed_blocks(writer, &records, report_append) {
+        let has_forked = matches!(epoch.get_root_log().status, orbital_protocol::EpochStatus::Forked { .. });
+        if let Err(error) = replay_committed_blocks(writer, &records, has_forked, report_append) {
             tracing::warn!(log = %epoch.log, "stopped the replay of the write-ahead log: {error}");
         }
         let mut receipts = Vec::from_iter(list_stored_receipts(&records));
@@ -349,7 +350,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
             may_lack_branch: self.machine.may_lack_branch(),
             has_uncopied_source: self.machine.has_uncopied_source(),
             may_lack_tail: self.machine.may_lack_tail(),
-            lacks_answers_of_writers: self.machine.lacks_answers_of_writers(),
+            lacks_answers_of_holders: self.machine.lacks_answers_of_holders(),
             has_whole_tail: self.machine.has_whole_tail(),
             has_caught_up_with_peers: self.machine.has_caught_up_with_peers(&self.reader),
             lag,

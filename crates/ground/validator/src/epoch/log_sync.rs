@@ -102,11 +102,9 @@ impl LogSync {
         }
         if log.center == node.config.center {
             node.revocations.update_store(&view.revocations, &epoch.get_head().state.registry)?;
-            if view.find_awaited_log().is_none() && view.find_predecessor_log().is_none_or(|other| other == log) {
-                node.disk_origin.finish_handover();
-            }
-            node.disk_origin.write_origin()?;
         }
+        node.disk_origin.record_synced_log(&view, log);
+        node.disk_origin.write_origin()?;
         Ok(())
     }
 }

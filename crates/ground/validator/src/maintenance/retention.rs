@@ -2,7 +2,7 @@
 
 use super::final_prefix::PrefixProver;
 use crate::{epoch::Epoch, node::Node};
-use orbital_protocol::{Checkpoint, LogView, Receipt};
+use orbital_protocol::{Checkpoint, LogView, Receipt, SignedGovernance};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
 use orbital_storage::{LogReader, LogSyncer, StorageError};
@@ -42,6 +42,7 @@ pub(crate) fn spawn_archiver(
         tail_receipt: None,
         next_tail_at: Instant::now(),
         uploaded_operation_count: 0,
+        uploaded_revocations: Vec::new(),
         branch_upload: None,
         uploaded_branches: Vec::new(),
         upload_at: Instant::now(),
@@ -78,6 +79,7 @@ struct RetentionTask {
     tail_receipt: Option<Arc<Receipt>>,
     next_tail_at: Instant,
     uploaded_operation_count: usize,
+    uploaded_revocations: Vec<SignedGovernance>,
     /// Each losing branch is identified by the tree of its receipt.
     branch_upload: Option<(Checkpoint, BranchUpload)>,
     uploaded_branches: Vec<Checkpoint>,
@@ -95,6 +97,13 @@ impl RetentionTask {
                 && !node.stop_signal.is_cancelled()
             {
                 tracing::error!(log = %epoch.log, %error, "cannot archive the log");
+                if epoch.active_branch.reader.lacks_pinned_pages() {
+                    tracing::error!(
+                        log = %epoch.log,
+                        "released control entries are in the archive only, so this validator sends no command but \
+                         cancellations; make the archive reachable, or empty the data directory to fetch the log from peers"
+                    );
+                }
             }
             Instant::now() + result.unwrap_or(RETRY_DELAY)
         };
@@ -117,8 +126,9 @@ impl RetentionTask {
         if matches!(result, Err(StorageError::Corrupt { .. })) {
             self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);
         }
-        // The next upload compares the `governance` object.
+        // The next upload compares the objects `governance` and `revocations`.
         self.uploaded_operation_count = 0;
+        self.uploaded_revocations.clear();
         // A branch is compared again after a loss, and if the archive no longer lists it.
         if !self.uploaded_branches.is_empty() {
             let listed = if result.is_ok() { self.archive.read_branches().unwrap_or_default() } else { Vec::new() };
@@ -184,6 +194,11 @@ impl RetentionTask {
         if !operations.is_empty() {
             self.archive.add_operations(&operations)?;
             self.uploaded_operation_count += operations.len();
+        }
+        let revocations = self.node.revocations.list_revocations();
+        if epoch.log.center == self.node.config.center && revocations != self.uploaded_revocations {
+            self.archive.add_revocations(&revocations)?;
+            self.uploaded_revocations = revocations;
         }
         if self.tail_receipt.is_none() && self.next_tail_at <= Instant::now() {
             self.tail_receipt = epoch.active_branch.receipt.clone();
