@@ -23,4 +23,4 @@ and no stored head shows it open. An intact backup of an ordinary retirement has
 again, and a backup from a lagging validator those that it shares with the location. A location whose lost entries no validator has fails for good, although a restore installs the rest. An intact backup by 59c83e23 of a retirement that needed `close-epoch` fails in the same way, unless it or `--keys-from` has every operation. None of this was timed.
 
 **Tests.** `tests/ground/backup_losses.rs`.
-`fail_on_an_absent_epoch_that_an_earlier_backup_cannot_tell_from_a_retirement` is an expected failure.
+The case marked † [now stops with the step to take](incomplete-copies.md).

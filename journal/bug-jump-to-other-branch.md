@@ -25,7 +25,7 @@ and fewer hold the longest log. It would also prove nothing: their signatures bi
 
 A third design was built: append no block without a frontier. It refuses the other branch, and equally an acknowledged block of the validator's own, which after a power loss can be the only copy
 (`append_block_of_own_branch_from_the_write_ahead_log_of_an_earlier_release`). The two inputs differ only in hashes of omitted blocks, so a local check must treat them alike. It was undone.
-A new message with which a quorum signs a block together with its root was not tried: peers of the earlier release cannot answer it. `append_no_block_of_branch_that_differs_only_before_the_write_ahead_log_of_an_earlier_release` is expected to fail.
+A new message with which a quorum signs a block together with its root was not tried: peers of the earlier release cannot answer it. Such blocks are [now refused once the root knows the fork](incomplete-copies.md).
 
 **Cost.** A catch-up needs three peers and one more round trip, as with an empty disk. A start hashes the blocks that both logs hold; that was not measured.
 

@@ -21,8 +21,4 @@ The archiver waits for that decision. At first only a quorum counted, so a lone 
 
 **Cost.** Whoever gives a new disk a new archive directory after the first anchor must create `orbital-archive`. One more state store, `disk-origin`.
 
-**What remains (†).** Before its key's first anchor, and after a change of `location`, an unmounted mount point equals the empty directory that release 59c83e23 documents as a new archive.
-A first head that is older than that anchor has the same effect. A location below the mount point is safe: it does not exist while unmounted, so the validator does not start.
-
-**Tests.** `mark_no_empty_mount_point_at_the_first_start_on_a_new_disk` in `tests/ground`. `mark_no_empty_mount_point_before_the_first_anchor_of_a_key` is expected to fail.
-Three tests in `archives.rs` give a new disk a new archive, and now create the marker.
+**Replaced.** The guess failed before a key's first anchor, so [only a command starts an archive now](archive-marker.md).

@@ -12,7 +12,7 @@ where a contested or orphaned entry can be on a single validator.
 
 **Wrong guess.** A gap in a control copy. Every list that was not empty began with the entry.
 
-**Limit,** from reading: if only contested or orphaned entries are proven when the quorum ends, the client still returns that subset.
+Contested and orphaned entries [needed a further fix](incomplete-copies.md).
 
 **Cost.** One more query in this case.
 

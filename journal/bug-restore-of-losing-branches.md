@@ -19,4 +19,4 @@ The attempt showed another bug: the audit ended at that finding, so it hid any l
 **Cost.** One more object after a fork, and up to two more reads for each head that is written.
 
 **Tests.** `repair_and_restore_a_backup_whose_losing_branch_lacks_a_signature`, `restore_a_losing_branch_after_the_loss_of_any_list` and `report_damage_beside_a_losing_branch_that_lacks_a_signature` in
-`tests/ground`. `pass_the_audit_of_a_losing_branch_with_an_invented_entry` is expected to fail.
+`tests/ground`. The open case is [fixed by asking other holders](incomplete-copies.md).

@@ -17,5 +17,5 @@ reachable disk. For the same reason a principal whose newest submission was rele
 
 **Cost.** None while the log is readable.
 
-**Tests.** `anchor_without_archive_after_an_upgrade` in `tests/ground`. `read_control_entries_without_archive_after_an_upgrade` shows that the entries are not on the disk, and is
-expected to fail.
+**Tests.** `anchor_without_archive_after_an_upgrade` in `tests/ground`. `detect_and_restore_missing_pinned_pages_after_an_upgrade` shows that the entries are not on the disk.
+The validator logs the step to take.
