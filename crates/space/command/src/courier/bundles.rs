@@ -135,6 +135,10 @@ impl BundleStore {
         self.bundles.range((command, Tag(0))..=(command, Tag(u64::MAX))).map(|(_, held)| held)
     }
 
+    pub fn list_keys(&self, command: CommandId) -> impl Iterator<Item = BundleKey> {
+        self.list_copies(command).map(move |held| (command, held.copy_tag))
+    }
+
     /// Returns the copy of `command` that arrived first, which is the one that a gate keeps.
     pub fn find_bundle(&self, command: CommandId) -> Option<&HeldBundle> {
         self.list_copies(command).min_by_key(|held| (held.received_at, held.bundle.leaf.time, held.bundle.index))

@@ -63,8 +63,9 @@ impl HeldCancellation {
 
 type Key = (NodeId, Tag);
 
+#[derive(Default)]
 pub struct CancellationStore {
-    node: NodeId,
+    node: Option<NodeId>,
     max_carried_bytes: usize,
     cancellations: BTreeMap<Key, HeldCancellation>,
     /// Two indexes of `cancellations`: by the commands that they cancel, and by their own identifiers.
@@ -72,7 +73,7 @@ pub struct CancellationStore {
     keys_by_id: BTreeSet<(CommandId, Key)>,
     /// By operator, and by whether this node is the target.
     byte_counts: BTreeMap<(PrincipalId, bool), usize>,
-    /// Per target, a number that increases whenever an earlier manifest becomes incomplete or unsatisfiable.
+    /// Per target, a number that increases whenever an earlier manifest becomes incomplete.
     generations: BTreeMap<NodeId, u64>,
     /// When each cancellation that has ended was last seen. A peer that has not learned of the end still names it in its manifests.
     retirement_times: BTreeMap<Key, MissionTime>,
@@ -83,18 +84,7 @@ pub struct CancellationStore {
 
 impl CancellationStore {
     pub fn new(node: NodeId, max_carried_bytes: usize) -> Self {
-        Self {
-            node,
-            max_carried_bytes,
-            cancellations: BTreeMap::new(),
-            keys_by_command: BTreeSet::new(),
-            keys_by_id: BTreeSet::new(),
-            byte_counts: BTreeMap::new(),
-            generations: BTreeMap::new(),
-            retirement_times: BTreeMap::new(),
-            has_unsaved_insertion: false,
-            has_unsaved_removal: false,
-        }
+        Self { node: Some(node), max_carried_bytes, ..Self::default() }
     }
 
     pub fn list_cancellations(&self) -> impl Iterator<Item = &HeldCancellation> {
@@ -123,6 +113,11 @@ impl CancellationStore {
         self.list_indexed(&self.keys_by_id, id)
     }
 
+    /// Returns the stored cancellation with the same order and signatures. It verifies nothing.
+    pub fn find_equivalent(&self, signed: &SignedCommand) -> Option<&HeldCancellation> {
+        self.list_by_id(signed.order.compute_id()).find(|held| held.get_command() == signed)
+    }
+
     pub fn list_retired_tags(&self) -> impl Iterator<Item = Tag> {
         self.retirement_times.keys().map(|(_, tag)| *tag)
     }
@@ -141,7 +136,7 @@ impl CancellationStore {
     }
 
     pub fn has_capacity(&self, held: &HeldCancellation) -> bool {
-        let is_own = held.target == self.node;
+        let is_own = Some(held.target) == self.node;
         let byte_count = self.byte_counts.get(&(held.operator, is_own)).unwrap_or(&0);
         byte_count + held.size <= if is_own { MAX_OWN_BYTES } else { self.max_carried_bytes }
     }
@@ -152,9 +147,9 @@ impl CancellationStore {
         let replaced = self.remove_cancellation(held.target, held.tag);
         self.keys_by_command.extend(held.commands.iter().map(|command| (*command, key)));
         self.keys_by_id.insert((held.id, key));
-        *self.byte_counts.entry((held.operator, held.target == self.node)).or_default() += held.size;
+        *self.byte_counts.entry((held.operator, Some(held.target) == self.node)).or_default() += held.size;
         self.has_unsaved_insertion |= replaced.is_none();
-        self.increment_generation(held.target);
+        *self.generations.entry(held.target).or_default() += 1;
         self.cancellations.insert(key, held);
     }
 
@@ -165,13 +160,9 @@ impl CancellationStore {
             self.keys_by_command.remove(&(*command, key));
         }
         self.keys_by_id.remove(&(held.id, key));
-        *self.byte_counts.entry((held.operator, target == self.node)).or_default() -= held.size;
+        *self.byte_counts.entry((held.operator, Some(target) == self.node)).or_default() -= held.size;
         self.has_unsaved_removal = true;
         Some(held)
-    }
-
-    pub fn increment_generation(&mut self, target: NodeId) {
-        *self.generations.entry(target).or_default() += 1;
     }
 
     /// Removes the cancellation with `tag` if it is stored, and lets it satisfy barriers all the same.

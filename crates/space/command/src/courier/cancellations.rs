@@ -2,10 +2,9 @@
 
 use super::bundles::MAX_BUNDLE_BYTES;
 use super::cancellation_store::{Authority, HeldCancellation};
-use super::intake::FailureKind;
 use super::retention::{MAINTENANCE_INTERVAL_MS, is_past_grace};
 use super::session::CourierSession;
-use super::{BundleError, Courier, Event, OVERDUE_MS, Source};
+use super::{BundleError, Courier, Event, Source, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -26,7 +25,7 @@ impl Courier {
         source: Source,
         cancellation: Arc<CommandBundle>,
     ) -> Result<(), BundleError> {
-        if self.find_equivalent_cancellation(&cancellation).is_some_and(|held| held.is_proven) {
+        if self.cancellations.find_equivalent(get_command(&cancellation)).is_some_and(|held| held.is_proven) {
             return Ok(());
         }
         let held = self.verify_cancellation(now, &cancellation).inspect_err(|_| {
@@ -38,12 +37,11 @@ impl Courier {
             return Ok(());
         }
         // The commands of a node bound the cancellations that it stores beyond a quota.
-        let stops_held_command = |command: &CommandId| {
-            self.bundles
-                .find_bundle(*command)
-                .is_some_and(|bundle| !self.is_cancelled(*command, get_command(&bundle.bundle)))
-        };
-        let is_exempt = held.authority == Authority::Sufficient && held.commands.iter().any(stops_held_command);
+        let mut copies =
+            held.commands.iter().flat_map(|id| self.list_command_copies(*id).map(move |signed| (*id, signed)));
+        let is_exempt =
+            held.authority == Authority::Sufficient && copies.any(|(id, signed)| !self.is_cancelled(id, signed));
+        drop(copies);
         if replaced.is_none() && !self.cancellations.has_capacity(&held) && !is_exempt && !self.has_ended(now, &held) {
             self.eviction.record_overflow();
             return Err(BundleError::QuotaExceeded);
@@ -52,10 +50,6 @@ impl Courier {
         self.events.extend(receipt.cloned().map(Event::Receipt));
         self.store_cancellation(now, held);
         Ok(())
-    }
-
-    pub fn count_cancellations(&self, target: NodeId) -> usize {
-        self.cancellations.list_active(target).count()
     }
 
     /// Returns whether [`Self::take_cancellations`] has one that the disk lacks. The caller must then make that result durable
@@ -70,24 +64,6 @@ impl Courier {
         let has_changed =
             std::mem::take(&mut store.has_unsaved_insertion) | std::mem::take(&mut store.has_unsaved_removal);
         has_changed.then(|| store.list_cancellations().map(|held| held.bundle.clone()).collect())
-    }
-
-    pub(super) fn handle_cancellation(&mut self, now: MissionTime, peer: NodeId, cancellation: Arc<CommandBundle>) {
-        if self.has_exhausted_failures_of_kind(peer, FailureKind::Cancellation) {
-            // The peer may be honest, and have a newer registry.
-            return self.deferred.cancellations.defer_item(Source::Peer(peer), cancellation);
-        }
-        match self.insert_cancellation(now, Source::Peer(peer), cancellation.clone()) {
-            Ok(()) => {
-                if let Some(held) = self.find_equivalent_cancellation(&cancellation)
-                    && held.bundle == cancellation
-                {
-                    self.mark_known(peer, held.get_inventory_tag());
-                }
-            }
-            Err(BundleError::QuotaExceeded) => {}
-            Err(error) => self.record_failure_of_kind(peer, FailureKind::Cancellation, &error),
-        }
     }
 
     /// Returns whether the cancelled copy `signed` of `command` may leave as evidence, because its target has signed that a
@@ -106,19 +82,11 @@ impl Courier {
 
     /// Verifies the stored cancellations again, after a change of the registry or the key history.
     pub(super) fn verify_cancellations(&mut self, now: MissionTime) {
-        let stored = Vec::from_iter(self.cancellations.list_cancellations().map(|held| (held.target, held.tag)));
-        let removed =
-            stored.into_iter().filter_map(|(target, tag)| self.cancellations.remove_cancellation(target, tag));
-        for held in Vec::from_iter(removed) {
+        for held in Vec::from_iter(self.cancellations.list_cancellations().cloned()) {
+            self.cancellations.remove_cancellation(held.target, held.tag);
             if !self.restore_cancellation(now, held.received_at, held.bundle) {
-                // Peers with the new registry have discarded what was sent behind its barrier, and its commands count again.
-                self.cancellations.increment_generation(held.target);
-                for (_, bundle) in
-                    Vec::from_iter(self.bundles.list_target_entries(held.target).map(|(id, held)| (*id, held.clone())))
-                {
-                    self.reset_peer_knowledge(&bundle);
-                }
-                self.events.push_back(Event::BundlesDropped);
+                // Peers with the new registry have discarded what was sent behind its barrier.
+                self.sessions.values_mut().for_each(CourierSession::forget_sent_items);
             }
         }
     }
@@ -127,36 +95,30 @@ impl Courier {
     pub(super) fn restore_cancellation(
         &mut self,
         now: MissionTime,
-        received_at: MissionTime,
-        cancellation: Arc<CommandBundle>,
+        since: MissionTime,
+        bundle: Arc<CommandBundle>,
     ) -> bool {
-        match self.verify_cancellation(received_at, &cancellation) {
-            Ok(held) => self.store_cancellation(now, held),
-            Err(error) => {
-                tracing::info!(%error, "dropped a cancellation");
-                self.deferred.cancellations.defer_item(Source::Local, cancellation);
-                return false;
+        let result = self.verify_cancellation(since, &bundle).map(|held| self.store_cancellation(now, held));
+        if let Err(error) = &result {
+            tracing::info!(%error, "dropped a cancellation");
+            self.deferred.cancellations.defer_item(Source::Local, bundle);
+        }
+        result.is_ok()
+    }
+
+    /// Retires each of the cancellations with `keys` that has ended.
+    pub(super) fn retire_cancellations(&mut self, now: MissionTime, keys: Vec<(NodeId, Tag)>) {
+        for (target, tag) in keys {
+            if let Some(held) =
+                self.cancellations.get_cancellation(target, tag).filter(|held| self.has_ended(now, held))
+            {
+                // A carrier sees only the newest outcomes, and must not send these commands once nothing cancels them here.
+                let is_carrier = self.config.node.is_satellite() && target != self.config.node;
+                let copies = held.commands.iter().filter(|_| is_carrier).flat_map(|id| self.bundles.list_keys(*id));
+                Vec::from_iter(copies).into_iter().for_each(|key| drop(self.bundles.remove_bundle(key)));
+                self.cancellations.retire_cancellation(now, target, tag);
+                self.eviction.record_free_space();
             }
-        }
-        true
-    }
-
-    /// Retires the cancellations with the identifier `id`, if `target` has signed their end.
-    pub(super) fn retire_cancellations(&mut self, now: MissionTime, target: NodeId, id: CommandId) {
-        let ended =
-            self.cancellations.list_by_id(id).filter(|held| held.target == target && self.has_terminal_outcome(held));
-        for tag in Vec::from_iter(ended.map(|held| held.tag)) {
-            self.cancellations.retire_cancellation(now, target, tag);
-            self.eviction.record_free_space();
-        }
-    }
-
-    pub(super) fn drop_expired_cancellations(&mut self, now: MissionTime) {
-        self.cancellations.forget_retirements(now, OVERDUE_MS);
-        let ended = self.cancellations.list_cancellations().filter(|held| self.has_ended(now, held));
-        for (target, tag) in Vec::from_iter(ended.map(|held| (held.target, held.tag))) {
-            self.cancellations.retire_cancellation(now, target, tag);
-            self.eviction.record_free_space();
         }
     }
 
@@ -175,20 +137,9 @@ impl Courier {
     fn has_ended(&self, now: MissionTime, held: &HeldCancellation) -> bool {
         let is_new_for_gate =
             held.target == self.config.node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
-        self.has_terminal_outcome(held) || (is_past_grace(now, held.get_command().order.not_after) && !is_new_for_gate)
-    }
-
-    /// A gate signs [`OutcomeKind::Cancelled`] for any identifier that it has not seen, and that must not void a cancellation.
-    fn has_terminal_outcome(&self, held: &HeldCancellation) -> bool {
-        self.outcomes
-            .find_kind(held.target, held.id)
-            .is_some_and(|kind| kind.is_terminal() && kind != OutcomeKind::Cancelled)
-    }
-
-    /// Returns the stored cancellation with the same content and signatures. It verifies nothing.
-    fn find_equivalent_cancellation(&self, cancellation: &Arc<CommandBundle>) -> Option<&HeldCancellation> {
-        let signed = get_command(cancellation);
-        self.cancellations.list_by_id(signed.order.compute_id()).find(|held| held.get_command() == signed)
+        let order = &held.get_command().order;
+        self.outcomes.find_kind(held.target, held.id).is_some_and(|kind| order.is_ended_by(kind))
+            || (is_past_grace(now, order.not_after) && !is_new_for_gate)
     }
 
     fn has_authority(&self, held: &HeldCancellation, command: &SignedCommand) -> bool {

@@ -121,7 +121,7 @@ impl Courier {
             // The budget may end before the list does, and a peer without an inventory most likely lacks the newest.
             let is_newest_first = session.kind == SessionKind::OneWayPass && rank.is_carriage();
             let recency = is_newest_first.then_some(Reverse(received_at));
-            (rank, Position::Report(recency, satellite < session.first_report_signer, satellite), item)
+            (rank, Position::Report(recency, Some(satellite) < session.first_report_signer, satellite), item)
         };
         items.into_iter().map(locate_item).collect()
     }

@@ -88,14 +88,13 @@ impl Courier {
         self.store_bundle(now, command, held)
     }
 
-    pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: CommandBundle) {
-        let bundle = Arc::new(bundle);
-        if is_cancellation(&bundle) {
-            return self.handle_cancellation(now, peer, bundle);
-        }
-        if self.has_exhausted_failures(peer) {
+    pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: Arc<CommandBundle>) {
+        let kind = if is_cancellation(&bundle) { FailureKind::Cancellation } else { FailureKind::Other };
+        if self.has_exhausted_failures_of_kind(peer, kind) {
             // The peer may be honest, and have a newer registry.
-            return self.deferred.bundles.defer_item(Source::Peer(peer), bundle);
+            let queue =
+                if kind == FailureKind::Other { &mut self.deferred.bundles } else { &mut self.deferred.cancellations };
+            return queue.defer_item(Source::Peer(peer), bundle);
         }
         match self.insert_bundle(now, Source::Peer(peer), bundle.clone()) {
             Ok(()) => {
@@ -104,9 +103,16 @@ impl Courier {
                 if let Some(held) = self.find_equivalent_copy(command, signed) {
                     self.mark_known(peer, self.bundles.get_exchange_tag(command, held));
                 }
+                match self.cancellations.find_equivalent(signed) {
+                    Some(held) if !held.is_proven => {
+                        self.record_failure_of_kind(peer, kind, &"cancellation without a valid proof")
+                    }
+                    Some(held) if held.bundle == bundle => self.mark_known(peer, held.tag),
+                    _ => {}
+                }
             }
             Err(BundleError::QuotaExceeded) => {}
-            Err(error) => self.record_failure(peer, &error),
+            Err(error) => self.record_failure_of_kind(peer, kind, &error),
         }
     }
 
@@ -144,7 +150,7 @@ impl Courier {
         self.has_exhausted_failures_of_kind(peer, FailureKind::Other)
     }
 
-    pub(super) fn record_failure(&mut self, peer: NodeId, error: &dyn std::error::Error) {
+    pub(super) fn record_failure(&mut self, peer: NodeId, error: &dyn std::fmt::Display) {
         self.record_failure_of_kind(peer, FailureKind::Other, error);
     }
 
@@ -168,14 +174,14 @@ impl Courier {
         (is_root_final, !is_root_final && self.root.get_active_validators(bundle.get_checkpoint().log).is_some())
     }
 
-    pub(super) fn has_exhausted_failures_of_kind(&self, peer: NodeId, kind: FailureKind) -> bool {
+    fn has_exhausted_failures_of_kind(&self, peer: NodeId, kind: FailureKind) -> bool {
         self.peers
             .get(&peer)
             .and_then(|peer| peer.failure_counts.get(&kind))
             .is_some_and(|count| *count >= MAX_FAILURE_COUNT)
     }
 
-    pub(super) fn record_failure_of_kind(&mut self, peer: NodeId, kind: FailureKind, error: &dyn std::error::Error) {
+    fn record_failure_of_kind(&mut self, peer: NodeId, kind: FailureKind, error: &dyn std::fmt::Display) {
         tracing::debug!(%peer, %error, "rejected courier data");
         *self.peers.entry(peer).or_default().failure_counts.entry(kind).or_default() += 1;
     }

@@ -312,7 +312,9 @@ impl Courier {
             CourierMessage::ChainHead(_) => tracing::debug!(%peer, "ignored a chain head that may be a recording"),
             CourierMessage::Proofs { record, inclusions } => self.handle_proofs(peer, &record, inclusions),
             CourierMessage::Bundles { finality, leaves } => {
-                leaves.into_iter().for_each(|leaf| self.handle_bundle(now, peer, leaf.into_bundle(finality.clone())));
+                for leaf in leaves {
+                    self.handle_bundle(now, peer, Arc::new(leaf.into_bundle(finality.clone())));
+                }
             }
             CourierMessage::Manifest { target, tags } => self.handle_manifest(peer, target, &tags),
             CourierMessage::Guarded { barriers, payload } => {

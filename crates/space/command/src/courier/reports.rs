@@ -129,7 +129,10 @@ impl Courier {
         self.outcomes.reports.entry(id).or_default().insert_report(held);
         if let Some(command) = command {
             self.retire_bundles(now, command);
-            self.retire_cancellations(now, id.satellite, command);
+            self.retire_cancellations(
+                now,
+                self.cancellations.list_by_id(command).map(|held| (held.target, held.tag)).collect(),
+            );
         }
         self.is_dirty = true;
         self.changes.record_change(id.satellite);

@@ -31,7 +31,11 @@ impl Courier {
         self.request_dropped_bundles(has_stepped_back);
         self.remove_ended_stalls(now);
         self.maintain_reports(now);
-        self.drop_expired_cancellations(now);
+        self.cancellations.forget_retirements(now, super::OVERDUE_MS);
+        self.retire_cancellations(
+            now,
+            self.cancellations.list_cancellations().map(|held| (held.target, held.tag)).collect(),
+        );
         self.request_missing_outcomes();
         self.update_needed_blobs(now);
         self.images.blind_cursors.retain(|(_, id), _| self.images.blobs.get_blob(*id).is_some());

@@ -29,8 +29,9 @@ const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
 /// No further message of cancellations precedes the root's head, which the peer may need to verify them.
 const MAX_IMMEDIATE_CANCELLATION_COUNT: usize = 16;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum SessionKind {
+    #[default]
     TwoWayPass,
     /// No inventory will arrive.
     OneWayPass,
@@ -60,6 +61,7 @@ pub struct PeerState {
     pub manifests: BTreeMap<NodeId, ReceivedManifest>,
 }
 
+#[derive(Default)]
 pub struct CourierSession {
     pub(super) kind: SessionKind,
     is_inventory_due: bool,
@@ -87,7 +89,7 @@ pub struct CourierSession {
     /// Per target, the last manifest that was sent, with the generation of the cancellations in it.
     pub(super) barriers: BTreeMap<NodeId, (u64, Barrier)>,
     /// Each pass starts at the reports of another satellite, so that none always follows the end of the carriage budget.
-    pub(super) first_report_signer: NodeId,
+    pub(super) first_report_signer: Option<NodeId>,
     /// After the first round of the queue, its messages alternate with chunks.
     is_chunk_turn: bool,
     /// The courier's revision when `queue` was last updated. `None` requires a new queue.
@@ -117,6 +119,12 @@ impl CourierSession {
             }
             SessionKind::OneWayPass => {}
         }
+    }
+
+    /// Lets the session send everything again that the peer has not listed.
+    pub(super) fn forget_sent_items(&mut self) {
+        self.known.clone_from(&self.inventory);
+        self.barriers.clear();
     }
 
     /// Schedules an update of each of `targets` whose last blocking cancellation has left the queue.
@@ -151,32 +159,16 @@ impl Courier {
         let passes = &mut self.peers.entry(peer).or_default().passes;
         passes.record_pass(now);
         let signer_index = (passes.get_pass_count() - 1) % self.outcomes.reports.len().max(1);
-        let first_report_signer = self.outcomes.reports.keys().nth(signer_index).map_or(peer, |id| id.satellite);
+        let first_report_signer = self.outcomes.reports.keys().nth(signer_index).map(|id| id.satellite);
         let session = CourierSession {
             kind,
             is_inventory_due: kind != SessionKind::OneWayPass,
             inventory_time: now,
-            peer_inventory_time: None,
-            is_return_due: false,
-            is_head_due: false,
-            inventory: BTreeSet::new(),
-            known: BTreeSet::new(),
-            blob_requests: Vec::new(),
-            announced_blobs: Vec::new(),
-            announced_revision: None,
-            queue: SendQueue::default(),
-            outgoing: VecDeque::new(),
-            blocked_targets: BTreeSet::new(),
-            stale_targets: BTreeSet::new(),
-            barriers: BTreeMap::new(),
             first_report_signer,
-            is_chunk_turn: false,
-            queue_revision: None,
-            routes: None,
             carriage_budget: CARRIAGE_BUDGET_BYTES,
             cancellation_reserve: CANCELLATION_RESERVE_BYTES,
             remaining_pass_bytes: usize::MAX,
-            is_at_limit: false,
+            ..CourierSession::default()
         };
         self.sessions.insert(peer, session);
     }
@@ -258,12 +250,11 @@ impl Courier {
             return;
         }
         tags.truncate(session.kind.get_max_tag_count());
-        if session.peer_inventory_time.replace(now).is_some() {
-            session.known.clear();
-            session.barriers.clear();
-        }
         self.peers.entry(peer).or_default().passes.record_answer(now);
         session.inventory = tags.into_iter().collect();
+        if session.peer_inventory_time.replace(now).is_some() {
+            session.forget_sent_items();
+        }
         session.known.extend(&session.inventory);
         session.is_return_due = is_starting && peer.is_satellite();
         session.queue_revision = None;

@@ -6,7 +6,7 @@
 //! | A node that takes a command has every cancellation that the sender had, or the target has signed for that | per message |
 //! | A node that has sent anything since a cancellation arrived has it after a crash | per crash |
 //! | A command with a cancellation on board does not start, and a cancelled one has not run | per outcome |
-//! | Without faults, each command ends, each uncancelled one runs, and each store of cancellations empties | at the end |
+//! | Without faults, each command ends, each uncancelled one runs, and the stores empty | at the end |
 
 use crate::cancellation_delivery::{create_filled_courier, fill_cancellation_store};
 use crate::courier::{Disk, restore_courier};
@@ -274,7 +274,7 @@ fn check_delivery(seeds: std::ops::Range<u64>, final_sessions: &[(NodeId, NodeId
             *counts.entry(kind).or_default() += 1;
         }
         for node in GATEWAYS.into_iter().chain([TARGET]) {
-            assert_eq!(network.couriers[&node].count_cancellations(TARGET), 0, "seed {seed}: {node}");
+            assert_eq!(network.couriers[&node].list_bundles(TARGET).count(), 0, "seed {seed}: {node}");
         }
         discarded_count += network.discarded_count;
     }
