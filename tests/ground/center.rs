@@ -73,12 +73,14 @@ impl TestCenter {
         self
     }
 
-    /// Advances `head`, and tells no validator.
+    /// Advances `head`, and tells no validator. It may close the only open epoch, as the root of a larger fleet would.
     pub fn finalize_governance(&mut self, action: GovernanceAction) {
-        let governance = self.fleet.sign_governance(self.head.state.registry.governance_sequence, vec![action]);
-        let context = &self.fleet.context;
-        self.head =
-            self.fleet.finalize_block(&self.head, |state| state.apply_governance(context, &governance).unwrap());
+        let sequence = self.head.state.registry.governance_sequence;
+        let operation = self.fleet.sign_governance(sequence, vec![action]).operation;
+        let scheme = &*self.fleet.context.scheme;
+        self.head = self
+            .fleet
+            .finalize_block(&self.head, |state| *state = operation.compute_next_state(scheme, state).unwrap());
     }
 
     pub fn start_process(&mut self, number: u8) {
