@@ -93,3 +93,30 @@ fn measure_memory_under_flood() {
         println!("command_count {command_count}: validator {:?}", read_memory(directory, "validator-1001-1"));
     }
 }
+
+#[test]
+fn refuse_cancellations_beyond_the_limit_of_one_operator_and_satellite() {
+    let cluster = TestCluster::start_cluster("validator");
+    let (logged_count, error) = cluster.run_operator(async |client| {
+        let submitter = client.open_submitter(NodeId::FIRST_CENTER);
+        for index in 0..100 {
+            let targets =
+                (256 * index..256 * (index + 1)).map(|nonce| CancellationTarget::from_order(&create_order(nonce)));
+            let order = CommandOrder::create_cancellations([0; 16], NodeId(4), targets.collect()).remove(0);
+            if let Err(error) = submitter.issue_command(order).await {
+                return (256 * index, error);
+            }
+        }
+        panic!("the validators have refused none of 25,600 targets");
+    });
+    assert!(logged_count >= 8_000, "logged_count is {logged_count}");
+    assert!(error.to_string().contains("too many cancellations"), "{error}");
+
+    let cancel_command = |satellite: u16, operator: &str| {
+        let report = cluster.run_json(&format!("command issue --satellite {satellite} --apid 16 --data 01"));
+        cluster.run_client(&format!("command cancel {} --as {operator}", report["id"].as_str().unwrap()))
+    };
+    assert!(super::get_error(cancel_command(4, "operator-1")).contains("as another operator"));
+    get_stdout(cancel_command(4, "operator-2"));
+    get_stdout(cancel_command(3, "operator-1"));
+}

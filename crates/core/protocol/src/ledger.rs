@@ -332,4 +332,9 @@ pub enum Refusal {
     /// Retry at another validator.
     #[error("the validator cannot use its storage: {0}")]
     StorageFailure(String),
+    #[error(
+        "this principal has too many cancellations at this center that their satellites have not answered, so it cannot log \
+         one for satellite {satellite}; cancel as another operator or at another center, or retry after the next passes"
+    )]
+    CancellationLimit { satellite: NodeId },
 }

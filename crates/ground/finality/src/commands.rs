@@ -2,6 +2,9 @@
 
 mod deferral;
 mod outcomes;
+mod quota;
+
+pub use quota::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES};
 
 use crate::command_index::Fingerprint;
 use crate::{CommandIndex, Prover, SpillSet, SpillStorage, outcome_keys::OutcomeKeys};
@@ -41,6 +44,8 @@ struct AuthorShare {
     undeliverable_indexes: BTreeSet<u64>,
     /// Its items in `deferred` from this index on are not tracked yet.
     first_deferred_index: Option<u64>,
+    /// Whether `deliverable_indexes` may differ from those of the last [`CommandTracker::poll_cancellation_usage`].
+    has_changed: bool,
 }
 
 impl AuthorShare {
@@ -58,6 +63,7 @@ impl AuthorShare {
     }
 
     fn remove_index(&mut self, index: u64) {
+        self.has_changed = true;
         self.deliverable_indexes.remove(&index);
         self.undeliverable_indexes.remove(&index);
     }
@@ -69,6 +75,7 @@ struct OpenCommand {
     cancelled_ids: Vec<CommandId>,
     share_id: ShareId,
     satellite: NodeId,
+    weight: usize,
     delivery_end: MissionTime,
     /// `None` while its signatures do not authorize it, or it is expired.
     class: Option<CommandClass>,
@@ -118,6 +125,22 @@ impl CommandTracker {
 
     pub(crate) fn get_first_awaiting_index(&self) -> Option<u64> {
         self.first_awaiting_index
+    }
+
+    /// Returns the usage if it may have changed since the last call.
+    pub(crate) fn poll_cancellation_usage(&mut self) -> Option<CancellationUsage> {
+        let mut shares = Vec::from_iter(self.shares.iter_mut().filter(|(id, _)| id.is_cancellation));
+        if shares.iter().all(|(_, share)| !share.has_changed) {
+            return None;
+        }
+        let mut usage = CancellationUsage::default();
+        for (id, share) in &mut shares {
+            share.has_changed = false;
+            for command in share.deliverable_indexes.iter().map(|index| &self.open[index]) {
+                usage.add_weight(id.author, command.satellite, command.weight);
+            }
+        }
+        Some(usage)
     }
 
     /// Returns the index of the first authorized hazardous command from `first_index` on.
@@ -236,6 +259,7 @@ impl CommandTracker {
                 cancelled_ids,
                 share_id,
                 satellite,
+                weight: quota::compute_weight(command),
                 delivery_end,
                 class,
                 is_expired,

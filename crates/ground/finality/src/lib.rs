@@ -26,7 +26,7 @@ mod schedule;
 mod spill_set;
 
 pub use command_index::{CommandHistory, CommandIndex};
-pub use commands::MAX_OPEN_COMMANDS_PER_AUTHOR;
+pub use commands::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES, MAX_OPEN_COMMANDS_PER_AUTHOR};
 pub use machine::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, PeerMessage};
 pub use operations::PendingOperations;
 pub use prover::{Prover, ReadError, RootKnowledge};

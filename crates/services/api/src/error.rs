@@ -94,6 +94,7 @@ impl From<ClientError> for ApiError {
             }
             ClientError::Refused(Refusal::Forked) | ClientError::Forked(_) => create_conflict("forked"),
             ClientError::Refused(Refusal::Unavailable) => create_conflict("unavailable"),
+            ClientError::Refused(Refusal::CancellationLimit { .. }) => create_conflict("cancellation-limit"),
             ClientError::EntriesUnreadable(range) => {
                 let body = UnreadableRangeBody {
                     position: Position::from_location(range.start),

@@ -169,6 +169,11 @@ impl Finality {
         effects
     }
 
+    /// Returns the usage if it may have changed since the last call.
+    pub fn poll_cancellation_usage(&mut self) -> Option<crate::CancellationUsage> {
+        self.commands.poll_cancellation_usage()
+    }
+
     pub fn get_prover(&self) -> &Arc<Prover> {
         &self.prover
     }

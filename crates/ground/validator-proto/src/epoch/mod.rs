@@ -20,7 +20,7 @@ use crate::{
 use consensus::Consensus;
 use disk_check::SurveyResult;
 use finality::{FinalityContext, Progress};
-use orbital_finality::{AnchorLimit, Prover, RootKnowledge};
+use orbital_finality::{AnchorLimit, CancellationUsage, Prover, RootKnowledge};
 use orbital_ledger::{AppendedBatch, Effect, Ledger, LedgerConfig, LedgerError, SharedSubmission, WalRecord};
 use orbital_protocol::{ledger::Refusal, *};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -48,6 +48,8 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     requesting_gateways: BTreeSet<NodeId>,
     /// See [`FinalityContext::later_logs`].
     pub later_logs: Vec<(LogId, Log::Reader)>,
+    /// As of the last finality job.
+    cancellation_usage: CancellationUsage,
     finality_deadline: Deadline,
     transfer_deadline: Option<Duration>,
     /// Whether the first finality job, which reads the log's control entries, has finished.
@@ -113,6 +115,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             progress: Progress { new_branch: None, end, control_leaves: None, receipt },
             requesting_gateways: BTreeSet::new(),
             later_logs: Vec::new(),
+            cancellation_usage: CancellationUsage::default(),
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
             transfer_deadline: None,
             is_indexed: false,
@@ -219,11 +222,20 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     ) {
         let reply = match &mut self.writer {
             WriterState::Consensus(consensus) if self.view.prover.is_acknowledging() && consensus.may_sign() => {
-                match self.view.is_disk_full {
-                    true => {
-                        SubmissionReply::create_refusal(&submission, Refusal::StorageFailure("the disk is full".into()))
-                    }
-                    false => return consensus.ledger.handle_submission(reply_address, submission),
+                // A repetition gets its receipt, and clients of format 3 cannot decode the refusal.
+                let is_limited = submission.get_sequence()
+                    >= consensus.ledger.get_log().get_next_sequence(submission.get_client())
+                    && self.view.prover.get_knowledge().snapshot.state.registry.get_format() >= FleetFormat::V4;
+                let result = if self.view.is_disk_full {
+                    Err(Refusal::StorageFailure("the disk is full".into()))
+                } else if is_limited {
+                    self.cancellation_usage.check_submission(&submission.submission)
+                } else {
+                    Ok(())
+                };
+                match result {
+                    Ok(()) => return consensus.ledger.handle_submission(reply_address, submission),
+                    Err(refusal) => SubmissionReply::create_refusal(&submission, refusal),
                 }
             }
             _ => SubmissionReply::Lookup(submission),
@@ -275,6 +287,9 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
         effects.gateway_messages.extend(output.gateway_messages);
         effects.query_results.extend(output.query_results);
+        if let Some(usage) = output.new_cancellation_usage {
+            self.cancellation_usage = usage;
+        }
         if let Some(prover) = output.new_prover {
             self.edit_view().prover = prover;
             // This stores the head, so that an audit after a kill can prove what readers were shown.
