@@ -4,7 +4,7 @@ use super::NodeHealth;
 use crate::DEFAULT_MISS_PROBABILITY;
 use orbital_contact_plan::GroundPass;
 use orbital_protocol::{NodeId, PassResult};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// [`DEFAULT_MISS_PROBABILITY`] counts as this many observed passes.
 const PRIOR_PASS_COUNT: f64 = 20.0;
@@ -132,8 +132,13 @@ fn compute_run_lengths(passes: &PassResults, side: Side) -> BTreeMap<GroundPass,
     let heard_passes = attempts.iter().filter(|(_, is_missed)| !is_missed);
     let last_heard_passes = BTreeMap::from_iter(heard_passes.map(|(pass, _)| (pass.satellite, *pass)));
     let has_returned = |pass: &GroundPass| last_heard_passes.get(&pass.satellite) > Some(pass);
-    attempts.sort_by_key(|(pass, _)| side.get_node(pass));
     let mut lengths = BTreeMap::new();
+    if side == Side::Station {
+        let explained_misses = list_explained_misses(&attempts, has_returned);
+        attempts.retain(|(pass, _)| !explained_misses.contains(pass));
+        lengths.extend(explained_misses.into_iter().map(|pass| (pass, 0)));
+    }
+    attempts.sort_by_key(|(pass, _)| side.get_node(pass));
     for history in attempts.chunk_by(|left, right| side.get_node(&left.0) == side.get_node(&right.0)) {
         for run in history.split(|(_, is_missed)| !is_missed) {
             let mut length = run.len();
@@ -144,4 +149,23 @@ fn compute_run_lengths(passes: &PassResults, side: Side) -> BTreeMap<GroundPass,
         }
     }
     lengths
+}
+
+/// Lists the last misses of each satellite that has missed several passes directly before one that their station heard. Its
+/// own outage explains those misses, so they are no evidence against any station.
+fn list_explained_misses(
+    attempts: &[(GroundPass, bool)],
+    has_returned: impl Fn(&GroundPass) -> bool,
+) -> BTreeSet<GroundPass> {
+    let mut is_next_missed = BTreeMap::new();
+    let mut last_misses = BTreeMap::<_, (usize, Vec<_>)>::new();
+    for &(pass, is_missed) in attempts.iter().rev() {
+        let has_working_station = is_next_missed.insert(pass.center, is_missed) == Some(false);
+        if is_missed && !has_returned(&pass) {
+            let (isolated_count, misses) = last_misses.entry(pass.satellite).or_default();
+            *isolated_count += usize::from(has_working_station);
+            misses.push(pass);
+        }
+    }
+    last_misses.into_values().filter(|(isolated_count, _)| *isolated_count > 1).flat_map(|(_, misses)| misses).collect()
 }

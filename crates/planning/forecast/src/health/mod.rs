@@ -28,7 +28,7 @@ pub enum NodeState {
     Silent,
     /// Silent for so many passes that an outage is more likely than chance.
     Down,
-    /// A station whose gateway neither answers nor is connected to one that does.
+    /// A station whose gateway neither answers nor is connected to one that does, while some gateway answers.
     Unreachable,
     /// No gateway that answers has observed its last planned pass.
     #[default]
@@ -235,6 +235,10 @@ impl FleetHealth {
     }
 
     fn mark_unreachable_stations(&mut self, reports: &LinkReports) {
+        // The fault may be in the observer's own network, or the gateways may only be slow.
+        if reports.values().all(Option::is_none) {
+            return;
+        }
         for (center, station) in &mut self.stations {
             let is_connected = reports.values().flatten().any(|report| report.connected_gateways.contains(center));
             if reports.get(center) == Some(&None) && !is_connected {
@@ -266,10 +270,7 @@ impl FleetHealth {
         };
         let voting_count = count_voters(NodeState::Responsive);
         let unknown_count = count_voters(NodeState::Unknown);
-        let state = if self.stations.values().all(|station| station.state == NodeState::Unreachable) {
-            // The fault may be in the observer's own network.
-            QuorumState::Unknown
-        } else if self.stations.values().all(|station| station.state.is_down()) {
+        let state = if self.stations.values().all(|station| station.state.is_down()) {
             QuorumState::Lost
         } else if voting_count >= size {
             QuorumState::Reachable

@@ -147,3 +147,25 @@ fn offer_next_planned_passes_after_one_missed_pass() {
     let expected = assess_outage(11, &[]).find_next_downlinks(now, &create_plan());
     assert_eq!(health.find_next_downlinks(now, &create_plan()), expected);
 }
+
+#[test]
+fn blame_no_station_for_passes_of_satellite_that_was_down_before() {
+    // Satellite 1 fails at hour 10. From hour 20 on, only it and satellite 2, which has failed too, have passes, at one station.
+    let mut reports = create_reports(20, |pass| pass.start > convert_hours(10) && pass.satellite == NodeId(1));
+    for slot in 0..12 {
+        let start = convert_hours(21).add_ms(slot * 600_000);
+        let satellite = NodeId(1 + slot as u16 % 2);
+        let observation = PassObservation { satellite, start, end: start.add_ms(300_000), result: PassResult::Missed };
+        reports.get_mut(&CENTERS[0]).unwrap().as_mut().unwrap().passes.push(observation);
+    }
+    let genesis = TestFleet::create_stand_in(&FleetSpec::new(7, 3)).genesis;
+    let health = FleetHealth::from_reports(convert_hours(24), &genesis.registry, &ContactPlan::default(), &reports);
+    assert_eq!(list_nodes(&health, NodeState::Down), [1, 2]);
+}
+
+#[test]
+fn report_no_station_as_unreachable_if_no_gateway_answers() {
+    let health = assess_reports(10, &CENTERS.map(|center| (center, None)).into());
+    assert!(health.list_nodes().all(|(_, node)| node.state == NodeState::Unknown));
+    assert_eq!(health.quorum.state, QuorumState::Unknown);
+}
