@@ -1,5 +1,7 @@
 """The HTTP client. The server can withhold or delay an answer, but cannot forge one."""
 
+import contextlib
+import functools
 import hashlib
 import json
 import os
@@ -22,7 +24,7 @@ from .keys import SecretKey
 from .orders import Campaign, OrderCodec, OrderReview
 from .proof import Verifier
 from .reader import RULED_STATUSES, LogReader
-from .submitter import Submitter
+from .submitter import FIRST_FORMAT, Submitter
 from .transport import RETRY_DELAY_S, Json, Transport, create_http_client, is_temporary
 
 TOKEN_LIFETIME_S = 900
@@ -208,17 +210,19 @@ class Client:
 
     def approve_campaign(self, campaign_id: str) -> int:
         """Sign each command that awaits approval, and return their number. Read them with get_campaign first."""
-        reviews = self._select_campaign_commands(campaign_id, "approve", empty_reason="already-approved")
+        _, reviews = self._select_campaign_commands(campaign_id, "approve", empty_reason="already-approved")
         commands = [{"order": review.order, "signatures": review.report["command"]["signatures"]} for review in reviews]
         self._submit_commands(f"campaigns/{campaign_id}/approvals", commands)
         return len(commands)
 
     def cancel_campaign(self, campaign_id: str) -> int:
         """Log a cancellation of each command that has not ended and has none yet, and return their number."""
-        reviews = self._select_campaign_commands(campaign_id, "cancel", empty_reason="nothing-to-cancel")
-        commands = [{"order": _create_cancellation(review.order), "signatures": []} for review in reviews]
+        action, reviews = self._select_campaign_commands(campaign_id, "cancel", empty_reason="nothing-to-cancel")
+        targets = [{"order": review.order, "signatures": review.report["command"]["signatures"]} for review in reviews]
+        commands = [{"order": order, "signatures": []} for order in self._plan_cancellations(action, targets)]
         self._submit_commands(f"campaigns/{campaign_id}/cancellations", commands)
-        return len(commands)
+        self._copy_cancellations([review.report for review in reviews], commands)
+        return len(reviews)
 
     def approve_command(self, command_id: str) -> VerifiedEntry:
         """Add this principal's signature. Read the order with get_command first."""
@@ -230,8 +234,14 @@ class Client:
 
         If this principal may not cancel the command alone, the cancellation awaits the same call by an approver.
         """
-        action, _, target = self._prepare_request(command_id, "cancel")
-        return self._submit_request(f"commands/{command_id}/cancellations", action, _create_cancellation(target))
+        action, report, target = self._prepare_request(command_id, "cancel")
+        path = f"commands/{command_id}/cancellations"
+        if action["request"] is not None or action["effect"] != "cancel":
+            return self._submit_request(path, action, _create_cancellation(target))
+        [order] = self._plan_cancellations(action, [{"order": target, "signatures": report["command"]["signatures"]}])
+        self._submit_command(path, order, [])
+        self._copy_cancellations([report], [{"order": order, "signatures": []}])
+        return compute_command_id(order)
 
     def confirm_command(self, command_id: str) -> str:
         """Let a held command run, although it may have run before the satellite restarted.
@@ -304,13 +314,29 @@ class Client:
     def _fetch_bookings(self, parameters: Json) -> Json:
         return self._transport.send_request("GET", "v1/bookings", parameters)
 
-    def _select_campaign_commands(self, campaign_id: str, action_name: str, empty_reason: str) -> list[OrderReview]:
+    def _select_campaign_commands(
+        self, campaign_id: str, action_name: str, empty_reason: str
+    ) -> tuple[Json, list[OrderReview]]:
         campaign = self.get_campaign(campaign_id)
         action = campaign.actions[action_name]
         if action["reason"] == empty_reason:
-            return []
+            return action, []
         command_ids = set(_require_permission(action)["command_ids"])
-        return [review for review in campaign.commands if review.report["id"] in command_ids]
+        return action, [review for review in campaign.commands if review.report["id"] in command_ids]
+
+    def _plan_cancellations(self, action: Json, targets: list[Json]) -> list[Json]:
+        fleet_format = action.get("format", FIRST_FORMAT)
+        return list(json.loads(_native.plan_cancellations(fleet_format, self.principal, json.dumps(targets))))
+
+    def _copy_cancellations(self, reports: list[Json], cancellations: list[Json]) -> None:
+        """Log them at the other centers that release those commands. A failure leaves the delivery to this center."""
+        centers = {report["location"]["log"]["center"] for report in reports}
+        unread_centers = {center for report in reports for center in report["unread_centers"]}
+        for center in centers - unread_centers - {self.center}:
+            sign_submission = functools.partial(self._sign_submission, center=center)
+            submitter = Submitter(self._transport, self._get_reader(center), self.principal, sign_submission)
+            with contextlib.suppress(httpx.TransportError, ApiError):
+                self._submit_commands("commands", cancellations, submitter)
 
     def _prepare_request(self, command_id: str, action_name: str) -> tuple[Json, Json, Json]:
         """Return the server's permission, its report, and the verified order."""
@@ -475,14 +501,16 @@ class Client:
         signature = self._key.sign_upload(self._genesis, self.principal, bytes(image))
         self._transport.send_request("POST", "v1/blobs", {"signature": signature}, content=image)
 
-    def _submit_commands(self, path: str, commands: list[Json]) -> list[VerifiedEntry]:
+    def _submit_commands(
+        self, path: str, commands: list[Json], submitter: Submitter | None = None
+    ) -> list[VerifiedEntry]:
         """Return the last entry of each submission."""
         entries = (self._key.sign_command(self._genesis, self.principal, json.dumps(command)) for command in commands)
         submissions = json.loads(_native.split_submissions(f"[{','.join(entries)}]"))
         results: list[VerifiedEntry] = []
         for submission in submissions:
             try:
-                results.append(self._submitter.submit_entries(path, submission))
+                results.append((submitter or self._submitter).submit_entries(path, submission))
             except (httpx.TransportError, ApiError) as error:
                 if not results:
                     raise
@@ -492,9 +520,16 @@ class Client:
                 raise ApiError("partly-logged", f"{message}; the next ones {result}: {error}") from error
         return results
 
-    def _sign_submission(self, epoch: int, sequence: int, entries_json: str) -> tuple[bytes, int]:
+    def _sign_submission(
+        self, epoch: int, sequence: int, entries_json: str, center: int | None = None
+    ) -> tuple[bytes, int]:
         return self._key.sign_submission(
-            self._genesis, self._submitter.fleet_format, (self.center, epoch), self.principal, sequence, entries_json
+            self._genesis,
+            self._submitter.fleet_format,
+            (center or self.center, epoch),
+            self.principal,
+            sequence,
+            entries_json,
         )
 
 

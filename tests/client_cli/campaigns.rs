@@ -98,3 +98,27 @@ fn execute_campaign_after_one_approval_unless_a_part_is_cancelled() {
     assert_eq!((&list[0]["id"], &list[1]["id"]), (&json!(id), &json!(cancelled_id)));
     assert!(list[1]["stage_counts"]["executed"].is_null());
 }
+
+#[test]
+fn cancel_campaign_with_one_entry_per_satellite_at_both_centers() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up"));
+    let steps = String::from_iter((0..20).map(|index| format!("[[step]]\npacket = \"1100c0000001c0{index:02x}\"\n")));
+    let header = "name = \"load\"\nreason = \"test\"\nsatellites = [1, 2]\nvalid_for = \"200h\"\n";
+    cluster
+        .write_file("campaign.toml", format!("{header}{}", steps.replacen("]]\n", "]]\nexecute_at = \"+190h\"\n", 1)));
+    let id = cluster.run_json("campaign issue campaign.toml")["id"].as_str().unwrap().to_owned();
+    get_stdout(cluster.run_client(&format!("campaign approve {id} --as operator-2")));
+    // The approver is not the owner, so the entries need the commands as evidence.
+    get_stdout(cluster.run_client(&format!("campaign cancel {id} --as operator-2 --center 1002")));
+    for center in [1001, 1002] {
+        let log = get_stdout(cluster.run_client(&format!("log --center {center} --from 0 --json")));
+        let entries = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        let target_counts =
+            entries.filter_map(|entry| Some(entry["leaf"]["entry"]["order"]["action"]["targets"].as_array()?.len()));
+        assert_eq!(Vec::from_iter(target_counts), [20, 20], "center {center}");
+    }
+    let get_counts = || cluster.run_json(&format!("campaign status {id}"))["stage_counts"].take();
+    let is_cancelled = || get_counts() == json!({"cancelled": 40});
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), is_cancelled), "{}", get_counts());
+}

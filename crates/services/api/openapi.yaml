@@ -522,7 +522,7 @@ components:
       properties:
         code:
           description: After `retry`, repeat the identical request; a submission may or may not have been logged.
-          enum: [invalid-request, unauthorized, forbidden, not-found, method-not-allowed, retry, sequence-gap, sequence-conflict, epoch-closed,
+          enum: [invalid-request, unauthorized, forbidden, not-found, method-not-allowed, retry, sequence-gap, sequence-conflict, cancellation-limit, epoch-closed,
                  forked, orphaned, unavailable, too-late, cannot-expedite, cancellation-requested, already-approved, conflicting-heads]
         message: { type: string }
         reason: { $ref: "#/components/schemas/RefusalReason" }
@@ -795,7 +795,7 @@ components:
           properties: { state: { enum: [reachable, at-risk, lost, unknown] } }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, retired_centers, age_ms, head_age_ms, blocks_in_flight, centers, forks, health, planner, outages, command_alerts]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, retired_centers, age_ms, head_age_ms, blocks_in_flight, centers, forks, center_alerts, has_plan, health, planner, outages, command_alerts]
       properties:
         planner:
           description: The planner service. While it is active, its first instance books. Null if no gateway answers.
@@ -840,6 +840,11 @@ components:
                 enum: [voter, candidate, rekeying]
         quorum_size: { $ref: "#/components/schemas/Count" }
         has_witness_votes: { type: boolean, description: Whether `quorum_size` witness votes make entries root-final in one sweep. }
+        has_plan: { type: boolean, description: "False if no gateway has provided the plan, so that a null `next_pass` means unknown." }
+        center_alerts:
+          type: array
+          description: The epochs that need a step of an operator, which `text` names.
+          items: { type: object, required: [log, kind, text], properties: { kind: { enum: [forked, closed, closing, orphaned] } } }
         retired_centers: { type: array, description: Each with its last epoch. Their logs stay readable., items: { type: object, required: [center, epoch] } }
         centers:
           type: array

@@ -118,7 +118,17 @@ impl Scenario {
     /// Returns the time and the order of the cancellation of `order`, which is that of the command with `index`.
     pub fn create_cancellation(&self, index: usize, order: &CommandOrder) -> Option<(MissionTime, CommandOrder)> {
         let cancel_time = self.commands[index].cancel_time?;
-        let mut cancellation = order.create_cancellation(order.nonce);
+        // Both forms occur.
+        let mut cancellation = if index.is_multiple_of(2) {
+            CommandOrder::create_cancellations(
+                order.nonce,
+                order.satellite,
+                vec![orbital_protocol::CancellationTarget::from_order(order)],
+            )
+            .remove(0)
+        } else {
+            order.create_cancellation(order.nonce)
+        };
         cancellation.extensions.issued_at = Some(cancel_time);
         Some((cancel_time, cancellation))
     }

@@ -57,10 +57,11 @@ def mirror_cancellation(deployment: Deployment, command_id: str) -> list[object]
 def test_show_losing_branch_below_anchor_and_its_cancellation(two_center_deployment: Deployment, page: Page) -> None:
     deployment = two_center_deployment
     execute_at_ms = get_time_ms(deployment) + 200 * HOUR_MS
-    burn_id = deployment.create_client("operator-1").issue_command(
+    # A cancellation is also logged at its command's center, which must therefore be the one that forks.
+    burn_id = deployment.create_client("operator-1", center=1002).issue_command(
         1, BURN, execute_at_ms=execute_at_ms, valid_for_ms=201 * HOUR_MS
     )
-    deployment.create_client("operator-2").approve_command(burn_id)
+    deployment.create_client("operator-2", center=1002).approve_command(burn_id)
     deployment.stop_main_server()
     deployment.run_orbital("cluster", "down")
     # The gateways return too, since they would hold an anchor of the losing branch.

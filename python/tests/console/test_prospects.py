@@ -153,7 +153,7 @@ def test_await_center_that_stops_before_its_anchor(slow_deployment, page):
     deployment.run_orbital("cluster", "up", "--only", "gateway,satellite,emulator,validator-1002")
     page.sign_in(deployment)
     page.expect_text(format_row_selector(command_id), "awaits its center")
-    page.expect_text(f"#summary [role=alert]:has(a[title='{command_id}'])", "At risk of starting late")
+    page.expect_text(f"#summary [role=alert]:has(a[title='{command_id}'])", "At risk of starting late or never")
     page.expect_text("#summary", "without a known quorum: 1001. ")
     deployment.kill_nodes("validator-1002")
     page.expect_text("#summary", "No command, approval, cancellation or outcome can be logged")

@@ -166,7 +166,7 @@ impl GatewayView<'_> {
                 && request.previous_incarnation >= state.get_incarnation(order.satellite)
                 && order.incarnation < request.get_oldest_valid_incarnation()
         };
-        requests.any(voids_order) && !state.registry.is_recovery_order(order) && order.compute_cancelled_id().is_none()
+        requests.any(voids_order) && !state.registry.is_recovery_order(order) && !order.action.is_cancellation()
     }
 
     /// Returns whether every gateway that has answered needs the image of `order` and lacks it.

@@ -19,7 +19,10 @@ mod _native {
         batch::Batch,
         durable::DurableSubmitter,
         orders::{OrderCodec, split_submissions, verify_campaign},
-        signing::{SigningKey, compute_command_id, create_cancellation, create_confirmation, normalize_entries},
+        signing::{
+            SigningKey, compute_command_id, create_cancellation, create_confirmation, normalize_entries,
+            plan_cancellations,
+        },
         verifier::{Genesis, Verifier},
     };
 }

@@ -86,6 +86,15 @@ pub fn compute_command_id(order_json: &str) -> PyResult<String> {
     Ok(parse_json::<CommandOrder>("order", order_json)?.compute_id().to_string())
 }
 
+/// Returns the orders with which `principal` alone cancels the signed commands in `commands_json`.
+#[pyfunction]
+pub fn plan_cancellations(fleet_format: u8, principal: u32, commands_json: &str) -> PyResult<String> {
+    let format = FleetFormat::try_from(fleet_format).map_err(create_value_error)?;
+    let commands: Vec<SignedCommand> = parse_json("commands", commands_json)?;
+    let commands = Vec::from_iter(&commands);
+    Ok(format_json(&CommandOrder::plan_cancellations(format, PrincipalId(principal), &commands, rand::random)))
+}
+
 #[pyfunction]
 pub fn create_cancellation(order_json: &str, nonce: [u8; 16]) -> PyResult<String> {
     Ok(format_json(&parse_json::<CommandOrder>("order", order_json)?.create_cancellation(nonce)))

@@ -106,9 +106,8 @@ impl FleetKeys<'_> {
         outcome_time: MissionTime,
     ) -> Option<(LoggedCopy<'a>, Authorization)> {
         // A gate admits any operator's copy of a cancellation, and the outcome does not say which one had authority.
-        let is_admitted = |copy: &LoggedCopy<'_>| {
-            Some(copy.command) == admitted && copy.command.order.compute_cancelled_id().is_none()
-        };
+        let is_admitted =
+            |copy: &LoggedCopy<'_>| Some(copy.command) == admitted && !copy.command.order.action.is_cancellation();
         let mut candidates = copies.to_vec();
         if copies.iter().any(is_admitted) {
             candidates.retain(is_admitted);

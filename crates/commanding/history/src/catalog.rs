@@ -14,7 +14,7 @@ pub struct CommandCatalog {
     branch_orders: BTreeMap<CommandId, Vec<LoggedEntry>>,
     /// The cancellations and confirmations of each command, and the inverse.
     requests_by_target: HashMap<CommandId, BTreeSet<CommandId>>,
-    targets_by_request: HashMap<CommandId, CommandId>,
+    targets_by_request: HashMap<CommandId, Vec<CommandId>>,
     operations: BTreeMap<EntryLocation, LoggedOperation>,
     /// Whether `operations` differ from those under which `reports` were derived.
     have_operations_changed: bool,
@@ -124,11 +124,8 @@ impl CommandCatalog {
         if matches!(entry.leaf.entry, Entry::Command(_)) {
             self.record_author(id, &entry.leaf);
         }
-        if let Some(target) = Self::get_target_id(&entry.leaf.entry)
-            && holds_order(&entry.leaf.entry, id)
-        {
-            self.requests_by_target.entry(target).or_default().insert(id);
-            self.targets_by_request.insert(id, target);
+        if holds_order(&entry.leaf.entry, id) {
+            self.record_targets(id, Self::list_target_ids(&entry.leaf.entry));
         }
         self.locations_by_command.entry(id).or_default().insert(entry.location);
         self.entries.insert(entry.location, entry);
@@ -139,10 +136,7 @@ impl CommandCatalog {
     pub fn add_branch_order(&mut self, entry: LoggedEntry) {
         let Entry::Command(command) = &entry.leaf.entry else { return };
         let id = command.order.compute_id();
-        if let Some(target) = command.order.compute_target_id() {
-            self.requests_by_target.entry(target).or_default().insert(id);
-            self.targets_by_request.insert(id, target);
-        }
+        self.record_targets(id, command.order.list_target_ids());
         let orders = self.branch_orders.entry(id).or_default();
         orders.retain(|order| !is_same_entry(order, &entry));
         orders.push(entry);
@@ -291,9 +285,18 @@ impl CommandCatalog {
         }
     }
 
-    /// Returns the command that the order in `entry` cancels or confirms.
-    pub fn get_target_id(entry: &Entry) -> Option<CommandId> {
-        get_order(entry)?.compute_target_id()
+    /// Lists the commands that the order in `entry` cancels or confirms.
+    pub fn list_target_ids(entry: &Entry) -> Vec<CommandId> {
+        get_order(entry).map_or(Vec::new(), CommandOrder::list_target_ids)
+    }
+
+    fn record_targets(&mut self, request: CommandId, targets: Vec<CommandId>) {
+        for target in &targets {
+            self.requests_by_target.entry(*target).or_default().insert(request);
+        }
+        if !targets.is_empty() {
+            self.targets_by_request.insert(request, targets);
+        }
     }
 
     fn get_author(&self, command: Option<CommandId>) -> Option<PrincipalId> {
@@ -358,7 +361,7 @@ impl CommandCatalog {
         }
         self.reports.remove(&id);
         self.stale_commands.remove(&id);
-        if let Some(target) = self.targets_by_request.remove(&id) {
+        for target in self.targets_by_request.remove(&id).unwrap_or_default() {
             let requests = self.requests_by_target.entry(target).or_default();
             requests.remove(&id);
             if requests.is_empty() {
@@ -369,8 +372,8 @@ impl CommandCatalog {
 
     fn invalidate_report(&mut self, command: CommandId) {
         self.stale_commands.insert(command);
-        let target = self.targets_by_request.get(&command);
-        self.stale_commands.extend(target.filter(|target| {
+        let targets = self.targets_by_request.get(&command).into_iter().flatten();
+        self.stale_commands.extend(targets.filter(|target| {
             self.locations_by_command.contains_key(target) || self.branch_orders.contains_key(target)
         }));
         self.stale_commands.extend(self.requests_by_target.get(&command).into_iter().flatten());

@@ -97,6 +97,29 @@ impl CommandOrder {
         groups.into_iter().map(create_order).collect()
     }
 
+    /// Returns the orders with which `signer` alone cancels `commands` in a fleet with `format`, each with a nonce from
+    /// `draw_nonce`. A single command of its owner takes the shorter order of format 3, which needs no other data either.
+    pub fn plan_cancellations(
+        format: FleetFormat,
+        signer: PrincipalId,
+        commands: &[&SignedCommand],
+        mut draw_nonce: impl FnMut() -> [u8; 16],
+    ) -> Vec<Self> {
+        let mut orders = Vec::new();
+        let mut groups = std::collections::BTreeMap::<_, Vec<_>>::new();
+        commands.iter().for_each(|command| groups.entry(command.order.satellite).or_default().push(*command));
+        for (satellite, group) in groups {
+            let is_single_owned = matches!(group[..], [command] if command.order.extensions.owner == Some(signer));
+            if format < FleetFormat::V4 || is_single_owned {
+                orders.extend(group.iter().map(|command| command.order.create_cancellation(draw_nonce())));
+            } else {
+                let targets = group.iter().map(|command| CancellationTarget::for_signer(command, signer)).collect();
+                orders.extend(Self::create_cancellations(draw_nonce(), satellite, targets));
+            }
+        }
+        orders
+    }
+
     /// Lists the commands that this order cancels, in either format, whether or not its signers may.
     pub fn list_cancellation_targets(&self) -> Vec<CancellationTarget> {
         match &self.action {

@@ -171,7 +171,7 @@ fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
     report.get_class_at(now) == CommandClass::Hazardous
         && (needs_operator || has_expired_unanswered || is_on_forked_log || report.stage.is_under_way())
         && now.get_ms_since(last_time) < REPORTED_PERIOD_MS
-        && order.compute_target_id().is_none()
+        && !order.action.is_control()
 }
 
 /// Returns whether the target has refused the command for another reason than its cancellation.

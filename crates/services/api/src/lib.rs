@@ -6,6 +6,7 @@
 mod batches;
 mod blocking;
 mod branch_indexer;
+mod center_alerts;
 mod command_alerts;
 mod connections;
 mod consensus_monitor;

@@ -1,5 +1,6 @@
 //! The state of the fleet, collected once a second for the console, the metrics and the health check.
 
+use crate::center_alerts::{CenterAlert, CenterMonitor};
 use crate::forks::{ForkMonitor, ForkOverview};
 use crate::{command_alerts::CommandAlerts, indexer::Indexer, state::ServerState};
 use futures::future::join_all;
@@ -49,6 +50,9 @@ pub(crate) struct FleetReport {
     pub start_time: Instant,
     pub centers: Vec<CenterOverview>,
     pub forks: Vec<ForkOverview>,
+    pub center_alerts: Vec<CenterAlert>,
+    /// False if the plan could not be read. Every next pass is then unknown.
+    pub has_plan: bool,
     pub health: FleetHealth,
     /// `None` if no gateway answers, like `outages`.
     pub planner: Option<ServiceStatus>,
@@ -159,14 +163,17 @@ pub(crate) struct CenterOverview {
 
 pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
     let fork_monitor = ForkMonitor::new(&state.index_directory);
+    let center_monitor = CenterMonitor::default();
     loop {
         state.heads.detect_resume_time();
         let start_time = Instant::now();
         let _unreachable_centers = state.heads.catch_up(state.home_center).await;
         let registry = state.client.get_session().get_head().state.registry.clone();
         let active_centers = state.centers.iter().filter(|center| registry.is_center_active(**center));
-        let centers = join_all(active_centers.map(|center| collect_center(&state, *center)));
-        let (centers, (health, next_passes, notices)) = tokio::join!(centers, collect_health(&state));
+        let centers = join_all(active_centers.clone().map(|center| collect_center(&state, *center)));
+        let now = state.clock.get_time();
+        let alerts = join_all(active_centers.map(|center| center_monitor.list_alerts(&state.client, *center, now)));
+        let (centers, alerts, (health, next_passes, notices)) = tokio::join!(centers, alerts, collect_health(&state));
         let head = state.client.get_session().get_head();
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
         let forks = logs.filter_map(|log| fork_monitor.describe_fork(&state.client, *log)).collect();
@@ -174,6 +181,8 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
             start_time,
             centers: add_mirror_reports(&head, centers.into_iter().flatten().collect()),
             forks,
+            center_alerts: alerts.into_iter().flatten().collect(),
+            has_plan: notices.is_some(),
             health,
             outages: notices.as_ref().map(|notices| notices.outages.clone()),
             planner: notices.map(|notices| notices.service),

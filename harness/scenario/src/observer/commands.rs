@@ -84,7 +84,7 @@ impl Observer {
 
     pub(super) fn register_command(&mut self, command: &SignedCommand) -> &mut OrderRecord {
         let id = command.order.compute_id();
-        if let Some(target) = command.order.compute_cancelled_id() {
+        for target in command.order.list_cancelled_ids() {
             self.orders.entry(target).or_default().cancellations.insert(id);
         }
         if let Some(target) = command.order.compute_confirmed_id() {

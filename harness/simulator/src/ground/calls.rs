@@ -62,10 +62,12 @@ impl OperatorCall {
         }
         let client = submitter.get_client();
         client.refresh_head(submitter.get_center()).await?;
-        let id = order.compute_target_id().unwrap_or_else(|| order.compute_id());
+        let id = order.list_target_ids().pop().unwrap_or_else(|| order.compute_id());
         let report = client.get_command_report(submitter.get_center(), id).await?;
         match order.action {
-            CommandAction::Cancel { .. } => Ok(submitter.cancel_command(&report, now).await?.1),
+            CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } => {
+                Ok(submitter.cancel_command(&report, now).await?.1)
+            }
             // The operators have checked the telemetry up to the hold of `boot`, and no further.
             CommandAction::Confirm { boot, .. } if report.held_boot != Some(boot) => {
                 Err(CommandRefusal::WrongBoot(order.compute_id()).into())

@@ -313,9 +313,7 @@ impl Explainer<'_> {
 
 fn describe_outcome(kind: OutcomeKind, action: &CommandAction) -> &'static str {
     match kind {
-        OutcomeKind::Executed if matches!(action, CommandAction::Cancel { .. }) => {
-            "The command that it names has ended without a run."
-        }
+        OutcomeKind::Executed if action.is_cancellation() => "The command that it names has ended without a run.",
         OutcomeKind::Executed => "The satellite has executed it.",
         OutcomeKind::Forwarded => {
             "The satellite's command handler acknowledges nothing; check telemetry for the effect."

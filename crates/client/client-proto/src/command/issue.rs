@@ -1,8 +1,13 @@
 //! Issues, approves, cancels and confirms commands. [`SignerContext`] decides what is allowed.
 
 use crate::{Acknowledgement, Client, ClientError, CommandReport, Submitter};
+use futures::future::{join, join_all};
 use orbital_history::{CommandRefusal, Permission, SignerContext};
 use orbital_protocol::*;
+use std::{collections::BTreeSet, time::Duration};
+
+/// Bounds how long another center delays the result of a cancellation.
+const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The parts of an order that the operator chooses besides its action. All times are mission time.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +67,7 @@ impl Submitter {
         self.submit_entries(vec![Entry::Command(Box::new(command))]).await
     }
 
-    /// Logs a cancellation of the command in `report` and returns the cancellation's own identifier.
+    /// Logs a cancellation of the command in `report` here and at the command's center, and returns its own identifier.
     ///
     /// Success does not mean that the command is cancelled: that holds only once the target has signed
     /// [`OutcomeKind::Cancelled`]. Fails unless [`SignerContext::check_cancellation`] passes.
@@ -74,7 +79,15 @@ impl Submitter {
         now: MissionTime,
     ) -> Result<(CommandId, Acknowledgement), ClientError> {
         let permission = self.fetch_signer_context(now).await?.check_cancellation(report)?;
-        self.submit_request(permission, self.create_cancellation(report)).await
+        let order = if permission.effect.needs_approver() {
+            report.command.order.create_cancellation(self.get_client().get_session().draw_random())
+        } else {
+            self.plan_cancellations(&[report])?.remove(0)
+        };
+        let command = self.sign_request(permission, order)?;
+        let id = command.order.compute_id();
+        let submission = self.submit_entries(vec![Entry::Command(Box::new(command.clone()))]);
+        Ok((id, join(submission, self.copy_cancellations(&[report], &[command])).await.0?))
     }
 
     /// Logs a confirmation of the held command in `report` and returns the confirmation's own identifier. That of a
@@ -96,7 +109,9 @@ impl Submitter {
             return Err(CommandRefusal::WrongBoot(report.id).into());
         }
         let nonce = self.get_client().get_session().draw_random();
-        self.submit_request(permission, report.command.order.create_confirmation(nonce, boot, report.class)).await
+        let command =
+            self.sign_request(permission, report.command.order.create_confirmation(nonce, boot, report.class))?;
+        Ok((command.order.compute_id(), self.submit_entries(vec![Entry::Command(Box::new(command))]).await?))
     }
 
     /// Signs and logs the orders of a campaign. If one is invalid, none is logged.
@@ -127,16 +142,37 @@ impl Submitter {
                 Err(CommandRefusal::NothingToCancel(_)) => return Ok(0),
                 result => result?,
             };
-        let commands = cancellable.into_iter().map(|report| self.sign_new_order(self.create_cancellation(report)));
-        self.submit_commands(commands.collect::<Result<_, _>>()?).await
+        let orders = self.plan_cancellations(&cancellable)?;
+        let commands = orders.into_iter().map(|order| self.sign_new_order(order)).collect::<Result<Vec<_>, _>>()?;
+        join(self.submit_commands(commands.clone()), self.copy_cancellations(&cancellable, &commands)).await.0?;
+        Ok(cancellable.len())
     }
 
     async fn fetch_signer_context(&self, now: MissionTime) -> Result<SignerContext, ClientError> {
         self.get_client().fetch_signer_context(self.get_center(), now).await
     }
 
-    fn create_cancellation(&self, report: &CommandReport) -> CommandOrder {
-        report.command.order.create_cancellation(self.get_client().get_session().draw_random())
+    fn plan_cancellations(&self, reports: &[&CommandReport]) -> Result<Vec<CommandOrder>, ClientError> {
+        let session = self.get_client().get_session();
+        let signer = self.get_client().get_principal()?;
+        let commands = Vec::from_iter(reports.iter().map(|report| report.select_evidence(signer)));
+        let format = session.get_head().state.registry.get_format();
+        Ok(CommandOrder::plan_cancellations(format, signer, &commands, || session.draw_random()))
+    }
+
+    /// Logs `cancellations` at the other centers that release the commands of `reports`, whose gateways then get them first.
+    /// A failure leaves the delivery to this center.
+    async fn copy_cancellations(&self, reports: &[&CommandReport], cancellations: &[SignedCommand]) {
+        let client = self.get_client();
+        let is_reachable = |report: &&&CommandReport| !report.unread_centers.contains(&report.location.log.center);
+        let mut centers =
+            BTreeSet::from_iter(reports.iter().filter(is_reachable).map(|report| report.location.log.center));
+        centers.remove(&self.get_center());
+        let copy_to_center = |center| async move {
+            let submitter = client.open_submitter(center);
+            let _best_effort = client.limit_time(COPY_TIMEOUT, submitter.submit_commands(cancellations.to_vec())).await;
+        };
+        join_all(centers.into_iter().map(copy_to_center)).await;
     }
 
     async fn submit_commands(&self, commands: Vec<SignedCommand>) -> Result<usize, ClientError> {
@@ -163,17 +199,12 @@ impl Submitter {
     }
 
     /// Approves the request that `permission` names, or else issues `order`.
-    async fn submit_request(
-        &self,
-        permission: Permission<'_>,
-        mut order: CommandOrder,
-    ) -> Result<(CommandId, Acknowledgement), ClientError> {
+    fn sign_request(&self, permission: Permission<'_>, mut order: CommandOrder) -> Result<SignedCommand, ClientError> {
         order.extensions.needs_approver = permission.effect.needs_approver();
-        let command = match permission.request {
-            Some(request) => self.sign_approval(request.command.clone())?,
-            None => self.sign_new_order(order)?,
-        };
-        Ok((command.order.compute_id(), self.submit_entries(vec![Entry::Command(Box::new(command))]).await?))
+        match permission.request {
+            Some(request) => self.sign_approval(request.command.clone()),
+            None => self.sign_new_order(order),
+        }
     }
 
     /// Drops the invalid signatures first, which could otherwise leave no room for this client's.

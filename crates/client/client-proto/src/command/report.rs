@@ -190,8 +190,8 @@ impl Client {
     /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
     async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Listing, ClientError> {
         let is_expected = |_: &EntryLocation, leaf: &Leaf| {
-            [CommandCatalog::get_command_id(&leaf.entry), CommandCatalog::get_target_id(&leaf.entry)]
-                .contains(&Some(id))
+            CommandCatalog::get_command_id(&leaf.entry) == Some(id)
+                || CommandCatalog::list_target_ids(&leaf.entry).contains(&id)
         };
         let log = self.get_session().get_current_log(center)?;
         self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await
@@ -277,6 +277,9 @@ impl<'a> Lookup<'a> {
         }
         let mut related_ids = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
         related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
+        // One cancellation can name a whole campaign.
+        related_ids.sort_unstable();
+        related_ids.dedup();
         self.add_commands(&related_ids).await?;
         if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(CommandReport::needs_pending_operations) {
             self.add_operations().await;

@@ -200,7 +200,7 @@ async fn refuse_approval_after_cancellation_at_another_center() {
     assert!(
         matches!(result, Err(ClientError::CommandRefused(CommandRefusal::CancellationRequested { cancellation, .. })) if cancellation == expected)
     );
-    assert_eq!(fleet.list_entries(LOG).len(), 1);
+    assert_eq!(fleet.list_entries(LOG)[1..], fleet.list_entries(OTHER_LOG), "only the cancellation follows the order");
 
     log_execution(&fleet, OTHER_LOG, expected);
     let report = approver.get_command_report(CENTER, report.id).await.unwrap();

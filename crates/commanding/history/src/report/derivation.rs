@@ -32,7 +32,7 @@ impl CommandReport {
         sort_copies(&mut copies);
         let last_kind = outcomes.last().map(|outcome| outcome.kind);
         let has_ended = last_kind.is_some_and(OutcomeKind::is_terminal);
-        let is_open_cancellation = !has_ended && matches!(order.action, CommandAction::Cancel { .. });
+        let is_open_cancellation = !has_ended && order.action.is_cancellation();
         let head_scope = if is_open_cancellation { RegistryScope::HeadWithReplacedKeys } else { RegistryScope::Head };
         let has_only_refusals = outcomes
             .iter()

@@ -88,7 +88,7 @@ impl CommandReport {
         let signed_registry = registries.find(|registry| request.authorize(context, registry).is_ok());
         let registry = signed_registry.unwrap_or(keys.registries.get_registry_at(logged_at));
         let mut copies = std::iter::once(&self.command).chain(self.authority.other_copies.iter().map(|(copy, _)| copy));
-        request.order.compute_cancelled_id().is_some() && copies.any(|copy| request.may_cancel(copy, context, registry))
+        request.order.action.is_cancellation() && copies.any(|copy| request.may_cancel(copy, context, registry))
     }
 
     /// Adds a cancellation or confirmation of this command. One that nobody has validly signed is ignored.
@@ -100,7 +100,8 @@ impl CommandReport {
             && keys.registries.list_registries_until(report.logged_at).any(is_signed_under);
         let target_uplink = DeliveryEvent::Uplinked { satellite: self.command.order.satellite };
         let is_sent_to_target = report.deliveries.iter().any(|delivery| delivery.event == target_uplink);
-        let Self { id, stage, is_authorized, signers, issued_at, logged_at, command, location, authority, .. } = report;
+        let stage = self.select_request_stage(&report);
+        let Self { id, is_authorized, signers, issued_at, logged_at, command, location, authority, .. } = report;
         if signers.is_empty() {
             return;
         }
@@ -132,6 +133,26 @@ impl CommandReport {
             self.stage = CommandStage::Withdrawn;
         }
         self.cancellations.push(request);
+    }
+
+    /// Returns the stage of `request` for this command. A cancellation of several commands has the worst of their results.
+    fn select_request_stage(&self, request: &Self) -> CommandStage {
+        use OutcomeKind::{Accepted, CancelledTooLate, EffectUnknown};
+        if matches!(request.stage, CommandStage::Reported(CancelledTooLate | EffectUnknown))
+            && request.command.order.list_cancelled_ids().len() > 1
+        {
+            return CommandStage::Reported(
+                self.get_terminal_outcome().map_or(Accepted, OutcomeKind::derive_cancellation_outcome),
+            );
+        }
+        request.stage
+    }
+
+    /// Returns the copy that best shows the authority of `signer` over this command.
+    pub fn select_evidence(&self, signer: PrincipalId) -> &SignedCommand {
+        let has_signer = |signers: &[CommandSigner]| signers.iter().any(|other| other.principal == signer);
+        let other_copy = self.authority.other_copies.iter().find(|(_, signers)| has_signer(signers));
+        other_copy.filter(|_| !has_signer(&self.signers)).map_or(&self.command, |(copy, _)| copy)
     }
 
     /// A command without an approval has ended at its last start time, so a later cancellation does not change its stage.

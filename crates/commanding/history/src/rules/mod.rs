@@ -42,7 +42,9 @@ impl SignerContext {
             return Err(CommandRefusal::PartOfCampaign(report.id));
         }
         let Some(target_id) = order.compute_target_id() else {
-            return Ok(Permission { effect: SignatureEffect::Release, report, request: None });
+            let effect =
+                if order.action.is_cancellation() { SignatureEffect::Cancel } else { SignatureEffect::Release };
+            return Ok(Permission { effect, report, request: None });
         };
         let target = target.ok_or(CommandRefusal::UnknownTarget(target_id))?;
         assert_eq!(target.id, target_id, "target is not the command that order {} names", report.id);
@@ -261,7 +263,7 @@ impl CommandReport {
         }
         self.command.check_limits(&state.registry).map_err(|cause| CommandRefusal::Invalid { command, cause })?;
         // A recovery command runs in any incarnation, and so does its cancellation.
-        if self.is_for_earlier_incarnation(state) && order.compute_cancelled_id().is_none() {
+        if self.is_for_earlier_incarnation(state) && !order.action.is_cancellation() {
             return Err(CommandRefusal::WrongIncarnation { command, satellite: order.satellite });
         }
         if !has_operator(&state.registry, &self.signers) && self.find_awaited_owner(&state.registry).is_none() {

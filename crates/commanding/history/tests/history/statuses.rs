@@ -550,3 +550,28 @@ fn keep_approval_of_burn_that_was_logged_while_retirement_of_its_target_was_pend
     assert_eq!(get_stage(&ledger, &burn), (AwaitingUplink, false));
     assert_eq!(ledger.find_obstacle(&burn, ledger.now), Some(Obstacle::Voided));
 }
+
+#[test]
+fn give_each_target_of_one_cancellation_its_own_result() {
+    let mut ledger = Ledger::new();
+    let burns = [1, 2, 3].map(|number| CommandOrder { nonce: [number; 16], ..create_timed_burn(&ledger) });
+    let signers = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+    for burn in &burns {
+        ledger.log_order(HOME, burn, &signers);
+    }
+    ledger.finalize_logs();
+    let targets = burns.iter().map(CancellationTarget::from_order).collect();
+    let cancellation = CommandOrder::create_cancellations([9; 16], SATELLITE, targets).remove(0);
+    ledger.log_order(HOME, &cancellation, &signers);
+    assert_eq!(
+        burns.each_ref().map(|burn| ledger.find_obstacle(burn, ledger.now)),
+        [const { Some(Obstacle::CancellationPending) }; 3]
+    );
+
+    // The outcome of the third burn is not logged yet.
+    ledger.log_outcome(&burns[0], Executed);
+    ledger.log_outcome(&burns[1], Cancelled);
+    ledger.log_outcome(&cancellation, CancelledTooLate);
+    let stages = burns.each_ref().map(|burn| ledger.create_report(burn).cancellations[0].stage);
+    assert_eq!(stages, [Reported(CancelledTooLate), Reported(Executed), Reported(Accepted)]);
+}

@@ -25,6 +25,8 @@ export interface Overview {
   centers: Center[];
   retired_centers: { center: number; epoch: number }[];
   forks: Fork[];
+  center_alerts: { log: { center: number; epoch: number }; kind: string; text: string }[];
+  has_plan: boolean;
   health: FleetHealth;
   planner: { state: "unused" | "active" | "down"; instances: PlannerInstance[] } | null;
   outages: { node: number; start_ms: number; end_ms: number }[] | null;
@@ -44,6 +46,7 @@ export interface CommandAlert {
   satellite: number;
   kind: "held" | "at-risk" | "cancellation-at-risk" | "cancellation-requested" | "overdue" | "missed";
   on_time_probability: number | null;
+  obstacle: string | null;
 }
 
 export interface FleetHealth {
@@ -157,11 +160,20 @@ export interface Permission {
   /** What the signature does, or why it is refused. */
   text: string;
   command_ids?: string[];
+  /** Of a cancellation, the format in which to write it. */
+  format?: number;
 }
 
 export interface Command extends CommandRequest {
   actions: Record<"approve" | "cancel" | "confirm", Permission>;
-  explanation: { awaited: string | null; is_run_unknown: boolean; text: string };
+  explanation: {
+    awaited: string | null;
+    is_run_unknown: boolean;
+    obstacles: { kind: string; text: string }[];
+    forecast_state: "available" | "none" | "unknown";
+    text: string;
+  };
+  leaf_hash: string;
   cancellation_request: CommandRequest | null;
   class: "routine" | "hazardous";
   is_terminal: boolean;
@@ -199,7 +211,7 @@ export interface Command extends CommandRequest {
 export interface CampaignSummary {
   id: string;
   name: string;
-  stage_counts: Record<string, number>;
+  status_counts: Record<string, number>;
   cancellation_request_count: number;
   authorized_cancellation_count: number;
   signers: CommandSigner[];
@@ -210,7 +222,7 @@ export interface Campaign {
   actions: Record<"approve" | "cancel", Permission>;
   cancellation_request_count: number;
   authorized_cancellation_count: number;
-  stage_counts: Record<string, number>;
+  status_counts: Record<string, number>;
   commands: (Command & { order_hex: string })[];
 }
 

@@ -25,12 +25,19 @@ struct ActionBody {
     /// Of a campaign, the commands that the action covers.
     #[serde(skip_serializing_if = "Option::is_none")]
     command_ids: Option<Vec<CommandId>>,
+    /// Of a cancellation, the format in which to write it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    format: Option<FleetFormat>,
 }
 
 impl ActionBody {
     fn from_refusal(refusal: &CommandRefusal) -> Self {
         let code = Some(ApiError::from(refusal.clone()).get_code());
         Self { code, reason: Some(refusal.get_reason()), text: refusal.to_string(), ..Self::default() }
+    }
+
+    fn with_format(self, signer: &SignerContext) -> Self {
+        Self { format: Some(signer.state.registry.get_format()), ..self }
     }
 
     fn from_check(result: Result<Permission<'_>, CommandRefusal>) -> Self {
@@ -75,7 +82,7 @@ impl CommandActions {
     pub fn new(signer: &SignerContext, report: &CommandReport, target: Option<&CommandReport>) -> Self {
         Self {
             approve: ActionBody::from_check(signer.check_approval(report, target)),
-            cancel: ActionBody::from_check(signer.check_cancellation(report)),
+            cancel: ActionBody::from_check(signer.check_cancellation(report)).with_format(signer),
             confirm: ActionBody::from_check(signer.check_confirmation(report)),
         }
     }
@@ -120,7 +127,8 @@ impl CampaignActions {
         let cancellation = cancellation.unwrap_or_else(|| signer.check_campaign_cancellation(reports, None));
         Self {
             approve: ActionBody::from_campaign_check(approval, SignatureEffect::Release, format_approval),
-            cancel: ActionBody::from_campaign_check(cancellation, SignatureEffect::Cancel, format_cancellation),
+            cancel: ActionBody::from_campaign_check(cancellation, SignatureEffect::Cancel, format_cancellation)
+                .with_format(signer),
         }
     }
 }
@@ -174,8 +182,16 @@ async fn check_command(
         return Ok(());
     }
     state.client.check_new_order(center, &command.order).await?;
-    let Some(target_id) = command.order.compute_target_id() else { return Ok(()) };
-    let is_cancellation = command.order.compute_cancelled_id().is_some();
+    let context = state.client.get_session().get_context();
+    if matches!(command.order.action, CommandAction::CancelCommands { .. })
+        && !command.may_cancel_unseen(context, &signer.state.registry)
+    {
+        let principal = signer.principal;
+        return Err(ApiError::from_forbidden(format!("principal {principal} cannot cancel each of the targets alone")));
+    }
+    // The targets of a campaign's cancellation are checked together.
+    let [target_id] = command.order.list_target_ids()[..] else { return Ok(()) };
+    let is_cancellation = command.order.action.is_cancellation();
     let target = match state.client.get_command_report(center, target_id).await {
         // The command may be at a center that does not answer, and its cancellation must not wait for that.
         Err(ClientError::CommandNotFound { .. }) if is_cancellation => return Ok(()),

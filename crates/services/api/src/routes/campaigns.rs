@@ -135,7 +135,7 @@ pub(super) async fn approve_campaign(
     let check = async {
         let reports = read_reports(&request.state, id).await?;
         request.create_signer_context().check_campaign_approval(&reports)?;
-        check_members(&request, &reports, |order| Some(order.compute_id()))
+        check_members(&request, &reports, |order| vec![order.compute_id()])
     };
     request.relay_submission(check).await
 }
@@ -152,21 +152,22 @@ pub(super) async fn cancel_campaign(
         if list_open_centers(&request.state).into_iter().all(|center| check_center(center).is_err()) {
             check_center(request.get_center())?;
         }
-        check_members(&request, &reports, CommandOrder::compute_cancelled_id)
+        check_members(&request, &reports, CommandOrder::list_cancelled_ids)
     };
     request.relay_submission(check).await
 }
 
-/// Checks that each entry is an authorized order that `get_member` maps to one of `reports`.
+/// Checks that each entry is an authorized order that `list_members` maps to some of `reports`.
 fn check_members(
     request: &SubmissionRequest,
     reports: &[CommandReport],
-    get_member: impl Fn(&CommandOrder) -> Option<CommandId>,
+    list_members: impl Fn(&CommandOrder) -> Vec<CommandId>,
 ) -> ApiResult<()> {
-    let is_member = |id| reports.iter().any(|report| report.id == id);
+    let member_ids = std::collections::BTreeSet::from_iter(reports.iter().map(|report| report.id));
+    let are_members = |ids: Vec<CommandId>| !ids.is_empty() && ids.iter().all(|id| member_ids.contains(id));
     for (position, entry) in request.signed.submission.entries.iter().enumerate() {
         match entry {
-            Entry::Command(command) if get_member(&command.order).is_some_and(is_member) => {
+            Entry::Command(command) if are_members(list_members(&command.order)) => {
                 request.authorize_command(command).map_err(ApiError::from_forbidden)?
             }
             _ => {

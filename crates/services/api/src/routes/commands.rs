@@ -13,12 +13,16 @@ use crate::{
 };
 use axum::{Extension, Json, extract::State};
 use futures::{FutureExt, StreamExt, stream};
-use orbital_client::{CommandProgress, CommandReport, CommandStage, CommandStatus, Explanation};
+use orbital_client::{CommandProgress, CommandReport, CommandStage, CommandStatus, Explanation, UnreadLog};
 use orbital_history::{CommandCatalog, CommandRequest};
 use orbital_orders::Decoding;
 use orbital_protocol::*;
 use serde::Serialize;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, timeout_at};
 
 /// A dead gateway must not delay the status.
@@ -117,14 +121,46 @@ pub(crate) async fn forecast_reports(
     reports: &[CommandReport],
     now: MissionTime,
 ) -> BTreeMap<CommandId, CommandProgress> {
-    // All commands that expect no forecast share the group `None`.
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    let predecessors = read_predecessors(state, reports, now).await;
+    let known_reports = BTreeMap::from_iter(predecessors.iter().chain(reports).map(|report| (report.id, report)));
+    // A chain is forecast as a whole. All other commands that expect no forecast share the group `None`.
+    let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
     for report in reports.iter().filter(|report| report.expects_forecast() || report.depends_on_gateways(now)) {
-        let issued_at = report.command.order.extensions.issued_at.unwrap_or(report.issued_at);
-        groups.entry(report.expects_forecast().then_some((report.location.log, issued_at))).or_default().push(report);
+        let find_predecessor = |report: &&CommandReport| known_reports.get(&get_open_predecessor(report)?).copied();
+        let chain = Vec::from_iter(std::iter::successors(Some(report), find_predecessor));
+        let first = chain[chain.len() - 1];
+        let issued_at = first.command.order.extensions.issued_at.unwrap_or(first.issued_at);
+        let key = chain.iter().any(|link| link.expects_forecast()).then_some((first.location.log, issued_at));
+        groups.entry(key).or_default().extend(chain.into_iter().map(|link| (link.id, link)));
     }
-    let forecasts = Vec::from_iter(groups.values().map(|group| forecast_group(state, group, now)));
+    let groups = Vec::from_iter(groups.into_values().map(|group| Vec::from_iter(group.into_values())));
+    let forecasts = Vec::from_iter(groups.iter().map(|group| forecast_group(state, group, now)));
     stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat().await
+}
+
+fn get_open_predecessor(report: &CommandReport) -> Option<CommandId> {
+    report.command.order.predecessor.filter(|_| !report.is_terminal)
+}
+
+/// Returns the commands outside `reports` that those follow, directly or not. They come from one read of the logs, since a
+/// lookup of each would wait for every center that is down.
+async fn read_predecessors(state: &ServerState, reports: &[CommandReport], now: MissionTime) -> Vec<CommandReport> {
+    let mut known_ids = BTreeSet::from_iter(reports.iter().map(|report| report.id));
+    let mut ids = Vec::from_iter(reports.iter().filter_map(get_open_predecessor).filter(|id| !known_ids.contains(id)));
+    if ids.is_empty() {
+        return Vec::new();
+    }
+    let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(GATEWAY_TIMEOUT).await);
+    let catalog = state.commands.lock_catalog().await;
+    let mut predecessors = Vec::new();
+    while let Some(id) = ids.pop() {
+        if let Some(report) = catalog.get_report(id).filter(|_| known_ids.insert(id)) {
+            ids.extend(get_open_predecessor(report));
+            predecessors.push(report.clone());
+        }
+    }
+    complete_reports(state, &catalog, &mut predecessors, &unread_centers, now);
+    predecessors
 }
 
 /// Returns, for each cancellation or confirmation that awaits approval, the report of the command that it names.
@@ -146,7 +182,7 @@ async fn read_targets(state: &ServerState, reports: &[CommandReport]) -> BTreeMa
     targets
 }
 
-/// Forecasts commands that were issued together in one computation, unless all of them are in the cache.
+/// Forecasts commands that were issued together or follow each other in one computation, unless all of them are in the cache.
 async fn forecast_group(
     state: &ServerState,
     reports: &[&CommandReport],
@@ -155,7 +191,7 @@ async fn forecast_group(
     let compute_group = async {
         let plan = state.get_fleet_plan().await.ok()?;
         let plan = plan.select_expected_passes(now);
-        Some(Arc::new(if reports[0].expects_forecast() {
+        Some(Arc::new(if reports.iter().any(|report| report.expects_forecast()) {
             state.client.forecast_commands(reports, &plan, now).await.ok()?
         } else {
             state.client.inspect_deliveries(reports, &plan, now).await
@@ -225,7 +261,7 @@ pub(super) async fn cancel_command(
     request: SubmissionRequest,
 ) -> SubmissionResponse {
     let cancellation = get_only_command(&request.signed)?;
-    if cancellation.order.compute_cancelled_id() != Some(id) {
+    if cancellation.order.list_cancelled_ids() != [id] {
         return Err(ApiError::from_invalid_request(format!("the submission does not cancel command {id}")));
     }
     request.authorize_order(cancellation).map_err(ApiError::from_forbidden)?;

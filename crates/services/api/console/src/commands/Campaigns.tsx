@@ -3,7 +3,7 @@
 import { skipToken, useQuery } from "@tanstack/preact-query";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
-import { usePolledQuery } from "../session";
+import { usePolledQuery, useSession } from "../session";
 import { OperationButtons } from "../signing/Actions";
 import { listCampaignOperations } from "../signing/operations";
 import { verifyCampaign } from "../signing/order";
@@ -48,7 +48,7 @@ export function CampaignList(): VNode | null {
 
 const StageCounts = ({ campaign }: { campaign: Campaign | CampaignSummary }): VNode => (
   <span class="controls">
-    {Object.entries(campaign.stage_counts).map(([stage, count]) => (
+    {Object.entries(campaign.status_counts).map(([stage, count]) => (
       <Status key={stage} severity={STAGE_SEVERITIES[stage] ?? "bad"} text={`${count} ${stage}`} />
     ))}
     {campaign.cancellation_request_count > campaign.authorized_cancellation_count && (
@@ -64,6 +64,7 @@ const StageCounts = ({ campaign }: { campaign: Campaign | CampaignSummary }): VN
 
 export function CampaignPanel({ id }: { id: string }): VNode {
   const query = usePolledQuery<Campaign>(`campaigns/${encodeURIComponent(id)}`);
+  const session = useSession();
   const orderHexes = query.data?.commands.map((command) => command.order_hex);
   const { data: orders, error } = useQuery({
     queryKey: ["campaign-orders", id, orderHexes],
@@ -87,7 +88,7 @@ export function CampaignPanel({ id }: { id: string }): VNode {
           <OperationButtons
             commands={query.data.commands}
             actions={query.data.actions}
-            operations={listCampaignOperations(id, query.data.actions, rows)}
+            operations={listCampaignOperations(session, id, query.data.actions, rows)}
             center={last.command.location.log.center}
           />
         </>

@@ -5,7 +5,7 @@ import { useOverview } from "../session";
 import type { CommandAlert } from "../types";
 import { Alert } from "../ui/elements";
 import { formatProbability } from "../ui/format";
-import { CommandLink } from "./labels";
+import { CommandLink, formatObstacle } from "./labels";
 
 const MAX_LINK_COUNT = 8;
 
@@ -13,7 +13,7 @@ const HEADINGS: Record<CommandAlert["kind"], string> = {
   "cancellation-at-risk": "The cancellation may arrive too late",
   "cancellation-requested": "A cancellation awaits its second signature",
   held: "Held until confirmed",
-  "at-risk": "At risk of starting late",
+  "at-risk": "At risk of starting late or never",
   overdue: "Past its time, and not known to be on board",
   missed: "Missed in the last day",
 };
@@ -26,9 +26,10 @@ export function CommandAlerts(): VNode {
     return (
       <Alert key={kind}>
         {heading}:{" "}
-        {commands.slice(0, MAX_LINK_COUNT).map(({ id, satellite, on_time_probability: probability }) => (
+        {commands.slice(0, MAX_LINK_COUNT).map(({ id, satellite, obstacle, on_time_probability: probability }) => (
           <span key={id}>
             <CommandLink id={id} /> (satellite {satellite}
+            {obstacle && `, ${formatObstacle(obstacle)}`}
             {kind === "at-risk" && probability !== null && `, ${formatProbability(probability)} on time`}){" "}
           </span>
         ))}

@@ -150,6 +150,8 @@ function Progress({ command }: { command: Command }): VNode {
               <ProofButton
                 center={log.center}
                 position={position}
+                leafHash={command.leaf_hash}
+                hasHashInName={["contested", "orphaned"].includes(command.status)}
                 isExpectedLeaf={(leaf) => JSON.stringify(leaf).includes(JSON.stringify(command.command.order))}
               />
             </>

@@ -33,8 +33,8 @@ export const ORDER_TERMS: OrderTerm[] = [
   {
     name: "Reason",
     getValue: ({ reason }) => reason,
-    render: ({ reason, targetId }) =>
-      reason === null ? targetId === null && "none given" : <q>{escapeText(reason)}</q>,
+    render: ({ reason, targetId, targetIds }) =>
+      reason === null ? targetId === null && targetIds.length === 0 && "none given" : <q>{escapeText(reason)}</q>,
   },
   {
     name: "Valid from",
@@ -65,7 +65,10 @@ export const ORDER_TERMS: OrderTerm[] = [
 ];
 
 /** `command` is the server's report, unless the order is a draft. */
-export function describeAction({ action, targetId }: Order, command?: Command): Record<string, ComponentChildren> {
+export function describeAction(
+  { action, targetId, targetIds }: Order,
+  command?: Command,
+): Record<string, ComponentChildren> {
   switch (action.kind) {
     case "packet": {
       const decoded = command?.command.order.action.bytes === action.packetHex ? command.decoded : null;
@@ -79,6 +82,19 @@ export function describeAction({ action, targetId }: Order, command?: Command): 
       return {
         Action: <strong>software-load of {formatCount(action.size)} bytes</strong>,
         "Image SHA-256": <code>{action.digest}</code>,
+      };
+    case "cancel-commands":
+      return {
+        Action: (
+          <>
+            <strong>cancel</strong>{" "}
+            {targetIds.map((id) => (
+              <span key={id}>
+                <CommandLink id={id} />{" "}
+              </span>
+            ))}
+          </>
+        ),
       };
     default:
       return {

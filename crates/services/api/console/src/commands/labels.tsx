@@ -34,26 +34,39 @@ export const STAGE_SEVERITIES: Record<string, Severity> = {
   orphaned: "bad",
 };
 
+/** The obstacles that need a mark beside the stage. The stage or a cancellation request shows the others. */
+const OBSTACLE_MARKS: Record<string, string> = {
+  unapprovable: "cannot be approved",
+  "wrong-incarnation": "for a lost disk",
+  voided: "voided",
+  "voiding-pending": "will be voided",
+  "cancellation-uncertain": "cancel it again",
+  "cancellation-voided": "cancel it again",
+  "image-missing": "no gateway has its image",
+  stalled: "stalled",
+};
+
+export const formatObstacle = (kind: string): string => OBSTACLE_MARKS[kind] ?? kind;
+
 /** Every view shows a stage through this, so that none omits a request to cancel the command. */
 export function Stage({ command }: { command: Command | CommandRequest }): VNode {
   const { stage, is_authorized } = command;
   // A command that lost its authorization to a revocation could be sent before that, so the stage stays in the text.
   const text = stage === "window-ended" && !is_authorized ? "window-ended, not approved in time" : stage;
   const request = "cancellation_request" in command && stage !== "withdrawn" && command.cancellation_request;
-  const isImageMissing = "explanation" in command && command.explanation.awaited === "image-upload";
   const explanation = "explanation" in command && !command.is_terminal ? command.explanation : null;
   return (
     <>
       <Status severity={STAGE_SEVERITIES[stage] ?? "bad"} text={text} />
-      {stage === "awaiting-approval" && explanation?.awaited === null && (
-        <strong class="request bad">cannot be approved</strong>
-      )}
       {is_authorized && explanation?.awaited === null && <strong class="request bad">cannot start</strong>}
-      {explanation?.awaited === "cancellation" && !(request && request.is_authorized) && (
-        <strong class="request bad">cancel it again</strong>
-      )}
+      {explanation?.obstacles
+        .filter(({ kind }) => kind in OBSTACLE_MARKS)
+        .map(({ kind, text }) => (
+          <strong key={kind} class="request bad" title={text}>
+            {formatObstacle(kind)}
+          </strong>
+        ))}
       {explanation?.is_run_unknown && <strong class="request pending">may have run</strong>}
-      {isImageMissing && <strong class="request bad">no gateway has its image</strong>}
       {request && <strong class="request bad">cancellation {request.is_authorized ? "under way" : "requested"}</strong>}
     </>
   );
@@ -108,9 +121,6 @@ export function UnreadCentersAlert({ centers }: { centers: number[] }): VNode | 
 
 const FORECAST_STAGES = ["awaiting-approval", "awaiting-root", "awaiting-uplink", "uplinked", "accepted"];
 
-/** A command that awaits one of these may have run, or is not expected to. */
-const EVENTS_WITHOUT_FORECAST = [null, "outcome", "cancellation"];
-
 const AWAITED_TEXTS: Record<Awaited["kind"], string> = {
   quorum: "awaits a quorum of satellites",
   center: "awaits its center",
@@ -134,8 +144,7 @@ export function Forecast({
   if (event === "root_final" && command.is_authorized && command.status === "root-final") return <>reached</>;
   if (event === "root_final" && command.class === "routine") return <>not needed</>;
   if (event === "uplinked" && command.stage === "accepted") return <>reached</>;
-  if (!command.forecast)
-    return <>{EVENTS_WITHOUT_FORECAST.includes(command.explanation.awaited) ? "none" : "unknown"}</>;
+  if (!command.forecast) return <>{command.explanation.forecast_state}</>;
   const timeMs = command.forecast[event].expected_ms;
   const { awaited, warning, on_time_probability } = command.forecast;
   return (

@@ -37,8 +37,8 @@ export const LastContact = ({ node }: { node: NodeHealth | undefined }): VNode =
   typeof node?.last_heard_at_ms === "number" ? <Time timeMs={node.last_heard_at_ms} /> : <>unknown</>;
 
 export function NextPass({ pass }: { pass: Downlink | null }): VNode {
-  const { time_ms } = useOverview();
-  if (!pass) return <>none expected</>;
+  const { time_ms, has_plan } = useOverview();
+  if (!pass) return <>{has_plan ? "none expected" : "unknown"}</>;
   return (
     <>
       {pass.start_ms <= time_ms ? "in progress" : <Time timeMs={pass.start_ms} />} at {pass.center}
@@ -56,7 +56,7 @@ export function QuorumStatus(): VNode {
 
 /** Says what each outage means for commands. */
 export function OutageAlerts(): VNode {
-  const { health, planner, centers } = useOverview();
+  const { health, planner, centers, center_alerts } = useOverview();
   const { quorum, satellites, stations } = health;
   const listDownNodes = (nodes: Record<number, NodeHealth>): string =>
     Object.entries(nodes)
@@ -69,6 +69,9 @@ export function OutageAlerts(): VNode {
   const hasAcceptingCenter = centers.some(({ state }) => state === "accepting");
   return (
     <>
+      {center_alerts.map(({ log, text }) => (
+        <Alert key={`${log.center}:${log.epoch}`}>{text}</Alert>
+      ))}
       {stoppedCenters.length > 0 && (
         <Alert>
           Centers without a known quorum: {stoppedCenters.map(({ center }) => center).join(", ")}. Their hazardous

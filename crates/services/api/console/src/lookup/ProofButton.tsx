@@ -12,13 +12,20 @@ interface ProofButtonProps {
   position: string;
   /** In a forked log, two entries can have one position. This selects one of them. */
   leafHash?: string;
+  hasHashInName?: boolean;
   isExpectedLeaf: (leaf: LoggedEntry["leaf"]) => boolean;
 }
 
 /** Downloads the proof file that `orbital verify` reads. */
-export function ProofButton({ center, position, leafHash, isExpectedLeaf }: ProofButtonProps): VNode {
+export function ProofButton({
+  center,
+  position,
+  leafHash,
+  hasHashInName = true,
+  isExpectedLeaf,
+}: ProofButtonProps): VNode {
   const { token } = useSession();
-  const suffix = leafHash ? `-${leafHash.slice(0, 12)}` : "";
+  const suffix = leafHash && hasHashInName ? `-${leafHash.slice(0, 12)}` : "";
   const fileName = `proof-${center}-${position.replace(":", "-")}${suffix}.json`;
   async function downloadProof(): Promise<void> {
     const { leaf, proof } = await fetchJson<ProvenEntry>(

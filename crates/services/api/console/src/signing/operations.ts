@@ -3,8 +3,16 @@
 import { fetchJson } from "../api";
 import type { Session } from "../session";
 import type { Campaign, Command, CommandDetail, Permission } from "../types";
-import { createCancellation, createConfirmation, verifyOrder, type Action, type Order } from "./order";
-import type { Draft, SignedOrder } from "./submission";
+import {
+  createCancellation,
+  createConfirmation,
+  planCancellations,
+  verifyOrder,
+  type Action,
+  type Order,
+  type SignedOrder,
+} from "./order";
+import type { Draft } from "./submission";
 
 export interface Operation {
   /** Changes with all that the review shows, so that a review does not outlive the state that it was made for. */
@@ -26,6 +34,7 @@ const NOUNS: Record<Action["kind"], Operation["noun"]> = {
   packet: "approval",
   "software-load": "approval",
   cancel: "cancellation",
+  "cancel-commands": "cancellation",
   confirm: "confirmation",
 };
 
@@ -64,6 +73,7 @@ function draftBatch(orders: SignedOrder[], path: string): Draft {
 }
 
 export function listCampaignOperations(
+  { principal }: Session,
   id: string,
   { approve, cancel }: Campaign["actions"],
   rows: CampaignRow[],
@@ -86,7 +96,7 @@ export function listCampaignOperations(
       noun: "cancellation",
       commands: cancelledRows.map(({ command }) => command),
       createDraft: async () => {
-        const orders = await Promise.all(cancelledRows.map(({ order }) => createCancellation(order, false)));
+        const orders = await planCancellations(cancel.format ?? 3, principal, cancelledRows.map(copySignatures));
         return draftBatch(
           orders.map((order) => ({ order, signatures: [] })),
           `campaigns/${id}/cancellations`,
@@ -96,7 +106,7 @@ export function listCampaignOperations(
   ];
 }
 
-export function listOperations({ token }: Session, command: CommandDetail, order: Order): Operation[] {
+export function listOperations({ token, principal }: Session, command: CommandDetail, order: Order): Operation[] {
   const { approve, cancel, confirm } = command.actions;
   const commands = [command];
   const noun = NOUNS[order.action.kind];
@@ -127,12 +137,14 @@ export function listOperations({ token }: Session, command: CommandDetail, order
       commands,
       createDraft: async () => {
         if (cancel.request) return draftRequestApproval(token, cancel.request, "cancel", order);
-        const needsApprover = cancel.effect === "request-cancellation";
-        return {
-          order: await createCancellation(order, needsApprover),
-          signatures: [],
-          path: `commands/${order.id}/cancellations`,
-        };
+        const orders =
+          cancel.effect === "request-cancellation"
+            ? [await createCancellation(order, true)]
+            : await planCancellations(cancel.format ?? 3, principal, [copySignatures({ command, order })]);
+        return draftBatch(
+          orders.map((item) => ({ order: item, signatures: [] })),
+          `commands/${order.id}/cancellations`,
+        );
       },
     }),
   ];

@@ -1,10 +1,12 @@
 // The encoding of `CommandOrder` in crates/core/protocol/src/order.rs.
 
 import { decodeFixedHex, decodeHex, encodeHex, type Bytes } from "../hex";
-import { ByteReader, encodeInteger, hashValue, joinBytes } from "./codec";
+import { ByteReader, encodeInteger, encodeVector, hashValue, joinBytes } from "./codec";
 
 export const ORDER_DOMAIN = "orbital/1/command";
-const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3 };
+const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3, cancelCommands: 4 };
+/** An entry takes targets until it has this many bytes, which stays within the limits for any one more. */
+const CANCELLATION_GROUP_BYTES = 12 * 1024;
 const EXTENSION_TAGS = {
   issuedAt: 128,
   tolerance: 129,
@@ -20,7 +22,18 @@ export type Action =
   | { kind: "packet"; packetHex: string }
   | { kind: "software-load"; digest: string; size: number }
   | { kind: "cancel"; orderHash: string }
-  | { kind: "confirm"; orderHash: string; boot: string };
+  | { kind: "confirm"; orderHash: string; boot: string }
+  | { kind: "cancel-commands"; targets: CancellationTarget[] };
+
+type CancellationTarget = Pick<OrderFields, "incarnation" | "notBeforeMs" | "notAfterMs" | "owner"> & {
+  orderHash: string;
+};
+
+export interface SignedOrder {
+  order: Order;
+  /** The signatures of other principals. */
+  signatures: [number, string][];
+}
 
 interface CampaignLink {
   name: string;
@@ -54,6 +67,8 @@ export interface Order extends Readonly<OrderFields> {
   readonly id: string;
   /** The command that this order cancels or confirms. */
   readonly targetId: string | null;
+  /** The commands that this order cancels, if it names a list. */
+  readonly targetIds: string[];
 }
 
 /** Fails unless it understands every byte, because an unknown field may change what a signature authorizes. */
@@ -79,7 +94,11 @@ export async function decodeOrder(bytes: Bytes): Promise<Order> {
   reader.checkEnd();
   const hash = await hashValue(ORDER_DOMAIN, bytes);
   const targetId = "orderHash" in fields.action ? await deriveId(fields, decodeHex(fields.action.orderHash)) : null;
-  return { ...fields, bytes, hash, id: await deriveId(fields, hash), targetId };
+  const targets = "targets" in fields.action ? fields.action.targets : [];
+  const targetIds = await Promise.all(
+    targets.map((target) => deriveId({ ...fields, ...target }, decodeHex(target.orderHash))),
+  );
+  return { ...fields, bytes, hash, id: await deriveId(fields, hash), targetId, targetIds };
 }
 
 /** Decodes `orderHex`, and checks that it is the order of command `expectedId`. */
@@ -109,6 +128,63 @@ export function getStartDeadline(order: Pick<Order, "notAfterMs" | "executeAtMs"
 
 export const createCancellation = (target: Order, needsApprover: boolean): Promise<Order> =>
   createControlOrder(target, needsApprover, joinBytes(Uint8Array.of(ACTION_TAGS.cancel), target.hash));
+
+/** Does what `CommandOrder::plan_cancellations` does. */
+export function planCancellations(format: number, signer: number, commands: SignedOrder[]): Promise<Order[]> {
+  const orders: Promise<Order>[] = [];
+  for (const satellite of new Set(commands.map(({ order }) => order.satellite))) {
+    const group = commands.filter(({ order }) => order.satellite === satellite);
+    if (format < 4 || (group.length === 1 && group[0]?.order.owner === signer)) {
+      orders.push(...group.map(({ order }) => createCancellation(order, false)));
+      continue;
+    }
+    let targets: Bytes[] = [];
+    let last: Order | null = null;
+    for (const command of group) {
+      targets.push(encodeTarget(command, signer));
+      if (!last || command.order.notAfterMs > last.notAfterMs) last = command.order;
+      if (command !== group.at(-1) && targets.reduce((size, { length }) => size + length, 0) < CANCELLATION_GROUP_BYTES)
+        continue;
+      const action = joinBytes(Uint8Array.of(ACTION_TAGS.cancelCommands), encodeVector(targets));
+      orders.push(createControlOrder({ ...last, owner: null }, false, action));
+      [targets, last] = [[], null];
+    }
+  }
+  return Promise.all(orders);
+}
+
+export const encodeCommand = ({ order, signatures }: SignedOrder): Bytes =>
+  joinBytes(
+    order.bytes,
+    encodeVector(signatures.map(([id, hex]) => joinBytes(encodeInteger(id, 4), decodeFixedHex(hex, 64)))),
+  );
+
+function encodeTarget(command: SignedOrder, signer: number): Bytes {
+  const { hash, incarnation, notBeforeMs, notAfterMs, owner } = command.order;
+  const evidence = owner === signer ? new Uint8Array() : encodeCommand(command);
+  return joinBytes(
+    hash,
+    encodeInteger(incarnation, 4),
+    encodeInteger(notBeforeMs, 8),
+    encodeInteger(notAfterMs, 8),
+    Uint8Array.from(owner === null ? [0] : [1, ...encodeInteger(owner, 4)]),
+    encodeInteger(evidence.length, 4),
+    evidence,
+  );
+}
+
+function readTarget(reader: ByteReader): CancellationTarget {
+  const target = {
+    orderHash: reader.readHex(32),
+    incarnation: reader.readInteger(4),
+    notBeforeMs: reader.readInteger(8),
+    notAfterMs: reader.readInteger(8),
+    owner: reader.readOption(() => reader.readInteger(4)),
+  };
+  // The evidence changes no identifier.
+  reader.readHex(reader.readInteger(4));
+  return target;
+}
 
 export const createConfirmation = (target: Order, needsApprover: boolean, boot: string): Promise<Order> =>
   createControlOrder(
@@ -152,6 +228,11 @@ function readAction(reader: ByteReader): Action {
       return { kind: "cancel", orderHash: reader.readHex(32) };
     case ACTION_TAGS.confirm:
       return { kind: "confirm", orderHash: reader.readHex(32), boot: reader.readHex(16) };
+    case ACTION_TAGS.cancelCommands: {
+      const targets = [];
+      for (let count = reader.readInteger(4); count > 0; count -= 1) targets.push(readTarget(reader));
+      return { kind: "cancel-commands", targets };
+    }
     default:
       throw new Error(`The order has tag ${tag}, which this console cannot show.`);
   }

@@ -1,22 +1,16 @@
 // Signs an order and logs it.
 
 import { fetchJson, hasErrorCode } from "../api";
-import { decodeFixedHex, encodeHex, type Bytes } from "../hex";
+import { encodeHex, type Bytes } from "../hex";
 import type { Session } from "../session";
 import type { LoggedEntry } from "../types";
 import { encodeInteger, encodeVector, joinBytes } from "./codec";
 import { signStatement } from "./key";
-import { ORDER_DOMAIN, type Order } from "./order";
+import { encodeCommand, ORDER_DOMAIN, type SignedOrder } from "./order";
 
 const COMMAND_ENTRY_TAG = 3;
 const MAX_SUBMISSION_BYTES = 256 * 1024;
 const MAX_ATTEMPT_COUNT = 5;
-
-export interface SignedOrder {
-  order: Order;
-  /** The signatures of other principals. */
-  signatures: [number, string][];
-}
 
 export interface Draft extends SignedOrder {
   /** In a campaign, the commands that are signed and logged before `order`. */
@@ -76,9 +70,7 @@ async function submitEntries(
 }
 
 async function signEntry(session: Session, key: CryptoKey, { order, signatures }: SignedOrder): Promise<Bytes> {
-  const pairs = signatures.map(([id, hex]) => joinBytes(encodeInteger(id, 4), decodeFixedHex(hex, 64)));
-  pairs.push(
-    joinBytes(encodeInteger(session.principal, 4), await signStatement(key, session, ORDER_DOMAIN, order.bytes)),
-  );
-  return joinBytes(Uint8Array.of(COMMAND_ENTRY_TAG), order.bytes, encodeVector(pairs));
+  const signature = encodeHex(await signStatement(key, session, ORDER_DOMAIN, order.bytes));
+  const command = encodeCommand({ order, signatures: [...signatures, [session.principal, signature]] });
+  return joinBytes(Uint8Array.of(COMMAND_ENTRY_TAG), command);
 }
