@@ -2,7 +2,8 @@
 
 use super::center::*;
 use orbital_cluster::ProcessId;
-use orbital_net::{Connection, Endpoint, bind_listener};
+use orbital_net::gateway::{GatewayRequest, GatewayResponse};
+use orbital_net::{Connection, Endpoint, Service, bind_listener};
 use orbital_protocol::*;
 use tokio::sync::{mpsc, watch};
 
@@ -32,7 +33,7 @@ impl TestGateway {
         let (operation_sender, operations) = mpsc::unbounded_channel();
         let (anchor_sender, anchors) = mpsc::unbounded_channel();
         let (evidence_sender, evidence) = mpsc::unbounded_channel();
-        let serve_validator = move |Connection { mut reader, mut writer, .. }, ()| {
+        let serve_validator = move |Connection { mut reader, mut writer, service, .. }, ()| {
             let mut heads = head_receiver.clone();
             let anchor_sender = anchor_sender.clone();
             let evidence_sender = evidence_sender.clone();
@@ -42,10 +43,23 @@ impl TestGateway {
             let operation_sender = operation_sender.clone();
             heads.mark_changed();
             async move {
+                if service == Service::GatewayClient {
+                    if let Ok(GatewayRequest::GetHead { known_position, known_registry_hash }) =
+                        reader.read_message().await
+                    {
+                        let base = UpdateBase { position: known_position, registry_hash: known_registry_hash };
+                        let update = Box::new(heads.borrow().create_update(Some(base)));
+                        let _closed = writer.write_message(&GatewayResponse::Head(Some(update))).await;
+                    }
+                    return;
+                }
                 loop {
                     tokio::select! {
                         Ok(()) = heads.changed() => {
-                            let update = heads.borrow_and_update().create_update(None);
+                            // As on a new connection, a validator that lacks the base must fetch the head.
+                            let head = heads.borrow_and_update().clone();
+                            let has_short_heads = head.state.registry.get_format() >= FleetFormat::V4;
+                            let update = head.create_update(has_short_heads.then(|| head.get_update_base()));
                             let _closed = writer.write_message(&FromGateway::Head(Box::new(update))).await;
                         }
                         Ok(()) = witnessed_anchors.changed() => {

@@ -87,6 +87,37 @@ async fn confirm_repetition_to_the_own_gateway_after_the_last_cancellation() {
     assert_eq!(indexes.len(), CANCELLATION_COUNT);
 }
 
+/// Returns the next head that the validator sends to a gateway at genesis.
+async fn receive_head(center: &TestCenter, connection: &mut Connection) -> RootSnapshot {
+    let genesis = center.fleet.genesis.create_snapshot();
+    let mut store = ChunkStore::default();
+    connection.reader.set_max_frame_bytes(ToGateway::MAX_BYTES);
+    loop {
+        match read_message(connection).await {
+            ToGateway::HeadChunks(chunks) => chunks.iter().for_each(|chunk| _ = store.insert_chunk((), chunk)),
+            ToGateway::Head(update) => {
+                return store.assemble_update(&update, &genesis).unwrap().into_snapshot(&genesis);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn give_a_head_above_the_frame_limit_to_a_peer_and_to_a_gateway() {
+    let mut center = TestCenter::start_processes().await;
+    center.kill_process(1);
+    center.head =
+        center.fleet.finalize_block(&center.head, |state| orbital_fixtures::add_test_principals(state, 40_000));
+    let gateway = TestGateway::start(&center);
+    wait_until("validator 2 has the head", async || center.get_status(2).await.root_height == 1).await;
+    drop(gateway);
+    center.start_process(1);
+    center.wait_until_ready([1]).await;
+    wait_until("validator 1 has the head", async || center.get_status(1).await.root_height == 1).await;
+    assert_eq!(receive_head(&center, &mut accept_validator(&center).await).await, center.head);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn give_the_head_to_a_gateway_with_an_old_registry_and_then_repeat_an_operation() {
     let mut center = TestCenter::start_processes().await;
@@ -104,8 +135,8 @@ async fn give_the_head_to_a_gateway_with_an_old_registry_and_then_repeat_an_oper
     center.connect_client(client, 1).await.submit_signed(&signed).await.unwrap();
 
     let mut connection = accept_validator(&center).await;
+    assert_eq!(receive_head(&center, &mut connection).await, center.head);
     let update = Box::new(center.head.create_update(None));
-    while read_message(&mut connection).await != ToGateway::Head(update.clone()) {}
     let expected = ToGateway::Governance(operation);
     while read_message(&mut connection).await != expected {}
     connection.writer.write_message(&FromGateway::Head(update)).await.unwrap();

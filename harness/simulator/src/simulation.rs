@@ -302,7 +302,9 @@ impl Simulation {
     pub fn is_tail_undecidable(&self, log: LogId) -> bool {
         let head = self.get_client_head(log.center);
         let base = head.state.chain.logs[&log].get_checkpoint(log);
-        let Some(committee) = head.find_denying_committee(&self.get_keys().genesis, log) else { return false };
+        let Some(committee) = head.find_denying_committee(&self.get_keys().create_verifier(), log) else {
+            return false;
+        };
         if !committee.has_witness_votes() {
             return false;
         }

@@ -181,6 +181,7 @@ async fn draft_action(
     };
     preconditions::check_urgent_actions(&operation)?;
     preconditions::check_transition(&operation, before, &after)?;
+    head.check_growth(before, &after)?;
     preconditions::check_satellite_numbers(session, &operation, &before.registry, &after.registry)?;
     quorum::check_quorum(session, &before.registry, &after.registry).await?;
     preconditions::check_remaining_principals(&operation, &head.state.registry, &pending_state.registry)?;

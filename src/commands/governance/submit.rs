@@ -197,6 +197,7 @@ async fn check_operation(
         Err(_) => (head.state.clone(), expected_state.clone()),
     };
     preconditions::check_transition(operation, &before, &after)?;
+    head.check_growth(&before, &after)?;
     preconditions::check_unread_logs(operation, &unread_logs, &before, &after)?;
     preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
     super::quorum::check_quorum(session, &before.registry, &after.registry).await?;

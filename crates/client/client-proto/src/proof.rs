@@ -185,6 +185,8 @@ impl Client {
     ) -> Result<ProvenEntry, ClientError> {
         let trust = self.get_trust();
         let mut proof = *expect_response!(channel, Request::GetEntry { log, index, leaf_hash }, Entry);
+        self.fetch_head_unless(&channel, |head| proof.is_committee_known(head)).await?;
+        proof.restore_handovers(&trust.get_head());
         let mut entry = proof.verify(&trust.verifier).map_err(ClientError::from_invalid_answer)?;
         if (entry.log, entry.index) != (log, index)
             || leaf_hash.is_some_and(|hash| hash != hash_leaf(&proof.leaf_bytes))

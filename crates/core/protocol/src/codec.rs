@@ -111,6 +111,11 @@ pub fn hash_value(domain: &str, value: &(impl BorshSerialize + ?Sized)) -> Hash 
     Hash(writer.0.finalize().into())
 }
 
+/// Returns [`hash_value`] of the value that encodes as `bytes`.
+pub fn hash_encoding(domain: &str, bytes: &[u8]) -> Hash {
+    Hash(Sha256::new().chain_update(encode(domain)).chain_update(bytes).finalize().into())
+}
+
 /// A type with its own domain for hashing and signing.
 pub trait Statement: BorshSerialize {
     /// Unique per type, such as `orbital/1/checkpoint`.

@@ -24,6 +24,8 @@ pub enum ToGateway {
     /// The validator has caught up with its peers, and each of its open cancellations has
     /// preceded this message on the connection.
     CancellationsRepeated,
+    /// They precede a [`Self::Head`] that lists them. It needs format 4.
+    HeadChunks(Vec<StateChunk>),
 }
 
 impl ToGateway {
@@ -52,7 +54,7 @@ impl IncludedLeaf {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FromGateway {
-    /// Sent on connection, with the registry, and for each new final head.
+    /// Sent on connection and for each new final head. A validator that lacks its base fetches the head instead.
     Head(Box<RootUpdate>),
     /// Evidence about the validator's center that is not final yet.
     Evidence(Box<ForkEvidence>),

@@ -94,6 +94,6 @@ impl Genesis {
             body_hash: self.compute_hash(),
             state: state.compute_digest(),
         };
-        RootSnapshot { handovers: Vec::new(), head: CertifiedHeader { header, certificate: None }, state }
+        RootSnapshot::new(Vec::new(), CertifiedHeader { header, certificate: None }, state)
     }
 }

@@ -173,12 +173,19 @@ impl Ruling {
 
 impl RootSnapshot {
     /// Returns the committee of the dispute, if the tail of `log` is undecided.
-    pub fn find_denying_committee<'a>(&'a self, genesis: &'a Genesis, log: LogId) -> Option<&'a Hashed<Committee>> {
+    pub fn find_denying_committee(&self, verifier: &RootVerifier, log: LogId) -> Option<Hashed<Committee>> {
         let state = self.state.chain.logs.get(&log).filter(|state| state.is_tail_undecided())?;
         let Dispute::Disputed { committee_hash, .. } = state.dispute else { return None };
-        let later_committees = self.handovers.iter().map(|handover| &handover.committee);
-        let mut committees = later_committees.rev().chain([&genesis.registry.committee]);
-        committees.find(|committee| committee.get_hash() == committee_hash)
+        if self.state.registry.committee.get_hash() == committee_hash {
+            return Some(self.state.registry.committee.clone());
+        }
+        let handover =
+            self.handovers.iter().find(|handover| handover.head.header.state.committee_hash == committee_hash);
+        let epoch = handover.map_or(0, Handover::get_next_epoch);
+        if verifier.get_committee(epoch).is_err() {
+            verifier.verify_handovers(&self.handovers).ok()?;
+        }
+        verifier.get_committee(epoch).ok().filter(|committee| committee.get_hash() == committee_hash)
     }
 }
 

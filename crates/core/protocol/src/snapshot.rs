@@ -1,19 +1,11 @@
 //! Root heads and how they are verified from genesis.
 
-use crate::{codec::hash_value, derive::*, *};
+use crate::{change_history::ChangeHistory, codec::hash_value, derive::*, *};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
 
 /// Many proofs share few heads, and a certificate costs milliseconds.
 const VERIFIED_HEAD_CACHE_SIZE: usize = 64;
-
-/// A final header of one committee that names the next.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Handover {
-    pub head: CertifiedHeader,
-    pub committee: Hashed<Committee>,
-}
 
 /// A final head with its state. It verifies from genesis alone.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,17 +14,32 @@ pub struct RootSnapshot {
     pub handovers: Vec<Handover>,
     pub head: CertifiedHeader,
     pub state: RootState,
-}
-
-/// A [`RootSnapshot`] without the parts that the recipient already has.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RootUpdate {
-    pub head: CertifiedHeader,
-    pub chain: ChainState,
-    pub registry: Option<(Hashed<Registry>, Vec<Handover>)>,
+    #[borsh(skip)]
+    pub(crate) history: ChangeHistory,
 }
 
 impl RootSnapshot {
+    pub fn new(handovers: Vec<Handover>, head: CertifiedHeader, state: RootState) -> Self {
+        Self { handovers, head, state, history: ChangeHistory::default() }
+    }
+
+    /// Returns a later head of this head's committee. `registries` are those of the blocks in between, lowest first.
+    pub fn create_successor<'a>(
+        &'a self,
+        head: CertifiedHeader,
+        state: &'a RootState,
+        registries: impl IntoIterator<Item = &'a Hashed<Registry>>,
+    ) -> Self {
+        let known = &self.state.registry;
+        let mut handovers = self.handovers.clone();
+        if state.registry.committee != known.committee {
+            let committee = &state.registry.committee;
+            handovers.push(Handover::new(head.clone(), &known.committee, committee, state.registry.get_format()));
+        }
+        let steps = update::compute_steps([known].into_iter().chain(registries).chain([&state.registry]));
+        Self { handovers, head, state: state.clone(), history: ChangeHistory::record_change(self, state, steps) }
+    }
+
     pub fn is_newer_than(&self, other: &Self) -> bool {
         self.head.header.get_position() > other.head.header.get_position()
     }
@@ -40,22 +47,6 @@ impl RootSnapshot {
     /// Proves the record of `log` under this head.
     pub fn prove_record(&self, log: LogId) -> Option<RecordProof> {
         self.state.prove_record(&self.head, log)
-    }
-
-    /// Returns the update for a recipient whose registry has `known_registry_hash`.
-    pub fn create_update(&self, known_registry_hash: Option<Hash>) -> RootUpdate {
-        let is_registry_known = known_registry_hash == Some(self.state.registry.get_hash());
-        let registry = (!is_registry_known).then(|| (self.state.registry.clone(), self.handovers.clone()));
-        RootUpdate { head: self.head.clone(), chain: self.state.chain.clone(), registry }
-    }
-}
-
-impl RootUpdate {
-    /// Fills in the omitted parts from `known`. The result is not verified.
-    pub fn into_snapshot(self, known: &RootSnapshot) -> RootSnapshot {
-        let (registry, handovers) =
-            self.registry.unwrap_or_else(|| (known.state.registry.clone(), known.handovers.clone()));
-        RootSnapshot { handovers, head: self.head, state: RootState { registry, chain: self.chain } }
     }
 }
 
@@ -71,13 +62,15 @@ pub struct RootVerifier {
 struct VerifierMemory {
     /// By epoch.
     committees: Vec<Hashed<Committee>>,
+    /// The last one verified for each later committee. Every snapshot and proof repeats them all.
+    handovers: Vec<Handover>,
     verified_heads: VecDeque<Hash>,
 }
 
 impl RootVerifier {
     pub fn new(genesis: &Genesis, scheme: Arc<dyn SignatureScheme>) -> Self {
-        let memory =
-            VerifierMemory { committees: vec![genesis.registry.committee.clone()], verified_heads: VecDeque::new() };
+        let committees = vec![genesis.registry.committee.clone()];
+        let memory = VerifierMemory { committees, handovers: Vec::new(), verified_heads: VecDeque::new() };
         let RootSnapshot { head, state, .. } = genesis.create_snapshot();
         Self {
             context: genesis.create_context(scheme),
@@ -107,18 +100,25 @@ impl RootVerifier {
     }
 
     /// Verifies the change to the committee of `epoch`, whose predecessor must be known.
-    pub fn verify_handover(&self, Handover { head, committee }: &Handover, epoch: u32) -> Result<(), CertificateError> {
-        if head.header.committee_epoch.checked_add(1) != Some(epoch)
-            || committee.epoch != epoch
-            || committee.get_hash() != head.header.state.committee_hash
-        {
-            return Err(CertificateError::Malformed("handover does not name the next committee"));
+    pub fn verify_handover(&self, handover: &Handover, epoch: u32) -> Result<(), CertificateError> {
+        const WRONG_COMMITTEE: CertificateError =
+            CertificateError::Malformed("handover does not name the next committee");
+        let previous_epoch = handover.head.header.committee_epoch;
+        if previous_epoch.checked_add(1) != Some(epoch) {
+            return Err(WRONG_COMMITTEE);
         }
-        self.verify_head(head)?;
-        let committees = &mut self.memory.lock().committees;
-        match committees.get(epoch as usize) {
-            None => committees.push(committee.clone()),
-            Some(known) if known == committee => {}
+        if self.memory.lock().handovers.get(previous_epoch as usize) == Some(handover) {
+            return Ok(());
+        }
+        let committee = handover.build_committee(&*self.get_committee(previous_epoch)?).ok_or(WRONG_COMMITTEE)?;
+        self.verify_head(&handover.head)?;
+        let memory = &mut *self.memory.lock();
+        match memory.committees.get(epoch as usize) {
+            None => {
+                memory.committees.push(committee);
+                memory.handovers.push(handover.clone());
+            }
+            Some(known) if *known == committee => memory.handovers[previous_epoch as usize] = handover.clone(),
             Some(_) => return Err(CertificateError::Malformed("handover contradicts a verified committee")),
         }
         Ok(())

@@ -13,3 +13,4 @@ mod registry_history;
 mod root_state;
 mod signatures;
 mod tokens;
+mod updates;

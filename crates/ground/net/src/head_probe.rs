@@ -1,7 +1,7 @@
-//! Fetches the root head from a gateway whose key has changed since the caller's head.
+//! Fetches the root head from a gateway, over a connection of its own.
 
 use crate::gateway::{GatewayRequest, GatewayResponse};
-use crate::{Endpoint, NetError, Service};
+use crate::{Connection, Endpoint, NetError, Service};
 use orbital_protocol::{NodeId, RootSnapshot, RootUpdate};
 use std::{net::SocketAddr, time::Duration};
 
@@ -18,20 +18,34 @@ impl Endpoint {
         address: SocketAddr,
         known: &RootSnapshot,
     ) -> Result<Option<Box<RootUpdate>>, NetError> {
-        let registry = &known.state.registry;
-        let mut connection = self.connect_address(address, None, Service::GatewayClient).await?;
-        if registry.get_node_keys(center).is_some_and(|keys| keys.ed25519 == connection.peer_key) {
+        let connection = self.connect_address(address, None, Service::GatewayClient).await?;
+        if known.state.registry.get_node_keys(center).is_some_and(|keys| keys.ed25519 == connection.peer_key) {
             return Ok(None);
         }
-        let known_position = known.head.header.get_position();
-        let exchange_messages = async {
-            let request = GatewayRequest::GetHead { known_position, known_registry_hash: registry.get_hash() };
-            connection.writer.write_message(&request).await?;
-            connection.reader.read_message().await
-        };
-        match tokio::time::timeout(RESPONSE_TIMEOUT, exchange_messages).await.map_err(std::io::Error::from)?? {
-            GatewayResponse::Head(update) => Ok(update),
-            _ => Ok(None),
-        }
+        request_head(connection, known).await
+    }
+
+    /// Like [`Self::probe_head`], whatever the server's key is.
+    pub async fn fetch_head(
+        &self,
+        address: SocketAddr,
+        known: &RootSnapshot,
+    ) -> Result<Option<Box<RootUpdate>>, NetError> {
+        request_head(self.connect_address(address, None, Service::GatewayClient).await?, known).await
+    }
+}
+
+async fn request_head(mut connection: Connection, known: &RootSnapshot) -> Result<Option<Box<RootUpdate>>, NetError> {
+    let request = GatewayRequest::GetHead {
+        known_position: known.head.header.get_position(),
+        known_registry_hash: known.state.registry.get_hash(),
+    };
+    let exchange_messages = async {
+        connection.writer.write_message(&request).await?;
+        connection.reader.read_message().await
+    };
+    match tokio::time::timeout(RESPONSE_TIMEOUT, exchange_messages).await.map_err(std::io::Error::from)?? {
+        GatewayResponse::Head(update) => Ok(update),
+        _ => Ok(None),
     }
 }

@@ -380,14 +380,21 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
 
     fn handle_lagging_gateway(&mut self, gateway: NodeId, update: &RootUpdate) {
         let snapshot = &self.root.snapshot;
-        let lacks_registry = update.registry.as_ref().is_some_and(|(registry, _)| *registry != snapshot.state.registry);
-        *self.lagging_gateways.entry(gateway).or_default() |= lacks_registry;
-        if lacks_registry && gateway == self.config.center {
-            let message = ToGateway::Head(Box::new(snapshot.create_update(None)));
-            if codec::get_encoded_size(&message) <= ToGateway::MAX_BYTES {
-                self.effects.gateway_messages.push((Some(gateway), message));
-            }
+        let old_registry_hash = update.get_registry_hash().filter(|hash| *hash != snapshot.state.registry.get_hash());
+        *self.lagging_gateways.entry(gateway).or_default() |= old_registry_hash.is_some();
+        let Some(registry_hash) = old_registry_hash.filter(|_| gateway == self.config.center) else { return };
+        let base = UpdateBase { position: update.head.header.get_position(), registry_hash };
+        let (batches, update) = split_ground_update(snapshot, base);
+        let head = ToGateway::Head(update);
+        let head_bytes = codec::get_encoded_size(&head);
+        if head_bytes > ToGateway::MAX_BYTES {
+            return tracing::warn!(
+                head_bytes,
+                "the gateway has an old registry, and format 3 cannot carry the head to it"
+            );
         }
+        let messages = batches.into_iter().map(ToGateway::HeadChunks).chain([head]);
+        self.effects.gateway_messages.extend(messages.map(|message| (Some(gateway), message)));
     }
 
     fn route_peer_message(
@@ -405,10 +412,13 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             PeerMessage::Ledger(message) => consensus.ledger.handle_message(peer, message),
             PeerMessage::Finality(message) => epoch.queue_finality_input(origin, FinalityInput::Peer(peer, message))?,
             PeerMessage::Heartbeat(heartbeat) => consensus.handle_heartbeat(peer, heartbeat, &mut self.effects),
-            PeerMessage::Head(_) | PeerMessage::WitnessedAnchor(_) if self.root_stage.count_inputs(origin) > 0 => {
+            PeerMessage::Head(_) | PeerMessage::HeadChunks(_) | PeerMessage::WitnessedAnchor(_)
+                if self.root_stage.count_inputs(origin) > 0 =>
+            {
                 return Err(InputRejection::PeerBusy);
             }
             PeerMessage::Head(update) => self.root_stage.push_input(origin, RootInput::Update(update)),
+            PeerMessage::HeadChunks(chunks) => self.root_stage.push_input(origin, RootInput::Chunks(peer, chunks)),
             PeerMessage::WitnessedAnchor(anchor) => {
                 self.root_stage.push_input(origin, RootInput::WitnessedAnchors(vec![*anchor]))
             }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 pub(crate) enum RootInput {
     Update(Box<RootUpdate>),
+    Chunks(ValidatorId, Vec<StateChunk>),
     Snapshot(Arc<RootSnapshot>),
     WitnessedAnchors(Vec<RootAnchor>),
     Revocation(SignedGovernance),
@@ -24,6 +25,7 @@ pub(crate) struct RootStage {
     verifier: RootVerifier,
     snapshot: Arc<RootSnapshot>,
     witnessed_anchors: Arc<WitnessedAnchors>,
+    chunk_store: ChunkStore<ValidatorId>,
     /// A revocation outlives the epoch in which it was learned.
     revocations: PendingOperations,
 }
@@ -35,6 +37,7 @@ impl RootStage {
             verifier,
             snapshot,
             witnessed_anchors: Arc::default(),
+            chunk_store: ChunkStore::default(),
         }
     }
 
@@ -49,7 +52,23 @@ impl RootStage {
 
     fn handle_input(&mut self, input: RootInput) -> Result<(), FinalityError> {
         let snapshot = match input {
-            RootInput::Update(update) => Arc::new(update.into_snapshot(&self.snapshot)),
+            // Several gateways deliver each head, and only the first copy needs verification.
+            RootInput::Update(update)
+                if update.head.header.get_position() <= self.snapshot.head.header.get_position() =>
+            {
+                return Ok(());
+            }
+            RootInput::Update(update) => match self.chunk_store.assemble_update(&update, &self.snapshot) {
+                Ok(update) => Arc::new(update.into_snapshot(&self.snapshot)),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot assemble a root head; its sender will repeat it");
+                    return Ok(());
+                }
+            },
+            RootInput::Chunks(peer, chunks) => {
+                chunks.iter().for_each(|chunk| _ = self.chunk_store.insert_chunk(peer, chunk));
+                return Ok(());
+            }
             RootInput::Snapshot(snapshot) => snapshot,
             RootInput::WitnessedAnchors(anchors) => {
                 return anchors.into_iter().try_for_each(|anchor| self.add_witnessed_anchor(anchor));
@@ -62,12 +81,12 @@ impl RootStage {
                 return Ok(());
             }
         };
-        // Several gateways deliver each head, and only the first copy needs verification.
         if snapshot.is_newer_than(&self.snapshot) {
             self.verifier.verify_snapshot(&snapshot)?;
             self.revocations.set_head(snapshot.clone());
             Arc::make_mut(&mut self.witnessed_anchors).prune_anchors(&snapshot);
             self.snapshot = snapshot;
+            self.chunk_store = ChunkStore::default();
         }
         Ok(())
     }

@@ -25,7 +25,13 @@ impl<Reader: BranchReader> NodeView<Reader> {
             }
             _ => None,
         };
-        response.unwrap_or(LogResponse::Unavailable)
+        match response {
+            Some(LogResponse::Proofs(proofs)) => {
+                let format = self.snapshot.state.registry.get_format();
+                LogResponse::Proofs(proofs.into_iter().map(|proof| proof.omit_handovers(format)).collect())
+            }
+            response => response.unwrap_or(LogResponse::Unavailable),
+        }
     }
 
     /// Returns whether the driver must sync the copy of `log`, with its receipt, between [`Self::answer_log_request`] and

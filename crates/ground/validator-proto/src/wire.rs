@@ -2,7 +2,7 @@
 //! the lower number dials. The dialer sends a [`Hello`]; every later frame, in both directions, is a [`PeerMessage`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Hash, RootAnchor, RootUpdate};
+use orbital_protocol::{Hash, RootAnchor, RootUpdate, StateChunk};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
@@ -22,6 +22,8 @@ pub enum PeerMessage {
     Superseded,
     /// For a peer whose heartbeats show fewer root-final entries.
     WitnessedAnchor(Box<RootAnchor>),
+    /// They precede a [`Self::Head`] that lists them. It needs format 4.
+    HeadChunks(Vec<StateChunk>),
 }
 
 /// The sender's state at some time after it received the heartbeat that it echoes.

@@ -7,7 +7,8 @@ use orbital_net::{Frame, SendError};
 use orbital_protocol::{CommandBundle, LogId, PrincipalId, Registry, ToGateway};
 use std::collections::{BTreeMap, VecDeque};
 
-const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// A root head in chunks comes on top of the other messages.
+const MAX_MESSAGE_BYTES: usize = (8 << 20) + orbital_protocol::MAX_HEAD_BYTES;
 /// Holds a full share of the largest commands of three principals. Gateways that are sent one frame share its memory.
 const MAX_BUNDLE_BYTES: usize = 512 << 20;
 

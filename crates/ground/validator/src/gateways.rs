@@ -1,9 +1,10 @@
 //! Connections to every gateway that the validator can reach, so that no single gateway can cut off the center.
 
 use crate::{gateway_queue::GatewayQueue, node::Node};
+use anyhow::Context;
 use orbital_config::{CONFIG_POLL_INTERVAL, ConfigWatcher, ValidatorConfig};
 use orbital_net::{Frame, PeerConnection, PeerEvent, PeerKey, PeerOptions, RemotePeer, Service};
-use orbital_protocol::{FromGateway, NodeId, Registry, Signer, ToGateway};
+use orbital_protocol::{FromGateway, NodeId, Registry, RootUpdate, Signer, ToGateway};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
@@ -166,10 +167,18 @@ async fn handle_event(node: Arc<Node>, center: NodeId, outbox: Arc<Outbox>, even
         }
         PeerEvent::Received(payload) => match orbital_net::decode_message(&payload) {
             Ok(FromGateway::ValidatorAddresses(addresses)) => node.addresses.replace_addresses(center, addresses),
-            Ok(head @ FromGateway::Head(_)) if outbox.awaits_head.swap(false, Ordering::Relaxed) => {
-                deliver_message(&node, center, head).await;
-                deliver_message(&node, center, FromGateway::RepeatCommands).await;
-            }
+            Ok(FromGateway::Head(update)) => match complete_head(&node, center, update).await {
+                Ok(update) => {
+                    deliver_message(&node, center, FromGateway::Head(update)).await;
+                    if outbox.awaits_head.swap(false, Ordering::Relaxed) {
+                        deliver_message(&node, center, FromGateway::RepeatCommands).await;
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!(%center, "cannot fetch the root head that a gateway has announced: {error:#}");
+                    node.gateways.0.read().get(&center).into_iter().for_each(|link| link.connection.request_redial());
+                }
+            },
             Ok(message) => deliver_message(&node, center, message).await,
             Err(error) => tracing::debug!(%center, %error, "ignored a gateway's message"),
         },
@@ -178,6 +187,16 @@ async fn handle_event(node: Arc<Node>, center: NodeId, outbox: Arc<Outbox>, even
             tracing::info!(%center, %error, "lost the connection to a gateway")
         }
     }
+}
+
+/// Returns `update`, or a fetched one if it omits something that this validator lacks. The connection's later messages wait.
+async fn complete_head(node: &Node, center: NodeId, update: Box<RootUpdate>) -> anyhow::Result<Box<RootUpdate>> {
+    let known = node.get_snapshot();
+    if update.head.header.get_position() <= known.head.header.get_position() || !update.needs_later_base(&known) {
+        return Ok(update);
+    }
+    let (address, _) = node.gateways.0.read().get(&center).context("the gateway is not configured any more")?.route;
+    node.get_identity().endpoint.fetch_head(address, &known).await?.context("the gateway has no newer head")
 }
 
 /// Returns once the state machine has handled `message`, so that a gateway cannot fill a queue.

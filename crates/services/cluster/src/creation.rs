@@ -143,6 +143,8 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
 }
 
 fn validate_options(options: &ClusterOptions, genesis: &Genesis, clock: &ClockConfig) -> Result<(), String> {
+    let head = genesis.create_snapshot();
+    head.check_size_with(&head.state).map_err(|error| error.to_string())?;
     genesis.validate(&StandardScheme::default()).map_err(|error| error.to_string())?;
     clock.validate_fields()?;
     options.link.validate_fields()?;

@@ -198,6 +198,11 @@ impl GatewayMachine for GatewayNode {
                 .relay
                 .get_replica_mut()
                 .handle_unauthenticated_message(now, &orbital_root::Message::Jump(update.into())),
+            ToGateway::HeadChunks(chunks) => {
+                for message in chunks.into_iter().map(orbital_root::Message::Chunk) {
+                    self.relay.get_replica_mut().handle_unauthenticated_message(now, &message);
+                }
+            }
             ToGateway::Command(bundle) => self.insert_bundle(now, log, validator, Arc::from(bundle)),
             ToGateway::CancellationsRepeated => {
                 self.confirmations.record_confirmation(&self.relay.get_root_state().registry, log, validator);

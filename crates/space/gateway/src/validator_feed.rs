@@ -54,7 +54,7 @@ impl ValidatorFeed {
         let mut messages = Vec::new();
         if !Arc::ptr_eq(&self.snapshot, replica.get_snapshot()) {
             let previous = std::mem::replace(&mut self.snapshot, replica.get_snapshot().clone());
-            let update = self.snapshot.create_update(Some(previous.state.registry.get_hash()));
+            let update = self.snapshot.create_update(Some(previous.get_update_base()));
             let message = FromGateway::Head(Box::new(update));
             messages.push(ValidatorMessage { center: None, message });
             self.witnessed_anchors.prune_anchors(&self.snapshot);

@@ -77,8 +77,7 @@ impl Radio {
 
     pub(crate) fn set_head(&mut self, head: &RootSnapshot) {
         if head.state.registry.committee != self.registry.committee {
-            let later_committees = head.handovers.iter().map(|handover| &handover.committee);
-            for committee in [&self.identity.setup.genesis.registry.committee].into_iter().chain(later_committees) {
+            for committee in head.list_committees(&self.identity.setup.genesis) {
                 let satellites = committee.members.iter().chain(&committee.candidates);
                 self.past_satellite_keys.extend(satellites.map(|satellite| (satellite.id, satellite.keys.x25519)));
             }

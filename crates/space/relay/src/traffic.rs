@@ -2,7 +2,7 @@
 
 use crate::PassMessage;
 use orbital_protocol::{MissionTime, codec};
-use orbital_root::BudgetState;
+use orbital_root::{BudgetState, Message};
 
 /// Root traffic has a pass to itself for this many bytes, so that the gate verifies commands under the newest head.
 const ROOT_HEAD_START_BYTES: usize = 16 * 1024;
@@ -18,7 +18,7 @@ const BLOCK_LIMIT_PERCENT: usize = 110;
 /// From this percentage on, only cancellations, the peer's commands and images, and the head of a one-way pass are sent. With
 /// the last message and its repair symbols, all else then stays below 200 kB in a fleet of 31 satellites.
 const PASS_LIMIT_PERCENT: usize = 120;
-/// A pass with this many bytes of chunks is an upload, which may fill the link. No limit stops the votes in it.
+/// A pass with this many bytes of chunks, of a blob or of the root state, is an upload, which may fill the link. No limit stops the votes in it.
 const MIN_UPLOAD_BYTES: usize = 64 * 1024;
 /// A longer contact gets a new budget this often.
 const BUDGET_INTERVAL_MS: u64 = 900_000;
@@ -49,7 +49,9 @@ impl Traffic {
             PassMessage::Root(_) => self.root_bytes += byte_count,
             _ => self.courier_bytes += byte_count,
         }
-        if matches!(message, PassMessage::Courier(message) if message.has_chunk()) {
+        if matches!(message, PassMessage::Courier(message) if message.has_chunk())
+            || matches!(message, PassMessage::Root(Message::Chunk(_)))
+        {
             self.chunk_bytes += byte_count;
         }
     }

@@ -17,6 +17,7 @@
 mod anchor_graph;
 mod anchor_transfer;
 mod block;
+mod chunk_transfer;
 mod config;
 mod cosigned;
 mod deadline;
@@ -41,6 +42,7 @@ mod view_change;
 mod votes;
 
 pub use block::{Block, BlockError, Equivocation, Parent, Position, SignedBlock};
+pub use chunk_transfer::ChunkRequest;
 pub use config::{ReplicaConfig, Tuning};
 pub use durable::{DurableState, RestoreError, StoredState};
 pub use fleet::create_fleet_spec;

@@ -1,8 +1,8 @@
-//! The messages between replicas. Each one except the summary verifies on its own, so no relay is trusted.
+//! The messages between replicas. Each one except a summary or a request verifies on its own or by its hash, so no relay is trusted.
 
 use crate::{
-    Complaints, Equivocation, Item, ReadinessBatch, SignedBlock, SignedHeartbeat, SignedLockReport, SignedReport,
-    Summary, ViewCertificate,
+    ChunkRequest, Complaints, Equivocation, Item, ReadinessBatch, SignedBlock, SignedHeartbeat, SignedLockReport,
+    SignedReport, Summary, ViewCertificate,
     obsolete::{ObsoleteDenials, ObsoleteRelease},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,4 +38,7 @@ pub enum Message {
     LockReport(Arc<SignedLockReport>),
     Denial(Arc<SignedDenial>),
     Readiness(ReadinessBatch),
+    /// A part of the state that a [`Self::Jump`] lists. It and the next need format 4.
+    Chunk(StateChunk),
+    ChunkRequest(ChunkRequest),
 }

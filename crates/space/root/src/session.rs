@@ -1,6 +1,8 @@
 //! The state of the exchange with one peer.
 
-use crate::{MINUTE_MS, Message, Position, SECOND_MS, summary::Knowledge};
+use crate::{
+    ChunkRequest, MINUTE_MS, Message, Position, SECOND_MS, chunk_transfer::IncomingTransfer, summary::Knowledge,
+};
 use orbital_protocol::{Hash, MissionTime, codec};
 use std::collections::VecDeque;
 
@@ -63,6 +65,10 @@ pub(crate) struct Session {
     pub highest_block: Position,
     /// The last block from this peer. Its branch is exempt from eviction, since a certificate may follow.
     pub last_block: Option<Hash>,
+    /// The peer's last jump, while chunks of it are missing.
+    pub incoming_transfer: Option<IncomingTransfer>,
+    /// The unsent answer to that jump.
+    pub chunk_request: Option<ChunkRequest>,
     summary_sent: Option<MissionTime>,
     summary_deadline: Option<MissionTime>,
     /// How many summaries in a row were sent early, on request.

@@ -4,6 +4,7 @@ use crate::{
     Complaint, Item, Message, Position, Proposer, ReportVersion, SignedReport,
     anchor_transfer::{AnchorRanges, LogKnowledge},
     block::{BlockKey, get_block_key},
+    chunk_transfer::OutgoingTransfer,
     item::ItemKey,
     obsolete::{ObsoleteDenials, ObsoleteHoldings},
     votes::{PHASE_COUNT, get_vote_position},
@@ -102,6 +103,8 @@ fn list_signers(bitmap: &Bitmap) -> impl Iterator<Item = NodeId> + '_ {
 pub(crate) struct Knowledge {
     pub progress: Progress,
     pub handover_count: u32,
+    /// The chunks that the peer needs for the head that `progress` already records.
+    pub transfer: Option<OutgoingTransfer>,
     pub blocks: BTreeSet<BlockKey>,
     /// By [`NodeId`] and [`Phase`]. Every poll compares all votes, so this is no map.
     votes: Vec<[Position; PHASE_COUNT]>,
@@ -214,6 +217,8 @@ impl Knowledge {
             }
             Message::Summary(_)
             | Message::Jump(_)
+            | Message::Chunk(_)
+            | Message::ChunkRequest(_)
             | Message::Certificate(_)
             | Message::ObsoleteShare(_)
             | Message::ObsoleteEndorsement(_)
@@ -224,7 +229,7 @@ impl Knowledge {
             Message::Readiness(batch) => {
                 self.readiness.extend(batch.signatures.iter().map(|signature| (batch.readiness.subject, signature.0)));
             }
-            Message::Handover(handover) => self.handover_count = self.handover_count.max(handover.committee.epoch),
+            Message::Handover(handover) => self.handover_count = self.handover_count.max(handover.get_next_epoch()),
             Message::View(certificate) => self.record_view(certificate.complaint.target),
             Message::Block(signed) => {
                 self.drained_vote_count = None;

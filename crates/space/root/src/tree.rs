@@ -193,6 +193,12 @@ impl BlockTree {
         certificates
     }
 
+    /// Returns the snapshot of `node`, which `head` has made final.
+    pub fn create_snapshot(&self, head: CertifiedHeader, node: &Node) -> RootSnapshot {
+        let registries = Vec::from_iter(self.list_ancestry(&node.id.hash).map(|node| &node.state.registry));
+        self.snapshot.create_successor(head, &node.state, registries.into_iter().rev())
+    }
+
     /// Moves the root to a later final head, and drops every block that does not descend from it.
     /// Returns the blocks of the tip's chain that are dropped and not known to be final.
     pub fn advance_root(&mut self, snapshot: Arc<RootSnapshot>) -> Vec<Arc<Node>> {

@@ -368,7 +368,12 @@ impl World {
             }
             Request::GetHead { known_position, known_registry_hash } => {
                 let is_newer = validator.head.head.header.get_position() > *known_position;
-                Response::Head(is_newer.then(|| Box::new(validator.head.create_update(Some(*known_registry_hash)))))
+                Response::Head(is_newer.then(|| {
+                    Box::new(validator.head.create_update(Some(UpdateBase {
+                        position: *known_position,
+                        registry_hash: *known_registry_hash,
+                    })))
+                }))
             }
             Request::FindSubmission { log, client, sequence } => Response::Location(
                 find_submission(get_view(log), *client, *sequence).map(|(index, _)| EntryLocation { log: *log, index }),
@@ -384,7 +389,9 @@ impl World {
                 let prover = Prover::new(FLEET.context.genesis_hash, *log, knowledge).ok_or(Refusal::NotFound)?;
                 let certificate = certify_tree(validator, *log, get_view(log)).certificate;
                 match prover.prove_entry(get_view(log), Some(&certificate), None, *index) {
-                    Ok(proof) => Response::Entry(Box::new(proof)),
+                    Ok(proof) => {
+                        Response::Entry(Box::new(proof.omit_handovers(validator.head.state.registry.get_format())))
+                    }
                     Err(ReadError::Unavailable(_)) => return Err(Refusal::Unavailable),
                     Err(_) => return Err(Refusal::NotFound),
                 }

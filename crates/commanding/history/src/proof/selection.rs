@@ -27,8 +27,7 @@ impl<'a> Selection<'a> {
         mut entries: Vec<&LoggedEntry>,
         unanchored_operations: &[LoggedOperation],
     ) -> Result<HistoryDraft, HistoryError> {
-        let later_committees = basis.head.handovers.iter().map(|handover| &handover.committee);
-        let mut committees = later_committees.chain([&basis.genesis.registry.committee]);
+        let mut committees = basis.head.list_committees(basis.genesis);
         if committees.all(|committee| committee.get_satellite_keys(query.satellite).is_none()) {
             return Err(HistoryError::UnknownSatellite(query.satellite));
         }

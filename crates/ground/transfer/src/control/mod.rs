@@ -448,7 +448,11 @@ impl ControlFollower {
             || (is_pending && (min_anchor_size..=self.record.checkpoint.size).contains(&record.checkpoint.size))
     }
 
-    fn accept_proof(&mut self, proof: EntryProof, min_anchor_size: u64) -> Result<(), SourceFault> {
+    fn accept_proof(&mut self, mut proof: EntryProof, min_anchor_size: u64) -> Result<(), SourceFault> {
+        if !proof.is_committee_known(&self.head) {
+            return Err(SourceFault::Unavailable);
+        }
+        proof.restore_handovers(&self.head);
         let VerifiedEntry { log, index, leaf, .. } = proof.verify(&self.verifier)?;
         let has_lost = matches!(proof.verdict, Verdict::Orphaned { winner: Some(_), .. });
         if log != self.get_log() || !leaf.entry.is_control() || has_lost {
@@ -462,7 +466,7 @@ impl ControlFollower {
         self.has_outdated_proofs |= !is_ruled && proof.root_record.record != self.record;
         if self.proven_indexes.get(&index).is_none_or(|was_ruled| is_ruled && !was_ruled) {
             self.proven_indexes.insert(index, is_ruled);
-            self.effects.proofs.push(proof);
+            self.effects.proofs.push(proof.omit_handovers(self.head.state.registry.get_format()));
         }
         Ok(())
     }

@@ -87,7 +87,7 @@ fn read_control_copy<Reader>(
             let has_leaf_hash = |bytes: &[u8]| leaf_hash.is_none_or(|hash| hash == orbital_merkle::hash_leaf(bytes));
             return proof
                 .filter(|proof| has_leaf_hash(&proof.leaf_bytes))
-                .map(Response::Entry)
+                .map(|proof| Response::Entry(Box::new(proof.omit_handovers(view.snapshot.state.registry.get_format()))))
                 .ok_or(Refusal::NotFound);
         }
         // The client needs it to update a stored proof to its newer root head.

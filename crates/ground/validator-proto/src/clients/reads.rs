@@ -8,7 +8,7 @@ use crate::{Branch, EpochView};
 use orbital_finality::ReadError;
 use orbital_merkle::{PrefixProof, hash_leaf};
 use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, MAX_WAIT_MS, ValidatorDiagnostics};
-use orbital_protocol::{EntryProof, EntryStatus, Hash, LogView, PrincipalId, RootAnchor};
+use orbital_protocol::{EntryProof, EntryStatus, Hash, LogView, PrincipalId, RootAnchor, UpdateBase};
 use std::{ops::Range, sync::Arc};
 
 /// How long a request waits for an entry that another validator may have certified a moment ago.
@@ -33,7 +33,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::GetRevocations => Ok(Response::Revocations(view.revocations.to_vec())),
             Request::GetHead { known_position, known_registry_hash } => {
                 let is_newer = view.snapshot.head.header.get_position() > known_position;
-                Ok(Response::Head(is_newer.then(|| Box::new(view.snapshot.create_update(Some(known_registry_hash))))))
+                let base = UpdateBase { position: known_position, registry_hash: known_registry_hash };
+                Ok(Response::Head(is_newer.then(|| Box::new(view.snapshot.create_update(Some(base))))))
             }
             Request::GetWitnessedAnchors { ref known_sizes } => {
                 let is_requested = |anchor: &&RootAnchor| {
@@ -141,7 +142,10 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             self.require_current_head(&epoch)?;
             self.wait_for_receipt(&epoch, index.saturating_add(1), RECEIPT_TIMEOUT)?;
         }
-        answer_in_job(move || Ok(Response::Entry(Box::new(epoch.prove_entry(index, leaf_hash)?))))
+        let format = self.view.snapshot.state.registry.get_format();
+        answer_in_job(move || {
+            Ok(Response::Entry(Box::new(epoch.prove_entry(index, leaf_hash)?.omit_handovers(format))))
+        })
     }
 
     pub(super) fn prove_prefix(&mut self, epoch: &EpochView<Reader>, prefix_size: u64, tree_size: u64) -> Plan {

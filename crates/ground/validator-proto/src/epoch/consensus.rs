@@ -10,7 +10,10 @@ use crate::{
 };
 use orbital_finality::Prover;
 use orbital_ledger::{Ledger, Mode};
-use orbital_protocol::{EpochStatus, LogId, RootSnapshot, ValidatorId, WitnessedAnchors, compute_quorum_size};
+use orbital_protocol::{
+    EpochStatus, LogId, RootSnapshot, UpdateBase, ValidatorId, WitnessedAnchors, compute_quorum_size,
+    split_ground_update,
+};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 /// A connection without heartbeats for this many intervals is closed, because its peer's host may be gone.
@@ -24,6 +27,8 @@ const NEWER_PROCESS_TIMEOUT: Duration = Duration::from_secs(3);
 struct PeerLink {
     received_at: Duration,
     newest_heartbeat: Option<Heartbeat>,
+    /// The rest of a head in chunks. Each heartbeat of the peer releases one message, so that votes never wait long.
+    head_messages: VecDeque<PeerMessage>,
 }
 
 #[derive(Default)]
@@ -177,7 +182,11 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
             process_ids.push_back(process_id);
             process_ids.drain(..process_ids.len().saturating_sub(MAX_RETIRED_PROCESS_COUNT));
         }
-        *link = Some(PeerLink { received_at: self.clocks.monotonic_time, newest_heartbeat: None });
+        *link = Some(PeerLink {
+            received_at: self.clocks.monotonic_time,
+            newest_heartbeat: None,
+            head_messages: VecDeque::new(),
+        });
         self.ledger.set_peer_connected(peer, true);
         self.send_heartbeat(peer, false, effects);
         Ok(())
@@ -222,9 +231,17 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         }
         // A head that is merely in flight from a gateway does not stay behind for two heartbeats.
         let is_unchanged = previous.is_some_and(|previous| previous.head_position == heartbeat.head_position);
-        if is_unchanged && heartbeat.head_position < self.snapshot.head.header.get_position() {
-            let update = Box::new(self.snapshot.create_update(Some(heartbeat.registry_hash)));
-            effects.log_effects.push((self.log, LogEffect::Send(Some(peer), PeerMessage::Head(update))));
+        let link = self.peers[peer.get_index()].link.as_mut().expect("record_message found the connection");
+        if !is_unchanged {
+            link.head_messages.clear();
+        } else if link.head_messages.is_empty() && heartbeat.head_position < self.snapshot.head.header.get_position() {
+            let base = UpdateBase { position: heartbeat.head_position, registry_hash: heartbeat.registry_hash };
+            let (batches, update) = split_ground_update(&self.snapshot, base);
+            link.head_messages
+                .extend(batches.into_iter().map(PeerMessage::HeadChunks).chain([PeerMessage::Head(update)]));
+        }
+        if let Some(message) = link.head_messages.pop_front() {
+            effects.log_effects.push((self.log, LogEffect::Send(Some(peer), message)));
         } else if let Some(anchor) = self.witnessed_anchors.get_anchor(self.log)
             && previous.is_some_and(|previous| previous.root_final_size == heartbeat.root_final_size)
             && heartbeat.root_final_size < anchor.get_size()

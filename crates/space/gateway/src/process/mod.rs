@@ -16,7 +16,8 @@ use orbital_link::modem::FromModem;
 use orbital_net::gateway::{GatewayRequest, GatewayResponse};
 use orbital_net::{Frame, ProcessingPermit};
 use orbital_protocol::{
-    Hash, LogId, MissionTime, NodeId, PrincipalId, Role, RootSnapshot, RootUpdate, ToGateway, ValidatorId,
+    FleetFormat, FromGateway, Hash, LogId, MissionTime, NodeId, PrincipalId, Role, RootSnapshot, RootUpdate, ToGateway,
+    UpdateBase, ValidatorId,
 };
 use orbital_relay::driver::{Host, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
@@ -205,7 +206,8 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             Input::WanMessage { .. } => {}
             Input::LinkClosed { link_id } => self.close_link(link_id),
             Input::ValidatorConnected { log, validator, link } => {
-                let messages = self.node.list_validator_messages(log.center);
+                let mut messages = self.node.list_validator_messages(log.center);
+                shorten_first_head(&mut messages, &self.node.get_snapshot());
                 // The head may not be durable yet, which is harmless: it is final.
                 if messages.iter().all(|message| link.try_send_frame(Frame::encode_message(message))) {
                     self.validators.insert((log, validator), link);
@@ -343,7 +345,17 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
     }
 }
 
+/// In format 4, a new connection starts with only the header. A validator that lacks more fetches it from its own head on.
+fn shorten_first_head(messages: &mut [FromGateway], head: &RootSnapshot) {
+    if let [FromGateway::Head(update), ..] = messages
+        && head.state.registry.get_format() >= FleetFormat::V4
+    {
+        **update = head.create_update(Some(head.get_update_base()));
+    }
+}
+
 fn create_head_response(head: &RootSnapshot, known_position: (u32, u64), known_registry_hash: Hash) -> GatewayResponse {
     let is_newer = head.head.header.get_position() > known_position;
-    GatewayResponse::Head(is_newer.then(|| Box::new(head.create_update(Some(known_registry_hash)))))
+    let base = UpdateBase { position: known_position, registry_hash: known_registry_hash };
+    GatewayResponse::Head(is_newer.then(|| Box::new(head.create_update(Some(base)))))
 }

@@ -18,7 +18,8 @@ impl Replica {
         self.set_time(now);
         let outcome = match message {
             Message::Handover(handover) => self.receive_handover(handover),
-            Message::Jump(update) => self.receive_jump(update),
+            Message::Jump(update) => self.receive_jump(None, update),
+            Message::Chunk(chunk) => self.receive_chunk(None, chunk),
             _ => return,
         };
         if let Err(error) = outcome {
@@ -28,20 +29,13 @@ impl Replica {
     }
 
     pub(super) fn count_handovers(&self) -> u32 {
-        self.early_handovers.last().map_or(0, |handover| handover.committee.epoch).max(self.get_epoch())
-    }
-
-    /// Returns the verified committee changes from genesis up to `epoch`, unless one is missing.
-    pub(super) fn collect_handovers(&self, epoch: u32) -> Option<Vec<Handover>> {
-        let early = self.early_handovers.iter().filter(|handover| handover.committee.epoch > self.get_epoch());
-        let handovers = self.get_snapshot().handovers.iter().chain(early);
-        (epoch <= self.count_handovers()).then(|| handovers.take(epoch as usize).cloned().collect())
+        self.early_handovers.last().map_or(0, Handover::get_next_epoch).max(self.get_epoch())
     }
 
     pub(super) fn receive_handover(&mut self, handover: &Handover) -> Result<Verdict, BlockError> {
         let known_count = self.count_handovers();
         let final_epoch = self.get_epoch();
-        match handover.committee.epoch.cmp(&(known_count + 1)) {
+        match handover.get_next_epoch().cmp(&(known_count + 1)) {
             Ordering::Less => return Ok(Verdict::Ignored),
             Ordering::Greater => return Ok(Verdict::Deferred),
             Ordering::Equal => {}
@@ -50,7 +44,7 @@ impl Replica {
             self.verifier.verify_handovers(&self.get_snapshot().handovers)?;
         }
         self.verifier.verify_handover(handover, known_count + 1)?;
-        self.early_handovers.retain(|handover| handover.committee.epoch > final_epoch);
+        self.early_handovers.retain(|handover| handover.get_next_epoch() > final_epoch);
         self.early_handovers.push(handover.clone());
         Ok(Verdict::Accepted)
     }

@@ -99,11 +99,7 @@ impl Replica {
             self.revision += 1;
             return;
         }
-        let mut handovers = self.get_snapshot().handovers.clone();
-        if node.as_parent().changes_committee() {
-            handovers.push(Handover { head: head.clone(), committee: node.state.registry.committee.clone() });
-        }
-        self.apply_head(Arc::new(RootSnapshot { handovers, head, state: node.state.clone() }));
+        self.apply_head(Arc::new(self.tree.create_snapshot(head, node)));
     }
 
     /// Makes `snapshot`, which is later than the final head, the final head.

@@ -33,7 +33,7 @@ impl Replica {
         self.set_time(now);
         let committee = self.find_denying_committee(resolution.log);
         if committee
-            .is_some_and(|committee| resolution.anchors.len() <= ResolutionRequest::get_max_claim_count(committee))
+            .is_some_and(|committee| resolution.anchors.len() <= ResolutionRequest::get_max_claim_count(&committee))
         {
             self.form_ruling(resolution.log, &resolution.anchors);
         }
@@ -71,7 +71,7 @@ impl Replica {
         if state.status.is_active() {
             return Ok(Verdict::Deferred);
         }
-        let Some(committee) = self.find_denying_committee(*log) else { return Ok(Verdict::Ignored) };
+        let Some(committee) = &self.find_denying_committee(*log) else { return Ok(Verdict::Ignored) };
         if self.has_denial(*log, signed.signer) {
             return Ok(Verdict::Ignored);
         }
@@ -98,8 +98,8 @@ impl Replica {
         logs.filter(|(_, state)| state.is_tail_undecided())
     }
 
-    fn find_denying_committee(&self, log: LogId) -> Option<&Hashed<Committee>> {
-        self.get_snapshot().find_denying_committee(&self.config.genesis, log)
+    fn find_denying_committee(&self, log: LogId) -> Option<Hashed<Committee>> {
+        self.get_snapshot().find_denying_committee(&self.verifier, log)
     }
 
     fn list_denials(&self, log: LogId) -> impl Iterator<Item = &SignedDenial> {
@@ -116,7 +116,7 @@ impl Replica {
         if !self.is_voting() || self.has_denial(log, node) {
             return;
         }
-        let Some(committee) = self.find_denying_committee(log) else { return };
+        let Some(committee) = &self.find_denying_committee(log) else { return };
         let Some(keys) = committee.get_keys(node) else { return };
         let exception = match self.get_checkpoint_lock(log) {
             Some(CheckpointLock::Unknown { .. }) => return,
@@ -148,7 +148,7 @@ impl Replica {
     /// ones, which several branches can share. Returns `None` if no denial has a lock.
     fn find_denial_exceptions(&self, log: LogId) -> Option<Claims> {
         let tally = DenialTally::new(self.list_denials(log), &[]);
-        let mut undenied = Claims::new(log, tally.list_undenied(self.find_denying_committee(log)?).cloned());
+        let mut undenied = Claims::new(log, tally.list_undenied(&*self.find_denying_committee(log)?).cloned());
         undenied.certificates.truncate(MAX_COSIGNED_COUNT);
         let certificates = self.list_claims_and_locks(log).cloned().chain(undenied.certificates);
         self.list_denial_locks(log).next().is_some().then(|| Claims::new(log, certificates))
@@ -185,7 +185,7 @@ impl Replica {
     }
 
     fn build_ruling(&self, log: LogId, anchors: &[Anchor]) -> Option<Ruling> {
-        let committee = self.find_denying_committee(log)?;
+        let committee = &self.find_denying_committee(log)?;
         let is_decided = |anchors: &[Anchor]| DenialTally::new(self.list_denials(log), anchors).is_decided(committee);
         let prefixes = Vec::from_iter((0..=anchors.len()).map(|anchor_count| &anchors[..anchor_count]));
         let (anchors, later_anchors) =

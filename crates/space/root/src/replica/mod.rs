@@ -3,6 +3,7 @@
 mod catch_up;
 mod chain;
 mod dispute;
+mod jump;
 mod monitor;
 mod pacing;
 mod probe;
@@ -20,7 +21,9 @@ pub use propose::{Proposal, ProposalError};
 
 use crate::{
     BlockError, Complaint, DurableState, Equivocation, Item, Parent, Proposer, ReplicaConfig, SessionKind,
-    SignedLockReport, SignedReport, StoredState, Tuning, ViewCertificate, get_first_view,
+    SignedLockReport, SignedReport, StoredState, Tuning, ViewCertificate,
+    chunk_transfer::IncomingTransfer,
+    get_first_view,
     heartbeat::HeartbeatTable,
     pool::Pool,
     safety::VoteState,
@@ -137,6 +140,9 @@ pub struct Replica {
     early_items: VecDeque<Item>,
     /// Verified committee changes that precede the jump to their head, in ascending order of epoch.
     early_handovers: Vec<Handover>,
+    /// The chunks of the next jump, from any number of passes. All unauthenticated peers are one supplier.
+    chunk_store: ChunkStore<Option<NodeId>>,
+    unauthenticated_transfer: Option<IncomingTransfer>,
 
     sessions: BTreeMap<NodeId, Session>,
     /// Increases whenever there may be something new to send.
@@ -214,6 +220,8 @@ impl Replica {
             pool: Pool::default(),
             early_items: VecDeque::new(),
             early_handovers: Vec::new(),
+            chunk_store: ChunkStore::default(),
+            unauthenticated_transfer: None,
             sessions: BTreeMap::new(),
             revision: 0,
             needs_sync: false,

@@ -148,7 +148,9 @@ impl Replica {
             Message::Summary(summary) => self.receive_summary(peer, summary),
             Message::View(certificate) => self.receive_view_certificate(certificate),
             Message::Handover(handover) => self.receive_handover(handover),
-            Message::Jump(update) => self.receive_jump(update),
+            Message::Jump(update) => self.receive_jump(Some(peer), update),
+            Message::Chunk(chunk) => self.receive_chunk(Some(peer), chunk),
+            Message::ChunkRequest(request) => Ok(self.receive_chunk_request(peer, request)),
             Message::Certificate(certificate) => self.receive_certificate(certificate),
             Message::Block(signed) => self.receive_block(signed),
             Message::Votes(votes) => self.receive_votes(votes),
@@ -197,7 +199,8 @@ impl Replica {
         previous: Progress,
     ) {
         let progress = self.get_progress();
-        let includes_certificates = is_from_wan || matches!(message, Message::Jump(_) | Message::Certificate(_));
+        let includes_certificates =
+            is_from_wan || matches!(message, Message::Jump(_) | Message::Chunk(_) | Message::Certificate(_));
         for (&peer, session) in &mut self.sessions {
             let is_wan_peer = is_from_wan && session.kind == Some(SessionKind::Wan);
             if peer != sender && !is_wan_peer {
@@ -274,34 +277,6 @@ impl Replica {
         }
         certificate.verify(&self.context, self.get_committee())?;
         self.enter_view(certificate.complaint.target, Some(Arc::clone(certificate)));
-        Ok(Verdict::Accepted)
-    }
-
-    pub(super) fn receive_jump(&mut self, update: &RootUpdate) -> Outcome {
-        let head = self.tree.get_root().id;
-        if update.head.header.get_position() <= (head.committee_epoch, head.height) {
-            return Ok(Verdict::Ignored);
-        }
-        let mut snapshot = update.clone().into_snapshot(self.get_snapshot());
-        if let Some(node) = self.tree.get_node(&update.head.header.compute_id().hash)
-            && !node.as_parent().changes_committee()
-        {
-            snapshot.state = node.state.clone();
-        } else if update.registry.is_none() && snapshot.state.compute_digest() != snapshot.head.header.state {
-            // The sender took this node's registry for current. The next summary corrects it.
-            return Ok(Verdict::Deferred);
-        }
-        if snapshot.handovers.len() < snapshot.state.registry.committee.epoch as usize {
-            let Some(handovers) = self.collect_handovers(snapshot.state.registry.committee.epoch) else {
-                return Ok(Verdict::Deferred);
-            };
-            snapshot.handovers = handovers;
-        }
-        self.verifier.verify_snapshot(&snapshot)?;
-        if let Some(certificate) = &snapshot.head.certificate {
-            self.check_certified_signatures(certificate);
-        }
-        self.apply_head(Arc::new(snapshot));
         Ok(Verdict::Accepted)
     }
 

@@ -27,6 +27,8 @@ struct SendLimits {
     budget: BudgetState,
     /// The blocks up to this position are sent only within the budget. `None`: all blocks are.
     last_budgeted_block: Option<Position>,
+    /// False in the first round of a one-way pass, in which they would displace the blocks.
+    sends_chunks: bool,
 }
 
 impl SendLimits {
@@ -71,6 +73,9 @@ impl Replica {
             self.prune_knowledge(now, peer);
             return Some(Message::Summary(Arc::new(self.create_summary(peer, needs_reply))));
         }
+        if let Some(request) = session.chunk_request.take() {
+            return Some(Message::ChunkRequest(request));
+        }
         if session.idle_revision == Some(self.revision) {
             return None;
         }
@@ -78,7 +83,8 @@ impl Replica {
         let Session { block_streak, budget, is_sending_all_blocks, .. } = *session;
         let last_budgeted_block =
             (!is_sending_all_blocks || session.summary_received.is_some()).then_some(session.highest_block);
-        let limits = SendLimits { kind: session.kind?, block_streak, budget, last_budgeted_block };
+        let sends_chunks = session.summary_received.is_some() || session.has_sent_registry;
+        let limits = SendLimits { kind: session.kind?, block_streak, budget, last_budgeted_block, sends_chunks };
         let message = self.select_message(&mut knowledge, limits);
         let revision = self.revision;
         let has_new_registry = self.get_final_state().registry.governance_sequence > 0;
@@ -202,6 +208,10 @@ impl Replica {
 
     /// Every message follows what it depends on, so any prefix of a session is useful.
     fn select_message(&self, peer: &mut Knowledge, limits: SendLimits) -> Option<Message> {
+        peer.transfer.take_if(|transfer| transfer.is_finished());
+        if let Some(transfer) = &mut peer.transfer {
+            return transfer.poll_chunk(limits.kind).map(Message::Chunk);
+        }
         let own = self.get_progress();
         if peer.progress.committee_epoch > own.committee_epoch {
             return None;
@@ -215,7 +225,7 @@ impl Replica {
             return Some(message);
         }
         if (peer.progress.committee_epoch, peer.progress.head) < (own.committee_epoch, own.head) {
-            return Some(self.select_head(peer, &own));
+            return Some(self.select_head(peer, &own, limits));
         }
         if limits.budget == BudgetState::AtPassLimit {
             return None;
@@ -259,26 +269,14 @@ impl Replica {
         self.equivocation.clone().map(Message::Equivocation)
     }
 
-    fn select_head(&self, peer: &mut Knowledge, own: &Progress) -> Message {
-        let snapshot = self.get_snapshot();
-        let message = match &snapshot.head.certificate {
+    fn select_head(&self, peer: &mut Knowledge, own: &Progress, limits: SendLimits) -> Message {
+        match &self.get_snapshot().head.certificate {
             Some(certificate) if peer.has_block(&certificate.compute_block_id()) => {
+                peer.record_head(own);
                 Message::Certificate(Arc::new(certificate.clone()))
             }
-            _ => {
-                let known_count = peer.handover_count.max(peer.progress.committee_epoch);
-                if let Some(handover) = snapshot.handovers.get(known_count as usize) {
-                    return Message::Handover(Arc::new(handover.clone()));
-                }
-                let mut update = snapshot.create_update(Some(peer.progress.registry_hash));
-                if let Some((_, handovers)) = &mut update.registry {
-                    handovers.clear();
-                }
-                Message::Jump(Arc::new(update))
-            }
-        };
-        peer.record_head(own);
-        message
+            _ => self.select_jump(peer, own, limits.sends_chunks),
+        }
     }
 
     fn select_heartbeat(&self, peer: &Knowledge) -> Option<Message> {

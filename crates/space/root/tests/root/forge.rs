@@ -176,8 +176,11 @@ impl Forge {
             header: block.header.clone(),
             certificate: Some(self.certify_block(Phase::Commit, block, voters)),
         };
-        let registry =
-            (block.state.registry != self.genesis.registry).then(|| (block.state.registry.clone(), Vec::new()));
+        let registry = if block.state.registry == self.genesis.registry {
+            RegistryUpdate::Unchanged
+        } else {
+            RegistryUpdate::Whole(block.state.registry.clone(), Vec::new())
+        };
         Message::Jump(Arc::new(RootUpdate { head, chain: block.state.chain.clone(), registry }))
     }
 

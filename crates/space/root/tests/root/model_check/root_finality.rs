@@ -144,7 +144,7 @@ fn list_anchor_proofs(tree: &ModelTree<'_>) -> Vec<AnchorProof> {
             for phase in Phase::ALL {
                 let is_accepted = |&signer_count: &usize| {
                     let head = tree.certify_header(phase, block, INTACT_SATELLITE, signer_count);
-                    let snapshot = RootSnapshot { handovers: Vec::new(), head, state: state.clone() };
+                    let snapshot = RootSnapshot::new(Vec::new(), head, state.clone());
                     snapshot.prove_record(log).unwrap().verify_anchor(&verifier).is_ok()
                 };
                 let signer_count = (1..=SATELLITE_COUNT).find(is_accepted);

@@ -58,7 +58,7 @@ impl<'a> ModelTree<'a> {
     pub fn build_block(&self, spec: &BlockSpec, index: u16) -> Option<TestBlock> {
         let parent = &self.blocks[spec.parent];
         let head = CertifiedHeader { header: parent.header.clone(), certificate: None };
-        let base = RootSnapshot { handovers: Vec::new(), head, state: parent.state.clone() };
+        let base = RootSnapshot::new(Vec::new(), head, parent.state.clone());
         let parent = if spec.kind == BlockKind::EpochStart { Parent::from_snapshot(&base) } else { parent.as_parent() };
         let view = create_view(spec.view_number);
         if !self.has_witness_votes() {
@@ -190,7 +190,7 @@ impl<'a> ModelTree<'a> {
         let mut ancestry = self.shape.list_ancestry(block);
         let change = ancestry.find(|&block| self.blocks[block].header.committee_epoch == 0).unwrap();
         let head = self.certify_header(Phase::Commit, change, INTACT_SATELLITE, QUORUM_SIZE);
-        Handover { head, committee: self.blocks[block].state.registry.committee.clone() }
+        Handover { head, committee: NextCommittee::Whole(self.blocks[block].state.registry.committee.clone()) }
     }
 
     pub fn create_jump(&self, phase: Phase, block: usize, receiver: NodeId, signer_count: usize) -> Message {
@@ -198,10 +198,12 @@ impl<'a> ModelTree<'a> {
         let RootState { registry, chain } = self.blocks[block].state.clone();
         let handovers = match (head.header.committee_epoch, registry.committee.epoch) {
             (_, 0) => Vec::new(),
-            (0, _) => vec![Handover { head: head.clone(), committee: registry.committee.clone() }],
+            (0, _) => {
+                vec![Handover { head: head.clone(), committee: NextCommittee::Whole(registry.committee.clone()) }]
+            }
             _ => vec![self.create_handover(block)],
         };
-        Message::Jump(Arc::new(RootUpdate { head, chain, registry: Some((registry, handovers)) }))
+        Message::Jump(Arc::new(RootUpdate { head, chain, registry: RegistryUpdate::Whole(registry, handovers) }))
     }
 
     fn create_item(&self, kind: BlockKind) -> Option<Item> {

@@ -41,6 +41,6 @@ fn prove_no_disputed_log_by_witness_votes() {
     let dispute = build_item(&locked, 2, Item::Claims(create_claims(&["aa"]).into()));
     let certificate = Some(FORGE.certify_block(Phase::Witness, &dispute, QUORUM));
     let head = CertifiedHeader { header: dispute.header, certificate };
-    let proof = RootSnapshot { handovers: Vec::new(), head, state: dispute.state }.prove_record(LOG).unwrap();
+    let proof = RootSnapshot::new(Vec::new(), head, dispute.state).prove_record(LOG).unwrap();
     assert!(proof.verify_anchor(&FORGE.fleet.create_verifier()).is_err());
 }
