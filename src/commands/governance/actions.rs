@@ -80,10 +80,6 @@ pub enum ActionArguments {
         /// reverted, but a forked log can lose root-final entries.
         #[arg(long)]
         override_locks: bool,
-        /// Resume from the highest certified block. This can revert a final block, and is refused unless satellites
-        /// of an earlier release can need it.
-        #[arg(long, conflicts_with = "override_locks")]
-        discard_uncertified: bool,
     },
     /// Make entries root-final in one sweep instead of two, for good. A fork can then leave entries contested for good.
     ///
@@ -149,14 +145,8 @@ impl ActionArguments {
             Self::SetParameters { ref file } => {
                 GovernanceAction::SetParameters { parameters: orbital_config::read_toml(file)? }
             }
-            Self::ReadmitSatellites { ref skipped_centers, override_locks, discard_uncertified } => {
-                return super::readmission::draft_readmission(
-                    session,
-                    skipped_centers,
-                    override_locks,
-                    discard_uncertified,
-                )
-                .await;
+            Self::ReadmitSatellites { ref skipped_centers, override_locks } => {
+                return super::readmission::draft_readmission(session, skipped_centers, override_locks).await;
             }
             Self::EnableWitnessVotes => {
                 eprintln!(

@@ -1,6 +1,5 @@
 //! Drafts a readmission from the reports of the gateways.
 
-use super::versions::read_running_versions;
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, ensure};
 use orbital_protocol::*;
@@ -27,7 +26,6 @@ pub async fn draft_readmission(
     session: &ClientSession,
     skipped_centers: &[NodeId],
     overrides_locks: bool,
-    discards_uncertified_blocks: bool,
 ) -> anyhow::Result<Vec<GovernanceAction>> {
     let client = &session.client;
     let registry = client.get_session().get_head().state.registry.clone();
@@ -49,19 +47,6 @@ pub async fn draft_readmission(
             plan.base.height
         );
         plan.overrides_locks = true;
-    }
-    if discards_uncertified_blocks && plan.base != plan.certified {
-        let last_height = plan.base.height;
-        let is_rejoining = |satellite| plan.requests.iter().any(|request| request.satellite == satellite);
-        let running_versions = read_running_versions(session, &head.state, is_rejoining).await;
-        let remedy = if has_witness_votes { "with --override-locks instead" } else { "without it" };
-        plan.discard_uncertified_blocks(&registry, &running_versions)
-            .with_context(|| format!("--discard-uncertified is refused; draft {remedy}"))?;
-        eprintln!(
-            "warning: blocks {} to {} can be final, and may be reverted with their governance operations; a forked log may lose root-final entries, and commands under them may have run",
-            plan.certified.height + 1,
-            last_height
-        );
     }
     eprintln!("The final head is at height {}.", head.head.header.height);
     describe_plan(&plan, &registry).iter().for_each(|line| eprintln!("{line}"));
@@ -97,13 +82,5 @@ fn describe_plan(plan: &ReadmissionPlan, registry: &Registry) -> Vec<String> {
             block.height, block.view
         )
     }));
-    if registry.parameters.lock_rule == LockRule::Reports
-        && !registry.committee.has_witness_votes()
-        && plan.base != plan.certified
-    {
-        lines.push(
-            "warning: under lock_rule = reports, satellites on release 10e8ad4 accept only a certified base; if a quorum needs them, add --discard-uncertified".into(),
-        );
-    }
     lines
 }

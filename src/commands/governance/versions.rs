@@ -7,9 +7,6 @@ use orbital_history::SatelliteVersion;
 use orbital_protocol::{NodeId, RootState};
 use serde_json::json;
 
-/// A satellite counts as stopped if its newest statement is this much older than the fleet's median.
-const SILENCE_TIMEOUT_MS: u64 = 86_400_000;
-
 /// Also warns of each log that could not be read.
 async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeId, Option<SatelliteVersion>)> {
     let follower = session.client.follow_commands();
@@ -21,24 +18,6 @@ async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeI
         versions.push((member.id, follower.find_version(member.id).await));
     }
     versions
-}
-
-/// Lists the software version of each satellite that `is_rejoining`, or whose newest statement is recent. A satellite that
-/// has reported none counts as 0.
-pub async fn read_running_versions(
-    session: &ClientSession,
-    state: &RootState,
-    is_rejoining: impl Fn(NodeId) -> bool,
-) -> Vec<u8> {
-    let mut versions = read_versions(session, state).await;
-    let mut times = Vec::from_iter(versions.iter().filter_map(|(_, version)| Some(version.as_ref()?.time)));
-    times.sort_unstable();
-    let median_time = times.get(times.len() / 2).copied().unwrap_or_default();
-    versions.retain(|(satellite, version)| {
-        is_rejoining(*satellite)
-            || version.is_none_or(|known| median_time.get_ms_since(known.time) <= SILENCE_TIMEOUT_MS)
-    });
-    versions.into_iter().map(|(_, version)| version.map_or(0, |known| known.version)).collect()
 }
 
 fn format_version(version: Option<SatelliteVersion>) -> String {

@@ -18,13 +18,6 @@ const ROUTINE_ONLY_MARKER: [u8; 6] = *b"no-haz";
 /// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
 pub type CommandId = Hash;
 
-/// The first [`SOFTWARE_VERSION`] that applies the cancellation of a waiting command whatever its epoch and the quotas, and
-/// judges it against every copy of the command.
-pub const LASTING_CANCELLATION_SOFTWARE_VERSION: u8 = 4;
-/// The first [`SOFTWARE_VERSION`] in which a readmission can override checkpoint locks.
-pub const LOCK_OVERRIDE_SOFTWARE_VERSION: u8 = 4;
-/// The first [`SOFTWARE_VERSION`] that knows witness votes.
-pub const WITNESS_SOFTWARE_VERSION: u8 = 3;
 /// The version of a satellite whose [`BootId`] is wholly random.
 const UNMARKED_SOFTWARE_VERSION: u8 = 2;
 const VERSION_MARKER: &[u8] = b"orbit";

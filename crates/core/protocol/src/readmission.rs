@@ -62,7 +62,7 @@ impl GovernanceOperation {
         })
     }
 
-    /// Releases before [`LOCK_OVERRIDE_SOFTWARE_VERSION`] decode the repeated action, and ignore it.
+    /// An operation states that by repeating its second readmission.
     pub fn overrides_locks(&self) -> bool {
         matches!(Vec::from_iter(self.list_readmissions())[..], [_, second, third] if second == third)
     }

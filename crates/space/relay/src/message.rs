@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier;
+use orbital_protocol::AnchorCertificate;
 use orbital_protocol::codec::{self, DecodeError};
-use orbital_protocol::{AnchorCertificate, NodeId};
 
 pub const MESSAGE_FORMAT_VERSION: u8 = 2;
 
@@ -14,8 +14,7 @@ pub enum PassMessage {
     Root(orbital_root::Message) = 0,
     Courier(courier::CourierMessage) = 1,
     Briefing(courier::Briefing) = 2,
-    /// Ignored. A gateway of release 10e8ad4 sends it over the WAN, and discriminant 4 is the answer.
-    Obsolete(NodeId) = 3,
+    /// Tags 3 and 4 are reserved.
     Plan(crate::PlanMessage) = 5,
     /// From a satellite to a gateway; see [`orbital_root::Replica::take_pruned_certificates`].
     PrunedAnchors(Vec<AnchorCertificate>) = 6,

@@ -225,7 +225,7 @@ impl Relay {
             PassMessage::PrunedAnchors(certificates) if self.setup.node.is_center() => {
                 self.protocols.pruned_anchors.handle_certificates(peer, certificates);
             }
-            PassMessage::Obsolete(_) | PassMessage::PrunedAnchors(_) => {}
+            PassMessage::PrunedAnchors(_) => {}
             PassMessage::Plan(message) => {
                 self.protocols.plans.follow_registry(&self.protocols.replica);
                 self.protocols.plans.handle_message(now, peer, message);

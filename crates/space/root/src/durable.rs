@@ -2,12 +2,11 @@
 
 use crate::{
     BlockError, SignedBlock, ViewCertificate,
-    obsolete::{FastMarks, ObsoleteEvidence},
     safety::{VoteState, WitnessMarks},
 };
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use orbital_protocol::*;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// One record that replaces the previous one. The driver stores it atomically, with a checksum.
 ///
@@ -34,10 +33,15 @@ pub(crate) struct TwoPhaseState {
     pub(crate) prepare_certificate: Option<Arc<QuorumCertificate>>,
 }
 
+/// What release 10e8ad4 stored about its fast votes. It is only read: a new record has the default.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FastPathState {
-    pub marks: FastMarks,
-    pub evidence: ObsoleteEvidence,
+    last_vote: Option<BlockId>,
+    /// A fast certificate may exist for this block.
+    pub lock: Option<BlockId>,
+    last_endorsed: Option<BlockId>,
+    endorsements: BTreeMap<BlockId, BlsSignature>,
+    releases: BTreeMap<BlockId, Option<(BlockId, Bitmap, BlsSignature)>>,
 }
 
 /// It has its default value until the committee has witness votes, and is then not stored.

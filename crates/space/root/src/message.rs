@@ -1,9 +1,8 @@
-//! The messages between replicas. Each one except a summary or a request verifies on its own or by its hash, so no relay is trusted.
+//! The messages between replicas. Their data verifies on its own or by its hash, so no relay is trusted.
 
 use crate::{
     ChunkRequest, Complaints, Equivocation, Item, ReadinessBatch, SignedBlock, SignedHeartbeat, SignedLockReport,
     SignedReport, Summary, ViewCertificate,
-    obsolete::{ObsoleteDenials, ObsoleteRelease},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -14,6 +13,8 @@ use std::sync::Arc;
 pub(crate) const MAX_BATCH_SIZE: usize = 32;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Message {
     Summary(Arc<Summary>),
     View(Arc<ViewCertificate>),
@@ -30,12 +31,8 @@ pub enum Message {
     Item(Item),
     /// The next committee change that the peer lacks. They precede a jump one by one, so any number fit into passes.
     Handover(Arc<Handover>),
-    /// Ignored, like the next three. Nodes of release 10e8ad4 send them.
-    ObsoleteShare(Endorsement),
-    ObsoleteEndorsement(Endorsement),
-    ObsoleteDenials(ObsoleteDenials),
-    ObsoleteRelease(Arc<ObsoleteRelease>),
-    LockReport(Arc<SignedLockReport>),
+    /// Tags 12 to 15 are reserved.
+    LockReport(Arc<SignedLockReport>) = 16,
     Denial(Arc<SignedDenial>),
     Readiness(ReadinessBatch),
     /// A part of the state that a [`Self::Jump`] lists. It and the next need format 4.

@@ -59,38 +59,7 @@ pub struct ReadmissionPlan {
     pub overrides_locks: bool,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "blocks {first_height} to {last_height} can be final, and no quorum needs a satellite whose release resumes only by reverting them"
-)]
-pub struct DiscardError {
-    pub first_height: u64,
-    pub last_height: u64,
-}
-
 impl ReadmissionPlan {
-    /// Lowers the base to the certified block, a child of which every honest satellite accepts. The blocks above it may
-    /// be reverted although they can be final, so this fails unless a quorum needs satellites whose software accepts no other
-    /// base. `running_versions` has the software version of each running satellite. The adopted locks keep their anchors.
-    pub fn discard_uncertified_blocks(
-        &mut self,
-        registry: &Registry,
-        running_versions: &[u8],
-    ) -> Result<(), DiscardError> {
-        let min_version = match registry.parameters.lock_rule {
-            _ if registry.committee.has_witness_votes() => LOCK_OVERRIDE_SOFTWARE_VERSION,
-            LockRule::Reports => WITNESS_SOFTWARE_VERSION,
-            LockRule::Unlock => 0,
-        };
-        let upgraded_count = running_versions.iter().filter(|version| **version >= min_version).count();
-        let is_needed = upgraded_count < running_versions.len().min(registry.committee.get_quorum_size());
-        if self.base != self.certified && !is_needed {
-            return Err(DiscardError { first_height: self.certified.height + 1, last_height: self.base.height });
-        }
-        self.base = self.certified;
-        Ok(())
-    }
-
     /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`, which
     /// `overrides_locks` repeats. The locks to adopt follow.
     pub fn create_actions(&self) -> Vec<GovernanceAction> {

@@ -1,8 +1,7 @@
 //! The voting rules on which safety rests, and the state that they keep on disk.
 
 use crate::{
-    CheckpointLock, Parent, Position, cosigned::CosignedBranches, get_first_view, lock::LockCheck, obsolete::FastMarks,
-    tree::BlockTree,
+    CheckpointLock, Parent, Position, cosigned::CosignedBranches, get_first_view, lock::LockCheck, tree::BlockTree,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -20,9 +19,7 @@ pub(crate) struct VoteState {
     /// Governance has replaced what was lost. It is not stored: a readmission holds for one start.
     #[borsh(skip)]
     pub is_readmitted: bool,
-    /// This field and the next are stored after those of the first format, by [`crate::DurableState`].
-    #[borsh(skip)]
-    pub fast: FastMarks,
+    /// It is stored after the fields of the first format, by [`crate::DurableState`].
     #[borsh(skip)]
     pub witness: WitnessMarks,
 }
@@ -49,9 +46,9 @@ impl VoteState {
 
     pub fn get_last_vote(&self, phase: Phase) -> Option<BlockId> {
         match phase {
-            Phase::Prepare => self.last_prepare,
+            // A fast vote, which a stored head can hold, followed the prepare vote for its block.
+            Phase::Prepare | Phase::Fast => self.last_prepare,
             Phase::Commit => self.last_commit,
-            Phase::Fast => self.fast.last_vote,
             Phase::Witness => self.witness.last_vote,
         }
     }
@@ -101,10 +98,7 @@ impl VoteState {
             && extends_mark(tree, self.get_last_vote(phase), &block);
         is_in_order
             && match phase {
-                Phase::Prepare => {
-                    (lock_rule == LockRule::Reports || self.respects_lock(tree, certified))
-                        && tree.is_ancestor(&self.fast.get_lock(tree), &block)
-                }
+                Phase::Prepare => lock_rule == LockRule::Reports || self.respects_lock(tree, certified),
                 Phase::Commit => true,
                 Phase::Fast => false,
                 Phase::Witness => {
@@ -146,7 +140,7 @@ impl VoteState {
         assert!(self.is_rejoining, "only a rejoining satellite resumes at head {:?}", head.id);
         self.last_prepare = self.last_prepare.max(Some(head.id));
         self.last_commit = self.last_commit.max(Some(head.id));
-        self.raise_finality_marks(head, head.id);
+        self.raise_witness_mark(head, head.id);
         self.witness.insert_locks(CheckpointLock::list_unknown(head));
         self.is_rejoining = false;
         self.is_readmitted = false;
@@ -159,14 +153,12 @@ impl VoteState {
         self.last_prepare = self.last_prepare.max(Some(view_end));
         self.last_commit = self.last_commit.max(Some(lock));
         self.last_report = self.last_report.max(Some((lock.committee_epoch, view)));
-        self.raise_finality_marks(certified, view_end);
+        self.raise_witness_mark(certified, view_end);
         self.is_readmitted = true;
     }
 
-    /// Accounts for lost witness or fast votes up to `last_vote`, for a satellite that resumes at `base`. Without
-    /// witness votes, the record must stay readable by release 10e8ad4.
-    fn raise_finality_marks(&mut self, base: Parent<'_>, last_vote: BlockId) {
-        self.fast.last_vote = self.fast.last_vote.max(Some(last_vote));
+    /// Accounts for lost witness votes up to `last_vote`, for a satellite that resumes at `base`.
+    fn raise_witness_mark(&mut self, base: Parent<'_>, last_vote: BlockId) {
         if base.state.registry.committee.has_witness_votes() {
             self.witness.last_vote = self.witness.last_vote.max(Some(last_vote));
         }

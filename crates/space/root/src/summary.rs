@@ -6,7 +6,6 @@ use crate::{
     block::{BlockKey, get_block_key},
     chunk_transfer::OutgoingTransfer,
     item::ItemKey,
-    obsolete::{ObsoleteDenials, ObsoleteHoldings},
     votes::{PHASE_COUNT, get_vote_position},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -40,21 +39,20 @@ pub struct Summary {
     pub(crate) receiver_votes: Vec<Vote>,
     pub(crate) receiver_report: Option<SignedReport>,
     pub(crate) extension: SummaryExtension,
-    pub(crate) obsolete: ObsoleteHoldings,
+    /// Format 3 has three empty lists here.
+    pub(crate) reserved: [u8; 12],
 }
 
-/// Release 10e8ad4 decodes the first two variants.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum SummaryExtension {
     #[default]
     None,
-    Obsolete(ObsoleteDenials),
-    Witness(WitnessHoldings),
+    /// Tag 1 is reserved.
+    Witness(WitnessHoldings) = 2,
     /// The sender holds signatures of [`Readiness`], which exist from format 4 on.
-    Readiness {
-        signers: Vec<(ReadinessSubject, Bitmap)>,
-        witness: Option<WitnessHoldings>,
-    },
+    Readiness { signers: Vec<(ReadinessSubject, Bitmap)>, witness: Option<WitnessHoldings> },
 }
 
 /// What a sender holds whose committee has witness votes.
@@ -219,11 +217,7 @@ impl Knowledge {
             | Message::Jump(_)
             | Message::Chunk(_)
             | Message::ChunkRequest(_)
-            | Message::Certificate(_)
-            | Message::ObsoleteShare(_)
-            | Message::ObsoleteEndorsement(_)
-            | Message::ObsoleteDenials(_)
-            | Message::ObsoleteRelease(_) => {}
+            | Message::Certificate(_) => {}
             Message::LockReport(signed) => self.report_versions.extend([(signed.signer, signed.report.version)]),
             Message::Denial(signed) => self.denials.extend([(signed.denial.log, signed.signer)]),
             Message::Readiness(batch) => {

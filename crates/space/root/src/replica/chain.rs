@@ -51,9 +51,14 @@ impl Replica {
     pub(super) fn list_essential_blocks(&self) -> impl Iterator<Item = Hash> + use<> {
         let votes = Phase::ALL.map(|phase| self.vote_state.get_last_vote(phase));
         let certified = Phase::ALL.map(|phase| self.get_certified(phase));
-        let bases = [Some(self.vote_state.fast.get_lock(&self.tree)), self.find_readmitted_base()];
         let locks = Vec::from_iter(self.vote_state.witness.locks.values().map(|lock| lock.get_block()));
-        votes.into_iter().chain(bases).flatten().chain(certified).chain(locks).map(|block| block.hash)
+        votes
+            .into_iter()
+            .chain([self.find_readmitted_base()])
+            .flatten()
+            .chain(certified)
+            .chain(locks)
+            .map(|block| block.hash)
     }
 
     pub(super) fn form_certificates(&mut self) {
@@ -82,7 +87,6 @@ impl Replica {
         self.needs_base_check = true;
         if certificate.phase == Phase::Prepare {
             self.prepare_certificate = Some((block, certificate));
-            self.vote_state.fast.release_lock(&self.tree, block);
             if !self.tree.is_on_tip_chain(&block) {
                 self.select_tip(Vec::new());
             }

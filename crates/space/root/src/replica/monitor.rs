@@ -204,8 +204,7 @@ impl Replica {
             oldest_item => oldest_item.map(|start| (Expectation::Inclusion, start)),
         };
         // If the proposer missed the highest certificate or a checkpoint lock, the locked satellites refuse the view's chain.
-        let locks =
-            [self.get_certified(Phase::Prepare), self.vote_state.fast.get_lock(&self.tree), self.get_view_base()];
+        let locks = [self.get_certified(Phase::Prepare), self.get_view_base()];
         let has_hidden_lock =
             locks.iter().any(|lock| !self.tree.is_on_tip_chain(lock)) || self.find_refused_block().is_some();
         let expectation = if has_hidden_lock { Expectation::JustifiedBlock } else { Expectation::Finality };

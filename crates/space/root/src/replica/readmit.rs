@@ -132,7 +132,7 @@ impl Replica {
     pub(super) fn find_readmitted_base(&self) -> Option<BlockId> {
         let &Readmission { base, view, .. } = self.list_readmissions().last()?;
         let certified = self.get_certified(Phase::Prepare);
-        let lock = self.get_highest_block_lock();
+        let lock = self.get_certified(Phase::Prepare);
         // A block can be final although a rival has a certificate of an earlier view.
         let is_overruled =
             lock.view >= base.view && self.tree.contains_block(&base) && self.tree.is_conflict(&base, &lock);

@@ -162,10 +162,6 @@ impl Replica {
             Message::LockReport(signed) => self.receive_lock_report(signed),
             Message::Denial(signed) => self.receive_denial(signed),
             Message::Readiness(batch) => self.receive_readiness(batch),
-            Message::ObsoleteShare(_)
-            | Message::ObsoleteEndorsement(_)
-            | Message::ObsoleteDenials(_)
-            | Message::ObsoleteRelease(_) => Ok(Verdict::Ignored),
         };
         let verdict = outcome.unwrap_or_else(Verdict::Invalid);
         let Some(session) = self.sessions.get_mut(&peer) else { return verdict };
@@ -297,7 +293,6 @@ impl Replica {
         Ok(Verdict::Accepted)
     }
 
-    /// Fast votes serve only release 10e8ad4, which in turn cannot decode witness votes.
     fn is_phase_relayed(&self, phase: Phase) -> bool {
         match phase {
             Phase::Prepare | Phase::Commit => true,

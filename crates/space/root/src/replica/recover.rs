@@ -15,7 +15,7 @@ impl Replica {
         let chain = TwoPhaseState {
             genesis_hash: self.context.genesis_hash,
             node: self.config.node,
-            votes: VoteState { fast: Default::default(), witness: Default::default(), ..self.vote_state.clone() },
+            votes: VoteState { witness: Default::default(), ..self.vote_state.clone() },
             view: self.view,
             view_certificate: self.view_certificate.clone(),
             snapshot: Arc::clone(self.get_snapshot()),
@@ -27,7 +27,7 @@ impl Replica {
                 .collect(),
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| Arc::clone(certificate)),
         };
-        let fast_path = FastPathState { marks: self.vote_state.fast, evidence: Default::default() };
+        let fast_path = FastPathState::default();
         let witness = WitnessState {
             marks: self.vote_state.witness.clone(),
             certificate: self.get_witness_certificate().cloned(),
@@ -45,7 +45,7 @@ impl Replica {
         self.tree = BlockTree::new(stored.snapshot);
         self.view = stored.view;
         self.view_certificate = stored.view_certificate;
-        self.vote_state = VoteState { fast: fast_path.marks, witness: witness.marks, ..stored.votes };
+        self.vote_state = VoteState { witness: witness.marks, ..stored.votes };
         for signed in stored.blocks {
             let parent_hash = signed.block.parent_hash;
             let parent = self.tree.get_parent(&parent_hash).ok_or(RestoreError::MissingBlock(parent_hash))?;
@@ -59,6 +59,8 @@ impl Replica {
             }
             self.apply_certificate(certificate);
         }
+        // No voting rule honors a fast lock, so one that still binds counts as a lost vote.
+        self.vote_state.is_rejoining |= fast_path.lock.is_some_and(|lock| self.tree.get_node(&lock.hash).is_some());
         if self.tree.has_branches() {
             self.select_tip(Vec::new());
         }

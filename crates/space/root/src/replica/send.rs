@@ -187,7 +187,7 @@ impl Replica {
             receiver_votes: self.votes.iter().filter_map(|table| table.get_vote(peer)).copied().collect(),
             receiver_report: self.reports.get(&peer).copied(),
             extension: self.create_summary_extension(),
-            obsolete: Default::default(),
+            reserved: Default::default(),
         }
     }
 

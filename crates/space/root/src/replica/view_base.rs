@@ -39,23 +39,16 @@ impl Replica {
         candidates.find(is_allowed).map_or(base, |parent| parent.id)
     }
 
-    /// Returns the block from which a new view must descend: the highest block lock, or the base of a readmission that
+    /// Returns the block from which a new view must descend: the certified block, or the base of a readmission that
     /// descends from it.
     pub(super) fn get_view_base(&self) -> BlockId {
-        let lock = self.get_highest_block_lock();
+        let lock = self.get_certified(Phase::Prepare);
         let is_usable = |base: &BlockId| self.tree.contains_block(base) && self.tree.is_ancestor(&lock, base);
         self.find_readmitted_base().filter(is_usable).unwrap_or(lock)
     }
 
     pub(super) fn get_view_parent(&self) -> Parent<'_> {
         self.tree.get_parent(&self.get_view_base().hash).expect("the tree keeps the base of the view")
-    }
-
-    /// Returns the certified block, or a stored fast lock that descends from it.
-    pub(super) fn get_highest_block_lock(&self) -> BlockId {
-        let certified = self.get_certified(Phase::Prepare);
-        let fast_lock = self.vote_state.fast.get_lock(&self.tree);
-        if self.tree.is_ancestor(&certified, &fast_lock) { fast_lock } else { certified }
     }
 
     /// Judges the descendants of [`Self::get_view_base`].
@@ -97,7 +90,8 @@ impl Replica {
     /// readmission's base for certified.
     fn list_known_locks(&self) -> Vec<(CheckpointLock, LockCheck<'_>)> {
         let base_check = self.create_base_check();
-        let certified = self.tree.get_parent(&self.get_highest_block_lock().hash).expect("the tree keeps the lock");
+        let certified =
+            self.tree.get_parent(&self.get_certified(Phase::Prepare).hash).expect("the tree keeps the lock");
         let overriding_base = self.find_overriding_base();
         let held_locks = self.list_held_locks().into_iter().map(|lock| {
             let check = LockCheck { certified, ..base_check }.apply_override(&lock, overriding_base);

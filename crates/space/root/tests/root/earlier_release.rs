@@ -22,39 +22,24 @@ fn start_satellite() -> (Forge, Replica, TestBlock) {
 }
 
 #[test]
-fn honor_stored_fast_lock_until_a_certificate_conflicts_with_it() {
-    let (forge, mut replica, locked) = start_satellite();
+fn rejoin_only_from_a_stored_fast_lock_above_the_final_head() {
+    let (forge, mut replica, block) = start_satellite();
     let mut record = codec::encode(&StoredState::Restored(replica.take_durable_state().unwrap()));
     record[0] = RECORD_TAGS[1];
-    // The last fast vote, the fast lock, the last endorsed block, and the numbers of endorsements and releases.
-    record.extend(codec::encode(&(Some(locked.get_id()), Some(locked.get_id()), None::<BlockId>, 0u32, 0u32)));
-    let mut replica = forge.start_voter(codec::decode(&record).unwrap());
-
-    let rival = forge.build_child(&forge.get_genesis_block(), 2, 1);
-    let child = forge.build_child(&rival, 2, 1);
-    deliver(&mut replica, forge.certify_view(2, QUORUM));
-    [&rival, &child].into_iter().for_each(|block| deliver(&mut replica, forge.sign_block(block, None)));
-    assert_eq!(find_own_vote(&replica, Phase::Prepare), None);
-    deliver(&mut replica, forge.create_certificate(Phase::Prepare, &rival, QUORUM));
-    assert_eq!(find_own_vote(&replica, Phase::Prepare), Some(child.get_id()));
+    let final_block = forge.get_genesis_block();
+    for (lock, expected) in [(&block, VotingStatus::Rejoining), (&final_block, VotingStatus::Voting)] {
+        // The last fast vote, the fast lock, the last endorsed block, and the numbers of endorsements and releases.
+        let fast_path = codec::encode(&(Some(lock.get_id()), Some(lock.get_id()), None::<BlockId>, 0u32, 0u32));
+        let replica = forge.start_voter(codec::decode(&[&record[..], &fast_path].concat()).unwrap());
+        assert_eq!(replica.get_voting_status(), expected);
+    }
 }
 
 #[test]
-fn ignore_fast_path_messages_without_penalty_and_accept_fast_certificates() {
+fn accept_a_fast_certificate_as_a_final_head() {
     let (forge, mut replica, block) = start_satellite();
-    let votes = forge.sign_votes(Phase::Fast, &block, QUORUM);
-    let signature = votes[0].signature;
-    for bytes in [
-        codec::encode(&(12u8, block.get_id(), signature)),
-        codec::encode(&(13u8, block.get_id(), signature)),
-        codec::encode(&(14u8, block.get_id(), vec![(NodeId(2), signature)])),
-        codec::encode(&(15u8, block.get_id(), Bitmap::create_empty(4), signature)),
-        codec::encode(&Message::Votes(votes)),
-    ] {
-        deliver(&mut replica, codec::decode(&bytes).unwrap());
-    }
-    deliver(&mut replica, forge.create_certificate(Phase::Fast, &block, QUORUM));
-    assert_eq!((replica.get_final_height(), replica.get_status().invalid_message_count), (1, 0));
+    deliver(&mut replica, forge.create_certificate(Phase::Fast, &block, &[1, 2, 3]));
+    assert_eq!((replica.get_final_height(), replica.get_voting_status()), (1, VotingStatus::Voting));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //!   root-final checkpoint that neither the base nor a certified block contradicts. The draft names every other
 //!   reported final block.
 //! - Resumption: the root resumes from the drafted base. If the intact satellite is locked outside that block's chain, it
-//!   may need a second draft, which must resume the root whether it overrides the locks or discards the uncertified blocks.
+//!   may need a second draft, which overrides the locks and must resume the root.
 //!
 //! What follows the wipe depends only on the intact satellite, so it is computed once for each of its states. The
 //! signatures before the wipe decide what had to be kept, and which certificates the adversary can still present.
@@ -26,14 +26,11 @@ use std::sync::Arc;
 enum DraftKind {
     Plain,
     LockOverride,
-    /// For satellites of an earlier release.
-    Discard,
 }
 
 /// The outcome of one signed draft.
 pub struct ReadmittedRoot {
     plan: ReadmissionPlan,
-    has_discarded_blocks: bool,
     /// The blocks above the final head that the gateway has reported.
     reported_blocks: Vec<usize>,
     certifiable_blocks: Vec<CertifiableBlock>,
@@ -61,7 +58,7 @@ pub fn list_readmitted_roots(tree: &ModelTree<'_>, intact: Option<&Replica>) -> 
         deliver(&mut fleet.gateway, tree.certify_view(0, create_view(tree.shape.get_max_view_number())));
         gateway_blocks.iter().for_each(|block| deliver(&mut fleet.gateway, tree.forge.sign_block(block, None)));
         fleet.exchange_messages();
-        let kinds = [DraftKind::Plain, DraftKind::LockOverride, DraftKind::Discard];
+        let kinds = [DraftKind::Plain, DraftKind::LockOverride];
         roots.extend(kinds.map(|kind| readmit_satellites(tree, fleet.clone(), kind)));
     }
     roots
@@ -83,34 +80,21 @@ fn readmit_satellites(tree: &ModelTree<'_>, mut fleet: Resumption<'_>, kind: Dra
     let result = match fleet.resume_root(HONEST_TERM) {
         Ok(resumed) => Ok(Some(resumed.head)),
         Err(_) if may_be_refused => {
-            let resume_after_draft = |kind| {
-                let mut fleet = fleet.clone();
-                submit_readmission(tree, &mut fleet.gateway, kind);
-                fleet.resume_root(2 * HONEST_TERM).map(drop)
-            };
-            [DraftKind::LockOverride, DraftKind::Discard].into_iter().try_for_each(resume_after_draft).map(|()| None)
+            submit_readmission(tree, &mut fleet.gateway, DraftKind::LockOverride);
+            fleet.resume_root(2 * HONEST_TERM).map(|_| None)
         }
         Err(statuses) => Err(statuses),
     };
     let resumed_head = result.unwrap_or_else(|statuses| {
         panic!("the root does not resume after {plan:?} with shape {:?}; statuses: {statuses:?}", tree.shape)
     });
-    ReadmittedRoot {
-        plan,
-        has_discarded_blocks: kind == DraftKind::Discard,
-        reported_blocks,
-        certifiable_blocks,
-        resumed_head,
-    }
+    ReadmittedRoot { plan, reported_blocks, certifiable_blocks, resumed_head }
 }
 
 fn submit_readmission(tree: &ModelTree<'_>, gateway: &mut Replica, kind: DraftKind) -> ReadmissionPlan {
     let reports = [gateway.create_recovery_report()];
     let mut plan = plan_readmission(&tree.forge.fleet.create_verifier(), gateway.get_snapshot(), &reports).unwrap();
     plan.overrides_locks = kind == DraftKind::LockOverride;
-    if kind == DraftKind::Discard {
-        plan.discard_uncertified_blocks(&gateway.get_final_state().registry, &[WITNESS_SOFTWARE_VERSION; 4]).unwrap();
-    }
     // The closing is drafted at time 1.
     let signed = tree.forge.fleet.sign_queued_governance(0, 2 + kind as u64, plan.create_actions());
     assert!(gateway.submit_item(MissionTime::ZERO, Item::Governance(signed.into())), "{plan:?} must be valid");
@@ -177,7 +161,7 @@ impl ReadmittedRoot {
             .filter(|&block| has_quorum(Phase::Commit, block))
             .partition(|&block| tree.shape.is_ancestor(block, base));
         for block in dropped_blocks.into_iter().filter(|block| self.reported_blocks.contains(block)) {
-            if !self.has_discarded_blocks && !self.plan.conflicting_blocks.contains(&tree.blocks[block].get_id()) {
+            if !self.plan.conflicting_blocks.contains(&tree.blocks[block].get_id()) {
                 return Err(format!("the draft from base {base} does not name final block {block}"));
             }
         }

@@ -206,36 +206,6 @@ fn override_an_adopted_lock_for_a_base_that_changes_the_committee() {
     assert!(accepts_chain(&replica, &[&child]));
 }
 
-#[test]
-fn discard_uncertified_blocks_only_for_satellites_that_cannot_keep_them() {
-    let (_, plan) = start_readmitted(&[report_two_branches().0]);
-    let cases = [
-        (FinalityMode::TwoPhase, LockRule::Unlock, 0),
-        (FinalityMode::TwoPhase, LockRule::Reports, WITNESS_SOFTWARE_VERSION),
-        (FinalityMode::Witness, LockRule::Unlock, LOCK_OVERRIDE_SOFTWARE_VERSION),
-    ];
-    for (finality, lock_rule, first_refused_version) in cases {
-        let forge = Forge::new(&FleetSpec { finality, ..crate::network::create_spec(4, 1, lock_rule) });
-        for version in 0..=SOFTWARE_VERSION {
-            let mut discarded = plan.clone();
-            let result = discarded.discard_uncertified_blocks(&forge.genesis.registry, &[version; 4]);
-            let expected = match version < first_refused_version {
-                true => (Ok(()), plan.certified),
-                false => (Err(DiscardError { first_height: 2, last_height: 3 }), plan.base),
-            };
-            assert_eq!((result, discarded.base), expected, "{finality:?}, {lock_rule:?}, version {version}");
-        }
-    }
-}
-
-#[test]
-fn discard_no_block_while_a_quorum_of_running_satellites_can_keep_it() {
-    let (_, plan) = start_readmitted(&[report_two_branches().0]);
-    let versions = [WITNESS_SOFTWARE_VERSION, SOFTWARE_VERSION, SOFTWARE_VERSION, SOFTWARE_VERSION];
-    let is_accepted = |versions| plan.clone().discard_uncertified_blocks(&FORGE.genesis.registry, versions).is_ok();
-    assert_eq!([&versions[..], &versions[..3]].map(is_accepted), [false, true]);
-}
-
 /// The lost disks can have finalized `longer` or witnessed `shorter`. See `journal/bug-readmission-halts-root.md`.
 #[test]
 #[should_panic(expected = "a checkpoint that can be root-final is orphaned")]
@@ -245,18 +215,4 @@ fn keep_every_checkpoint_of_a_forked_log_after_overriding_locks() {
     deliver_draft(&mut intact, 0, &override_locks(&start_readmitted(&[report]).1));
     let child = FORGE.build_block(&longer, 2, Vec::new());
     assert!(!accepts_chain(&intact, &[&child]), "a checkpoint that can be root-final is orphaned");
-}
-
-/// Satellites of an earlier release accept no other base. See `journal/bug-readmission-halts-root.md`.
-#[test]
-#[should_panic(expected = "a block that can be final is reverted")]
-fn keep_every_block_that_can_be_final_after_discarding_uncertified_blocks() {
-    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
-    let report = report_blocks(Phase::Prepare, &[&certified, &build_anchor(&certified, 1, "aa")]);
-    let (mut replica, mut plan) = start_readmitted(&[report]);
-    let rival = build_anchor(&certified, 2, "aa");
-    assert!(!accepts_chain(&replica, &[&rival]));
-    plan.discard_uncertified_blocks(&FORGE.genesis.registry, &[WITNESS_SOFTWARE_VERSION; 4]).unwrap();
-    deliver_draft(&mut replica, 1, &plan);
-    assert!(!accepts_chain(&replica, &[&rival]), "a block that can be final is reverted");
 }
