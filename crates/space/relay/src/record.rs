@@ -24,6 +24,8 @@ pub enum RecordName {
     Courier,
     /// The changes to the contact plan.
     PlanChanges,
+    /// The certificates of anchors of which a satellite may be the only holder.
+    Anchors,
     /// The results of a gateway's recent passes.
     Passes,
     /// A software image or contact plan, by digest, or a satellite's backup of one.

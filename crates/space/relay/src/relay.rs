@@ -83,6 +83,8 @@ impl Relay {
             &replica,
             records.take_record(RecordName::PlanChanges).unwrap_or_default(),
         );
+        let mut pruned_anchors = PrunedAnchors::new(records.take_record(RecordName::Anchors).unwrap_or_default());
+        pruned_anchors.follow_head(&root);
         Self {
             witnessed_block: None,
             radio: Radio::from_head(&setup, replica.get_snapshot()),
@@ -92,7 +94,7 @@ impl Relay {
                 courier,
                 briefings: Briefings::default(),
                 plans,
-                pruned_anchors: PrunedAnchors::default(),
+                pruned_anchors,
                 peers: BTreeSet::new(),
                 traffic: BTreeMap::new(),
             },
@@ -341,6 +343,10 @@ impl Relay {
             let state = courier.take_state();
             writes.extend(state.map(|state| Write::with_version(RecordName::Courier, COURIER_RECORD_VERSION, state)));
         }
+        if is_due && self.setup.node.is_satellite() {
+            let record = self.protocols.pruned_anchors.take_record(&self.protocols.replica);
+            writes.extend(record.map(|record| Write::new(RecordName::Anchors, record)));
+        }
         writes
     }
 
@@ -404,6 +410,7 @@ impl Relay {
         let BlockId { committee_epoch, view, height, hash } = replica.get_snapshot().head.header.compute_id();
         self.events.push(NodeEvent::Head { time: now, committee_epoch, height, view, hash });
         self.radio.set_head(&self.snapshot);
+        self.protocols.pruned_anchors.follow_head(&self.root);
         self.protocols.courier.set_root_state(now, self.root.clone());
     }
 

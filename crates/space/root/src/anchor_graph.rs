@@ -132,6 +132,13 @@ impl AnchorGraph {
             .collect()
     }
 
+    /// Lists the certificates of the anchors without a successor.
+    pub fn list_last_certificates(&self) -> impl Iterator<Item = &AnchorCertificate> {
+        let continued = BTreeSet::from_iter(self.anchors.keys().map(|(start, _)| *start));
+        let last_anchors = self.anchors.iter().filter(move |((_, end), _)| !continued.contains(end));
+        last_anchors.map(|(_, pending)| &pending.anchor.certificate)
+    }
+
     pub fn clamp_times(&mut self, now: MissionTime) {
         self.wait_starts.values_mut().for_each(|start| *start = now.min(*start));
     }

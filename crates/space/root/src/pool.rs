@@ -247,6 +247,10 @@ impl Pool {
         self.logs.get(&log).into_iter().flat_map(AnchorGraph::list_anchors).map(|pending| &pending.anchor.certificate)
     }
 
+    pub fn list_last_certificates(&self) -> impl Iterator<Item = &AnchorCertificate> {
+        self.logs.values().flat_map(AnchorGraph::list_last_certificates)
+    }
+
     pub fn is_verified(&self, certificate: &AnchorCertificate) -> bool {
         self.list_certificates(certificate.statement.checkpoint.log).rev().any(|known| known == certificate)
     }

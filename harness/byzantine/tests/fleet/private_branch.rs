@@ -118,6 +118,19 @@ fn send_receipt_to_connecting_validator_although_a_satellite_forges_receipts() {
 
 #[test]
 fn report_anchor_of_other_branch_that_only_a_satellite_without_contact_has_held() {
+    assert_anchor_is_reported(|_| {});
+}
+
+#[test]
+fn report_anchor_of_other_branch_after_restarts_of_its_only_holder() {
+    assert_anchor_is_reported(|fleet| {
+        fleet.stop_node(TARGET);
+        fleet.start_node(TARGET);
+    });
+}
+
+/// `disturb_satellite` runs while the anchor is pending there.
+fn assert_anchor_is_reported(disturb_satellite: impl Fn(&mut VirtualFleet)) {
     let outage = MissionTime(12 * 60_000)..MissionTime(20 * HOUR_MS);
     let is_kept = |contact: &orbital_contact_plan::Contact| match [contact.sender, contact.receiver].contains(&TARGET) {
         true => !outage.contains(&contact.start),
@@ -140,6 +153,10 @@ fn report_anchor_of_other_branch_that_only_a_satellite_without_contact_has_held(
     let expected = CheckpointCertificate::Anchor(anchor.certificate);
     fleet.run_until(19, |fleet| fleet.ground.head.state.get_log_size(LOG) > 1);
     assert!(!fleet.ground.certificates.contains(&expected));
+    for _ in 0..2 {
+        disturb_satellite(&mut fleet);
+        fleet.run_for(1000);
+    }
     fleet.run_for(outage.end.get_ms_since(fleet.now) + 3 * HOUR_MS);
     assert!(fleet.ground.certificates.contains(&expected), "no validator got the certificate");
 }

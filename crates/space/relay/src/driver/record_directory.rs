@@ -15,7 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const STORE_NAMES: [(RecordName, &str); 8] = [
+const STORE_NAMES: [(RecordName, &str); 9] = [
     (RecordName::Votes, "votes"),
     (RecordName::Outbox, "outbox"),
     (RecordName::Sequencer, "sequencer"),
@@ -23,6 +23,7 @@ const STORE_NAMES: [(RecordName, &str); 8] = [
     (RecordName::Cancellations, "cancellations"),
     (RecordName::Courier, "courier"),
     (RecordName::PlanChanges, "plan-changes"),
+    (RecordName::Anchors, "anchors"),
     (RecordName::Passes, "passes"),
 ];
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);

@@ -3,7 +3,7 @@
 use super::{Replica, monitor::Monitor};
 use crate::{Equivocation, Item, Parent, Position, SignedBlock, ViewCertificate, get_first_view, tree::Node};
 use orbital_protocol::*;
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 /// How many of the most recently active peers can each protect one branch from eviction.
 const PROTECTED_PEER_COUNT: usize = 4;
@@ -15,6 +15,15 @@ impl Replica {
     /// known to be of the final branch. Only a holder of the log can tell.
     pub fn take_pruned_certificates(&mut self) -> Vec<AnchorCertificate> {
         std::mem::take(&mut self.pool.pruned_certificates)
+    }
+
+    /// Lists the certificate of the last anchor on each branch that is pending or in a block. A later head may overtake it.
+    pub fn list_branch_certificates(&self) -> impl Iterator<Item = &AnchorCertificate> {
+        let parents = BTreeSet::from_iter(self.tree.list_nodes().map(|node| node.header.parent_hash));
+        let leaves = self.tree.list_nodes().filter(move |node| !parents.contains(&node.id.hash));
+        let logs = leaves.flat_map(|node| &node.state.chain.logs);
+        let grown_logs = logs.filter(|(log, state)| state.get_size() > self.get_final_state().get_log_size(**log));
+        self.pool.list_last_certificates().chain(grown_logs.filter_map(|(_, state)| state.certificate.as_ref()))
     }
 
     pub(super) fn insert_block(&mut self, signed: Arc<SignedBlock>, header: BlockHeader, state: RootState) {
