@@ -71,6 +71,7 @@ fn send_registry_change_of_old_and_large_fleet_in_under_one_kilobyte() {
         fleet.finalize_block(&old, |state| state.registry = Hashed::new(changed)),
     ] {
         let update_bytes = get_encoded_size(&next.create_update(Some(old.get_update_base())));
+        println!("state_bytes {}, update_bytes {update_bytes}", get_encoded_size(&old));
         assert!(update_bytes < 1_000, "the update with its header has {update_bytes} bytes");
         assert_eq!(send_update(&next, &old, usize::MAX), next);
     }
@@ -87,6 +88,7 @@ fn verify_hundreds_of_committee_changes_from_genesis_and_send_only_the_new_one()
         handover_bytes < 700 && update_bytes < 1_500,
         "a handover has {handover_bytes} bytes, the update {update_bytes}"
     );
+    println!("handover_bytes {handover_bytes}, update_bytes {update_bytes}");
     let handovers: Vec<Handover> = serde_json::from_str(&codec::format_json(&head.handovers)).unwrap();
     let verifier = fleet.create_verifier();
     assert_eq!(verifier.verify_handovers(&handovers), Ok(()));

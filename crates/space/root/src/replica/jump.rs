@@ -88,6 +88,14 @@ impl Replica {
         if update.needs_later_base(&known) {
             return Ok(Err(Verdict::Deferred));
         }
+        // A deferred message is retried often, so a forged one must not cost the work on a whole registry.
+        if peer.is_some() && matches!(update.registry, RegistryUpdate::Difference { .. } | RegistryUpdate::Chunked(_)) {
+            if update.head.header.committee_epoch > self.count_handovers() {
+                return Ok(Err(Verdict::Deferred));
+            }
+            self.verifier.verify_handovers(&known.handovers)?;
+            self.verifier.verify_head(&update.head)?;
+        }
         let mut assembled = match self.chunk_store.assemble_update(update, &known) {
             Ok(assembled) => assembled,
             Err(AssemblyError::Malformed) => return Err(CertificateError::Malformed("chunks hold no root state")),

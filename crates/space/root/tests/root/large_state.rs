@@ -84,6 +84,7 @@ impl Fleet {
         }
         gateway.close_session(SATELLITE);
         satellite.close_session(id);
+        println!("byte_count {byte_count}");
         byte_count
     }
 
@@ -94,6 +95,7 @@ impl Fleet {
             self.run_pass(pass_count % 2, link);
             if self.has_caught_up() {
                 assert_eq!(self.satellite.get_status().invalid_message_count, 0);
+                println!("pass_count {pass_count}");
                 return pass_count;
             }
         }
