@@ -40,12 +40,23 @@ A handover of format 4 holds the difference from the previous committee, on the 
 
 ## Numbers
 
-@@NUMBERS
+Encoded bytes in the tests `updates` and `large_state`, without the link's overhead. Each head has a certificate with one signer group.
+
+| Case | Whole state | Now |
+|---|---|---|
+| One revocation; 648 satellites, 42 centers, 420 closed epochs, 20,000 principals | 2,172,130 | 736, with the header and its certificate |
+| One new principal, in a pass; 4 satellites, 20,000 principals | 1.2 MB | 660 |
+| The same after a restart of the sender | 1.2 MB | 23,084 |
+| A handover, 301 satellites | about 63,000 | 531 |
+| The head after the 201st committee change | about 13 MB | 1,102 |
+| From genesis to 1.2 MB, in passes of 200 kB | never | 7 passes, also if the registry changes before each and a peer sends false chunks; 17 one-way passes |
 
 ## Not done
 
 **Past epochs behind a Merkle root.** No message needs it now. It would still save the storage and hashing of 1.9 kB per epoch in every block. A sketch: an operation moves the logs that are closed and ruled on, with their validator sets, into an append-only tree whose frontier is in the state. `records_root` becomes the hash of that root and of the tree of the remaining records, so a record proof keeps its shape. Validators and mirrors store the leaves, and a receipt or evidence of an archived epoch carries its leaf's path.
 
 **Memory.** A verifier keeps every committee whole, since a statement of a satellite may have any past key: about 70 MB for 500 changes of 648 satellites (estimate). A map from satellite to keys would replace that.
+
+**The vote record** still holds the whole state, and is rewritten at each vote.
 
 **A proof file** still grows by one handover per change. Only a newer trust root than genesis would end that.
