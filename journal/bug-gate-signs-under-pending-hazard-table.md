@@ -27,4 +27,5 @@
 **Cost.** One request to each gateway for the packets that are queued together, and 2 s for them if a gateway is silent. While the table is pending, such packets wait for the gate's operator.
 A marked packet that becomes hazardous must be sent again. Its nonce has 80 random bits.
 
-**Open.** An independent tester (a model) showed that the gate signs such a packet while no gateway answers, although its own log has the table. The packet can then run as routine under the final table. It has no test.
+**A third cause.** While no gateway answered, the gate took the final table for the pending one, although its own log had the operation. It now reads that log too, and leaves a packet
+unsigned while neither answers (`sign_no_packet_that_is_hazardous_under_pending_table_while_no_gateway_answers`). From format 4 on, the mark is an extension of the order.

@@ -5,7 +5,7 @@ use super::output_queue::OutputQueue;
 use orbital_client::DurableEvent;
 use orbital_config::ConfigFile;
 use orbital_mission_gate::{GateConfig, GateEvent, MissionGate};
-use orbital_protocol::CommandClass;
+use orbital_protocol::{CommandClass, CommandId, NodeId};
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
@@ -82,21 +82,30 @@ fn format_ports(config: &GateConfig) -> String {
     commands.chain(telemetry).collect::<Vec<_>>().join("\n")
 }
 
+fn format_logged_command(id: CommandId, satellite: NodeId, class: CommandClass, is_signed: bool) -> String {
+    let approval = format!("must run: orbital command approve {id}");
+    match (class, is_signed) {
+        (CommandClass::Routine, true) => format!("routine command {id} is logged for satellite {satellite}"),
+        (CommandClass::Routine, false) => format!(
+            "command for satellite {satellite} is held, since a pending hazard table may make it hazardous; this gate's operator {approval}"
+        ),
+        (CommandClass::Hazardous, true) => {
+            format!("hazardous command for satellite {satellite} is held; a second operator {approval}")
+        }
+        (CommandClass::Hazardous, false) => format!(
+            "hazardous command for satellite {satellite} is held; this gate's operator and then a second operator {approval}"
+        ),
+    }
+}
+
 fn format_event(event: &GateEvent) -> String {
     match event {
-        GateEvent::CommandLogged { id, satellite, is_signed: false, class: CommandClass::Routine, .. } => format!(
-            "command for satellite {satellite} is held, since a pending hazard table makes it hazardous; this gate's operator must run: orbital command approve {id}"
-        ),
-        GateEvent::CommandLogged { id, satellite, is_signed: false, .. } => format!(
-            "hazardous command for satellite {satellite} is held; this gate's operator and then a second operator must run: orbital command approve {id}"
-        ),
-        GateEvent::CommandLogged { id, satellite, class: CommandClass::Routine, .. } => {
-            format!("routine command {id} is logged and goes to satellite {satellite} at its next pass")
-        }
-        GateEvent::CommandLogged { id, satellite, class: CommandClass::Hazardous, .. } => {
-            format!(
-                "hazardous command for satellite {satellite} is held; a second operator must run: orbital command approve {id}"
-            )
+        &GateEvent::CommandLogged { id, satellite, class, is_signed, predecessor, replaces, .. } => {
+            let replacement =
+                replaces.map(|old| format!("REISSUED: {old} never runs, and its packet is now this command: "));
+            let wait = predecessor.map(|predecessor| format!("waiting for the end of command {predecessor}: "));
+            let summary = format_logged_command(id, satellite, class, is_signed);
+            format!("{}{}{summary}", replacement.unwrap_or_default(), wait.unwrap_or_default())
         }
         GateEvent::CommandFailed { id, satellite, reason, .. } => {
             format!("FAILED: command {id} for satellite {satellite}: {reason}")

@@ -79,6 +79,18 @@ impl TestGate {
         self.socket.send_to(&create_packet(tag), self.command_address).unwrap();
     }
 
+    fn send_packets(&self, packets: &[&Vec<u8>]) {
+        for packet in packets {
+            self.socket.send_to(packet, self.command_address).unwrap();
+        }
+    }
+
+    fn wait_for_logged_commands(&self, count: usize) -> Vec<Value> {
+        let list_logged = || select_events(&read_events(&self.output_path), "command-logged");
+        assert!(wait_until(TIMEOUT, || list_logged().len() >= count), "{:?}", read_events(&self.output_path));
+        list_logged()
+    }
+
     /// Returns the digest of the packet once the gate has passed it on.
     fn exchange_telemetry(&self, tag: u32) -> String {
         self.socket.send_to(&create_packet(tag), self.telemetry_address).unwrap();
@@ -571,6 +583,75 @@ fn sign_no_packet_that_is_hazardous_under_pending_table() {
         || Vec::from_iter(read_events(&gate.output_path).iter().filter_map(|event| event["is_signed"].as_bool()));
     assert!(wait_until(TIMEOUT, || list_flags().len() == 2));
     assert_eq!(list_flags(), [true, false]);
+}
+
+#[test]
+fn sign_no_packet_that_is_hazardous_under_pending_table_while_no_gateway_answers() {
+    let cluster = TestCluster::start_cluster("validator");
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_command(0);
+    assert_eq!(gate.wait_for_logged_commands(1)[0]["is_signed"], true);
+    submit_action(&cluster, write_stricter_hazard_table(&cluster), 1001, "");
+    gate.send_command(1);
+    assert_eq!(gate.wait_for_logged_commands(2)[1]["is_signed"], false);
+}
+
+/// Waits until satellite 1 has run as many packets as `expected` has, and compares them.
+#[track_caller]
+fn assert_executions(cluster: &TestCluster, expected: &[&Vec<u8>]) {
+    let log_directory = cluster.directory.path().join("cluster/satellite-1/logs");
+    let read_digests = || {
+        let records = orbital_satellite::read_executions(&log_directory).unwrap_or_default();
+        Vec::from_iter(records.iter().map(|record| record.payload_digest))
+    };
+    wait_until(TIMEOUT, || read_digests().len() >= expected.len());
+    assert_eq!(read_digests(), Vec::from_iter(expected.iter().map(|packet| Hash::compute(packet))));
+}
+
+fn get_id(event: &Value) -> &str {
+    event["id"].as_str().unwrap()
+}
+
+#[test]
+fn run_commands_of_a_port_in_the_order_sent_across_a_crash_of_the_gate() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let [heater_on, heater_off] = [1, 2].map(create_packet);
+    let burn = create_telecommand_packet(BURN_APID, &[1]).unwrap();
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_packets(&[&heater_on, &burn]);
+    let burn_id = get_id(&gate.wait_for_logged_commands(2)[1]).to_owned();
+    gate.exchange_telemetry(0);
+    gate.end_gate(Signal::KILL);
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_packets(&[&heater_off]);
+    let digest = Hash::compute(&heater_off).to_string();
+    let find_event = || read_events(&gate.output_path).into_iter().find(|event| event["packet_digest"] == digest);
+    assert!(wait_until(TIMEOUT, || find_event().is_some()));
+    let event = find_event().unwrap();
+    // The satellite keeps the order without the gate.
+    gate.end_gate(Signal::TERM);
+    for operator in ["operator-1", "operator-2"] {
+        get_stdout(cluster.run_client(&format!("command approve {burn_id} --as {operator}")));
+    }
+    assert_executions(&cluster, &[&heater_on, &burn, &heater_off]);
+    assert_eq!(event["predecessor"], burn_id);
+}
+
+#[test]
+fn run_each_uncancelled_command_once_after_the_cancellation_of_a_burn() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let [first, second, cancelled, third, fourth] = [1, 2, 3, 4, 5].map(create_packet);
+    let burn = create_telecommand_packet(BURN_APID, &[1]).unwrap();
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_packets(&[&first, &burn, &second, &cancelled, &third]);
+    let events = gate.wait_for_logged_commands(5);
+    for index in [3, 1] {
+        get_stdout(cluster.run_client(&format!("command cancel {}", get_id(&events[index]))));
+    }
+    gate.send_packets(&[&fourth]);
+    assert_executions(&cluster, &[&first, &second, &third, &fourth]);
+    let replaced = Vec::from_iter(read_events(&gate.output_path).into_iter().map(|mut event| event["replaces"].take()));
+    assert_eq!([2, 3, 4].map(|index| replaced.contains(&events[index]["id"])), [true, false, true]);
 }
 
 #[test]

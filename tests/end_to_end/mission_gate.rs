@@ -142,7 +142,7 @@ fn forward_routine_commands_and_hold_hazardous_ones() {
     let mut testbed = start_testbed(&create_scenario(&[], ""));
     let tables = r#"command = [
         { satellite = 1, input = { udp = "127.0.0.1:0" } },
-        { satellite = 2, input = { tcp_server = "127.0.0.1:0" } },
+        { satellite = 2, input = { tcp_server = "127.0.0.1:0" }, unordered = true },
         { satellite = 3, input = { udp = "127.0.0.1:0" }, allowed_hosts = ["127.0.0.2"] },
     ]"#;
     let refusal = create_gate_command(&testbed, "auditor", tables).output().unwrap();

@@ -38,6 +38,22 @@ impl Client {
         self.apply_pending_operations(held.into_values().chain(logged).flatten().collect(), excluded)
     }
 
+    /// Like [`Self::fetch_pending_state`], but returns `None` unless the gateway or the active log of `center` answers.
+    pub async fn fetch_pending_state_at(&self, center: NodeId, timeout: Duration) -> Option<RootState> {
+        let mut operations = self.fetch_gateway_operations(timeout).await;
+        let needs_all_logs = operations.is_empty() || has_full_gateway(&operations);
+        let mut logs = self.list_active_logs();
+        logs.retain(|log| needs_all_logs || (log.center == center && !operations.contains_key(&center)));
+        let read_log = |log: LogId| async move {
+            Some((log.center, self.limit_time(timeout, self.list_logged_operations(log)).await?.ok()?))
+        };
+        for (center, logged) in join_all(logs.into_iter().map(read_log)).await.into_iter().flatten() {
+            operations.entry(center).or_default().extend(logged);
+        }
+        let is_known = operations.contains_key(&center);
+        is_known.then(|| self.apply_pending_operations(operations.into_values().flatten().collect(), None))
+    }
+
     /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer.
     ///
     /// It reads every active log if `excluded` replaces the governance keys, or without a WAN if it is not queued. Such an

@@ -12,7 +12,7 @@ pub const SUCCESS_RETENTION_MS: u64 = 60 * 86_400_000;
 
 pub const MAX_REASON_BYTES: usize = 256;
 
-/// Ends the nonce of an order that is valid only while it is routine. Earlier images could not decode an extension.
+/// In format 3, it ends the nonce in place of [`OrderExtensions::is_routine_only`].
 const ROUTINE_ONLY_MARKER: [u8; 6] = *b"no-haz";
 
 /// Identifies a [`CommandOrder`]; see [`CommandOrder::compute_id`].
@@ -137,6 +137,9 @@ pub struct OrderExtensions {
     pub dictionary: Option<Hash>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub campaign: Option<Box<CampaignLink>>,
+    /// Needs format 4. Read it through [`CommandOrder::is_routine_only`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_routine_only: bool,
 }
 
 /// The position of an order in a campaign. Each order names the one before it, so the last one commits to all.
@@ -158,13 +161,22 @@ const OWNER_TAG: u8 = 131;
 const REASON_TAG: u8 = 132;
 const DICTIONARY_TAG: u8 = 133;
 const CAMPAIGN_TAG: u8 = 134;
+const ROUTINE_ONLY_TAG: u8 = 135;
 
 impl BorshSerialize for CommandOrder {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor, extensions, action } =
             self;
-        let OrderExtensions { issued_at, tolerance_ms, needs_approver, owner, reason, dictionary, campaign } =
-            extensions;
+        let OrderExtensions {
+            issued_at,
+            tolerance_ms,
+            needs_approver,
+            owner,
+            reason,
+            dictionary,
+            campaign,
+            is_routine_only,
+        } = extensions;
         borsh::to_writer(
             &mut *writer,
             &(nonce, satellite, incarnation, not_before, not_after, execute_at, predecessor),
@@ -176,6 +188,7 @@ impl BorshSerialize for CommandOrder {
         write_extension(writer, REASON_TAG, reason)?;
         write_extension(writer, DICTIONARY_TAG, dictionary)?;
         write_extension(writer, CAMPAIGN_TAG, campaign)?;
+        write_extension(writer, ROUTINE_ONLY_TAG, &is_routine_only.then_some(()))?;
         borsh::to_writer(writer, action)
     }
 }
@@ -193,6 +206,7 @@ impl BorshDeserialize for CommandOrder {
             reason: read_extension(reader, &mut tag, REASON_TAG)?,
             dictionary: read_extension(reader, &mut tag, DICTIONARY_TAG)?,
             campaign: read_extension(reader, &mut tag, CAMPAIGN_TAG)?,
+            is_routine_only: read_extension::<()>(reader, &mut tag, ROUTINE_ONLY_TAG)?.is_some(),
         };
         // An unknown, repeated or misordered extension fails here, as an unknown action.
         let action = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
@@ -298,14 +312,19 @@ impl CommandOrder {
 
     /// Returns whether the order is void while it is hazardous, because its first signature is a mission gate's.
     pub fn is_routine_only(&self) -> bool {
-        self.nonce.ends_with(&ROUTINE_ONLY_MARKER)
+        self.extensions.is_routine_only || self.nonce.ends_with(&ROUTINE_ONLY_MARKER)
     }
 
     /// Changes the identifier, unless [`Self::is_routine_only`] returns that value already.
-    pub fn set_routine_only(&mut self, is_routine_only: bool) {
-        if is_routine_only != self.is_routine_only() {
-            let suffix = self.nonce.last_chunk_mut().expect("the marker is shorter than a nonce");
-            *suffix = if is_routine_only { ROUTINE_ONLY_MARKER } else { Default::default() };
+    pub fn set_routine_only(&mut self, is_routine_only: bool, format: FleetFormat) {
+        if is_routine_only == self.is_routine_only() {
+            return;
+        }
+        self.extensions.is_routine_only = is_routine_only && format >= FleetFormat::V4;
+        let needs_marker = is_routine_only && !self.extensions.is_routine_only;
+        let suffix = self.nonce.last_chunk_mut().expect("the marker is shorter than a nonce");
+        if needs_marker != (*suffix == ROUTINE_ONLY_MARKER) {
+            *suffix = if needs_marker { ROUTINE_ONLY_MARKER } else { Default::default() };
         }
     }
 

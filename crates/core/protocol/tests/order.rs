@@ -52,12 +52,32 @@ fn encode_order_to_known_bytes() {
         (Default::default(), ""),
         (all, "800500000000000000810600000000000000828309000000"),
         (annotations, &annotations_hex),
+        (OrderExtensions { is_routine_only: true, ..Default::default() }, "87"),
     ] {
         let order = create_order(extensions);
         let bytes = create_bytes(extensions_hex);
         assert_eq!(codec::encode(&order), bytes);
         assert_eq!(codec::decode(&bytes).as_ref(), Ok(&order));
         assert_eq!(serde_json::from_str::<CommandOrder>(&serde_json::to_string(&order).unwrap()).unwrap(), order);
+    }
+}
+
+#[test]
+fn mark_routine_only_order_by_extension_from_format_4_and_keep_earlier_marker() {
+    let unmarked = create_order(Default::default());
+    let [marked_v3, marked_v4] = [FleetFormat::V3, FleetFormat::V4].map(|format| {
+        let mut order = unmarked.clone();
+        order.set_routine_only(true, format);
+        order
+    });
+    assert!(marked_v3.nonce.ends_with(b"no-haz") && marked_v3.extensions == unmarked.extensions);
+    assert!(marked_v4.nonce == unmarked.nonce && marked_v4.extensions.is_routine_only);
+    for marked in [marked_v3, marked_v4] {
+        let mut order = marked.clone();
+        order.set_routine_only(true, FleetFormat::V4);
+        assert!(order.is_routine_only() && order == marked);
+        order.set_routine_only(false, FleetFormat::V4);
+        assert!(!order.is_routine_only());
     }
 }
 

@@ -6,12 +6,15 @@ use crate::command_finality::follow_logged_commands;
 use crate::drops::DropReporter;
 use crate::failures::FailureCounter;
 use crate::issuer::CommandIssuer;
-use crate::queue::Queue;
+use crate::queue::{Queue, QueueState};
 use crate::queue_selection::QueueScanner;
+use crate::sequence::SequenceFollower;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use orbital_client::{Client, OutboxError};
+use orbital_config::MissionClock;
 use orbital_protocol::NodeId;
+use std::convert::Infallible;
 use std::path::Path;
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
@@ -22,6 +25,7 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(3);
 pub(crate) struct QueueAdopter<'a> {
     pub client: &'a Client,
     pub center: NodeId,
+    pub clock: MissionClock,
     pub sign_hazardous_commands: bool,
     pub stop: &'a CancellationToken,
     pub report_event: &'a dyn Fn(&GateEvent),
@@ -55,19 +59,27 @@ impl QueueAdopter<'_> {
         adoptions.collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    /// Returns once everything in `queue` is root-final or reported. After the stop, a receipt is enough.
+    /// Returns once everything in `queue` is root-final or reported, and no command is open. After the stop, a receipt is enough.
     async fn finish_queue(&self, queue: Queue) -> Result<(), OutboxError> {
-        let Self { client, report_event, sign_hazardous_commands, .. } = *self;
+        let Self { client, clock, report_event, log_event, sign_hazardous_commands, .. } = *self;
         let submitter = queue.open_submitter(client, self.center, report_event);
         let issuer =
             CommandIssuer { client, submitter: &submitter, queue: &queue, report_event, sign_hazardous_commands };
         let drain_queue = async {
             drop(submitter.lock_route().await);
-            queue.update_state(|update| {
-                update.state.is_closed = true;
-                update.state.status.is_running = false;
-            });
-            issuer.issue_commands(queue.read_state(|state| state.commands.len())).await?;
+            queue.update_state(|update| update.state.status.is_running = false);
+            let close_queue = async {
+                let is_idle = |state: &QueueState| state.commands.is_empty() && state.open_commands.is_empty();
+                self.stop.run_until_cancelled(queue.wait_until(is_idle)).await;
+                queue.update_state(|update| update.state.is_closed = true);
+                std::future::pending::<Infallible>().await
+            };
+            let follower = SequenceFollower { client, queue: &queue, clock, log_event };
+            tokio::select! {
+                result = issuer.issue_commands(queue.read_state(|state| state.commands.len())) => result?,
+                never = close_queue => match never {},
+                never = follower.follow_sequences() => match never {},
+            }
             queue.wait_until(|state| !state.has_drops()).await;
             let wait_for_finality = async {
                 queue.wait_until(|state| state.logged_commands.is_empty()).await;

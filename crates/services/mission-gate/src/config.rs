@@ -1,10 +1,11 @@
 //! `gate.toml`.
 
+use crate::multicast::is_source_specific_v6;
 use orbital_config::{ConfigFile, FormatVersion};
 use orbital_protocol::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use std::fmt;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 
@@ -52,6 +53,11 @@ pub struct CommandPort {
     /// if the network drops forged addresses. See `journal/mission-control-gate.md`.
     #[serde(default)]
     pub allow_remote_udp: bool,
+    /// Lets each command run without waiting for the port's earlier ones. Off by default, because a routine command then
+    /// overtakes a burn that was sent before it; turn it on for a port of urgent commands. See
+    /// `journal/mission-gate-order.md`.
+    #[serde(default)]
+    pub unordered: bool,
     /// The validity window of each command, in mission seconds from its arrival.
     #[serde(default = "get_default_validity_s")]
     pub valid_for_s: u32,
@@ -85,7 +91,11 @@ pub struct TelemetryPort {
 fn resolve_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
     let text = String::deserialize(deserializer)?;
     let addresses = text.to_socket_addrs().map_err(|error| D::Error::custom(format!("address `{text}`: {error}")))?;
-    addresses.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| D::Error::custom(format!("`{text}` has no IP address")))
+    let mut address = addresses
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| D::Error::custom(format!("`{text}` has no IP address")))?;
+    address.set_ip(address.ip().to_canonical());
+    Ok(address)
 }
 
 fn get_default_validity_s() -> u32 {
@@ -119,8 +129,30 @@ fn check_listener(address: SocketAddr, allowed_hosts: &[IpAddr]) -> Result<(), S
     Err(format!("{address} is not a loopback address, so allowed_hosts must list the hosts that may use it"))
 }
 
+/// Returns whether a packet can come from `host`, and a connection lead to it.
+fn is_unicast(host: IpAddr) -> bool {
+    !host.is_multicast() && host != Ipv4Addr::BROADCAST
+}
+
+fn check_transport(endpoint: Endpoint) -> Result<(), String> {
+    match endpoint {
+        Endpoint::TcpServer(address) | Endpoint::TcpClient(address) if !is_unicast(address.ip()) => {
+            Err(format!("{endpoint} is a multicast or broadcast address, which needs udp"))
+        }
+        _ => Ok(()),
+    }
+}
+
 fn check_input(input: Endpoint, allowed_hosts: &[IpAddr]) -> Result<(), String> {
+    check_transport(input)?;
+    let mut hosts = allowed_hosts.iter().map(IpAddr::to_canonical);
+    if let Some(host) = hosts.find(|host| host.is_unspecified() || !is_unicast(*host)) {
+        return Err(format!("allowed_hosts has {host}, which matches no sender; list the unicast address of each"));
+    }
     match input {
+        Endpoint::Udp(address) if is_source_specific_v6(address.ip()) => {
+            Err(format!("{input} is a source-specific IPv6 multicast group, which the gate cannot join"))
+        }
         Endpoint::Udp(address) | Endpoint::TcpServer(address) => check_listener(address, allowed_hosts),
         Endpoint::TcpClient(_) => Ok(()),
     }
@@ -136,6 +168,12 @@ impl ConfigFile for GateConfig {
             return Err("the file has no [[command]] and no [[telemetry]] table".to_owned());
         }
         for port in &self.command_ports {
+            if matches!(port.input, Endpoint::Udp(address) if !is_unicast(address.ip())) {
+                return Err(format!(
+                    "{} is a multicast or broadcast address, and every gate that receives it would issue each telecommand",
+                    port.input
+                ));
+            }
             check_input(port.input, &port.allowed_hosts)?;
             if matches!(port.input, Endpoint::Udp(address) if !address.ip().is_loopback()) && !port.allow_remote_udp {
                 return Err(format!(
@@ -145,8 +183,17 @@ impl ConfigFile for GateConfig {
                 ));
             }
         }
-        for port in &self.telemetry_ports {
+        for (index, port) in self.telemetry_ports.iter().enumerate() {
             check_input(port.input, &port.allowed_hosts)?;
+            port.output.map_or(Ok(()), check_transport)?;
+            let shares_sender = |other: &TelemetryPort| {
+                other.input == port.input && other.allowed_hosts.iter().any(|host| port.allowed_hosts.contains(host))
+            };
+            if matches!(port.input, Endpoint::Udp(address) if address.ip().is_multicast() && address.port() != 0)
+                && self.telemetry_ports[..index].iter().any(shares_sender)
+            {
+                return Err(format!("two tables would log each packet of the multicast group {}", port.input));
+            }
             if let Some(Endpoint::TcpServer(address)) = port.output {
                 check_listener(address, &port.allowed_hosts)?;
             }
@@ -167,8 +214,8 @@ fn does_output_reach(output: Endpoint, input: Endpoint) -> bool {
     else {
         return false;
     };
-    target == listener
-        || (target.port() == listener.port() && listener.ip().is_unspecified() && target.ip().is_loopback())
+    let is_local = target.ip().is_loopback() || !is_unicast(target.ip());
+    target == listener || (target.port() == listener.port() && listener.ip().is_unspecified() && is_local)
 }
 
 #[cfg(test)]
@@ -190,6 +237,30 @@ mod tests {
         assert_eq!(validate_port(tcp, hosts), Ok(()));
         assert!(validate_port(udp, hosts).unwrap_err().contains("allow_remote_udp"));
         assert_eq!(validate_port(udp, &format!("{hosts}\nallow_remote_udp = true")), Ok(()));
+    }
+
+    #[test]
+    fn reject_multicast_address_that_receives_nothing_or_everything_twice() {
+        let format_table = |kind: &str, keys: &str| format!("[[{kind}]]\nsatellite = 1\n{keys}\n");
+        let hosts = "allowed_hosts = ['127.0.0.1']";
+        let group = format!("input.udp = '239.1.1.1:1'\n{hosts}");
+        assert_eq!(validate_text(&format_table("telemetry", &group)), Ok(()));
+        for (tables, expected) in [
+            (format_table("command", &group), "would issue each telecommand"),
+            (format_table("telemetry", &group).repeat(2), "two tables"),
+            (format_table("telemetry", &group.replace("udp", "tcp_server")), "needs udp"),
+            (format_table("telemetry", &format!("{group}\noutput.tcp_client = '239.1.1.2:1'")), "needs udp"),
+            (format_table("telemetry", &group.replace("127.0.0.1", "239.1.1.1")), "matches no sender"),
+            (format_table("telemetry", &group.replace("127.0.0.1", "0.0.0.0")), "matches no sender"),
+            (format_table("telemetry", &group.replace("239.1.1.1", "[ff3e::8000:1]")), "source-specific"),
+            (
+                format_table("telemetry", &format!("input.udp = '0.0.0.0:1'\noutput.udp = '239.1.1.1:1'\n{hosts}")),
+                "also an input",
+            ),
+        ] {
+            let message = validate_text(&tables).unwrap_err();
+            assert!(message.contains(expected), "{tables}: {message}");
+        }
     }
 
     #[test]

@@ -17,11 +17,15 @@ pub enum GateEvent {
         class: CommandClass,
         /// `false`: it first awaits the signature of the gate's own operator.
         is_signed: bool,
+        /// The port's previous command, for whose end it waits.
+        predecessor: Option<CommandId>,
+        /// An earlier command with this packet, which never runs because its predecessor has not succeeded.
+        replaces: Option<CommandId>,
         packet_digest: Hash,
         source: SocketAddr,
         location: EntryLocation,
     },
-    /// A telecommand has no receipt, and is never repeated. `reason` says whether it may still be in the log.
+    /// A telecommand has no receipt or has lost its entry, and is never repeated. `reason` says whether it may still be in the log.
     CommandFailed { id: CommandId, satellite: NodeId, packet_digest: Hash, source: SocketAddr, reason: String },
     /// A telecommand has a receipt, but the gate expects no proof of its root finality any more. It is never repeated. A
     /// routine one may have run, or may still run.

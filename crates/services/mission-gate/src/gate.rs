@@ -11,6 +11,7 @@ use crate::port_losses::LossMonitor;
 use crate::queue::{Queue, QueueState, QueuedCommand, UNSUBMITTED_EPOCH};
 use crate::queue_selection::open_unlocked_queue;
 use crate::salvage::salvage_unsynced_input;
+use crate::sequence::{SequenceFollower, SequenceMember};
 use crate::stream::{Arrival, Rejection, StreamKind};
 use crate::{CommandPort, Endpoint, GateConfig, GateEvent, TelemetryPort};
 use anyhow::{Context, anyhow, ensure};
@@ -57,7 +58,7 @@ pub struct MissionGate {
     unclaimed_queues: Vec<GateEvent>,
     max_queue_bytes: Option<NonZeroU64>,
     sign_hazardous_commands: bool,
-    command_ports: Vec<(CommandPort, Input)>,
+    command_ports: Vec<(CommandPort, Input, Option<SequenceMember>)>,
     telemetry_ports: Vec<(TelemetryPort, Input, Option<Forwarder>)>,
     stop: CancellationToken,
 }
@@ -88,8 +89,10 @@ impl MissionGate {
         let mut telemetry_ports = Vec::new();
         for mut port in config.command_ports {
             let input = Input::bind_input(port.input, &port.allowed_hosts).await?;
+            let member = SequenceMember { port: format!("{} {}", port.satellite, port.input), replaces: None };
+            let sequence = (!port.unordered).then_some(member);
             port.input = input.get_endpoint()?;
-            command_ports.push((port, input));
+            command_ports.push((port, input, sequence));
         }
         for mut port in config.telemetry_ports {
             let input = Input::bind_input(port.input, &port.allowed_hosts).await?;
@@ -128,7 +131,7 @@ impl MissionGate {
             version: Default::default(),
             max_queue_bytes: self.max_queue_bytes,
             sign_hazardous_commands: self.sign_hazardous_commands,
-            command_ports: self.command_ports.iter().map(|(port, _)| port.clone()).collect(),
+            command_ports: self.command_ports.iter().map(|(port, ..)| port.clone()).collect(),
             telemetry_ports: self.telemetry_ports.iter().map(|(port, ..)| port.clone()).collect(),
         }
     }
@@ -211,17 +214,21 @@ impl MissionGate {
         report_event: &dyn Fn(&GateEvent),
         log_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
-        let Self { ref client, center, sign_hazardous_commands, .. } = *self;
+        let Self { ref client, center, clock, sign_hazardous_commands, .. } = *self;
         let issuer = CommandIssuer { client, submitter, queue: &self.queue, report_event, sign_hazardous_commands };
         let recovered_count = self.queue.read_state(|state| state.commands.len());
         let has_recovered = Cell::new(false);
         let issue_commands = async {
             drop(submitter.lock_route().await);
             has_recovered.set(true);
-            issuer.issue_commands(recovered_count).await
+            let follower = SequenceFollower { client, queue: &self.queue, clock, log_event };
+            tokio::select! {
+                result = issuer.issue_commands(recovered_count) => result,
+                never = follower.follow_sequences() => match never {},
+            }
         };
         let adopter =
-            QueueAdopter { client, center, sign_hazardous_commands, stop: &self.stop, report_event, log_event };
+            QueueAdopter { client, center, clock, sign_hazardous_commands, stop: &self.stop, report_event, log_event };
         let drain_queue = async {
             let (own_result, adoption_result) =
                 tokio::join!(issue_commands, adopter.adopt_queues(&self.queue_directory));
@@ -263,9 +270,9 @@ impl MissionGate {
         let describe_loss =
             |satellite, input| move |datagram_count| GateEvent::DatagramsLost { satellite, input, datagram_count };
         let ports = FuturesUnordered::new();
-        for (port, input) in &self.command_ports {
+        for (port, input, sequence) in &self.command_ports {
             monitor.add_input(input, describe_loss(port.satellite, port.input));
-            ports.push(self.receive_commands(port, input, log_event).boxed_local());
+            ports.push(self.receive_commands(port, input, sequence, log_event).boxed_local());
         }
         for (port, input, forwarder) in &self.telemetry_ports {
             let satellite = port.satellite;
@@ -308,7 +315,13 @@ impl MissionGate {
     ///
     /// Each order gets a random nonce. Packets repeat byte for byte after a restart of mission control, so equal bytes
     /// do not mean a duplicate.
-    async fn receive_commands(&self, port: &CommandPort, input: &Input, log_event: &dyn Fn(&GateEvent)) {
+    async fn receive_commands(
+        &self,
+        port: &CommandPort,
+        input: &Input,
+        sequence: &Option<SequenceMember>,
+        log_event: &dyn Fn(&GateEvent),
+    ) {
         let client = &self.client;
         let read_deadline = sleep_after_stop(&self.stop, READ_TIMEOUT_AFTER_STOP).shared();
         let queue_command = async |arrival, source| {
@@ -330,10 +343,11 @@ impl MissionGate {
             let options = OrderOptions { not_before, not_after, execute_at: None, predecessor: None };
             let mut order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
             order.extensions.issued_at = Some(not_before);
-            let is_routine = !order.needs_two_signers(&client.get_session().get_head().state.registry);
-            order.set_routine_only(is_routine && !self.sign_hazardous_commands);
+            let registry = &client.get_session().get_head().state.registry;
+            let is_routine_only = !order.needs_two_signers(registry) && !self.sign_hazardous_commands;
+            order.set_routine_only(is_routine_only, registry.get_format());
             let log = LogId { center: self.center, epoch: UNSUBMITTED_EPOCH };
-            let command = QueuedCommand { order, source, log, is_classified: true };
+            let command = QueuedCommand { order, source, log, is_classified: true, sequence: sequence.clone() };
             self.queue.update_state(|update| update.push_command(command));
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);

@@ -16,6 +16,8 @@ use orbital_protocol::ledger::list_mirror_centers;
 use orbital_protocol::{CommandClass, CommandError, Entry, Hash, NodeId};
 use std::time::Duration;
 
+/// How often the gate asks a center that answers for its pending operations, before it leaves a packet unsigned.
+const TABLE_ATTEMPT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The error is the reason for the command's failure.
@@ -49,10 +51,9 @@ impl CommandIssuer<'_> {
             });
             let Some((number, command)) = oldest else { return Ok(()) };
             may_be_submitted &= command.log.epoch != UNSUBMITTED_EPOCH || self.queue.is_damaged;
-            let pending_class = pending_table.classify_action(self.client, self.queue, &command.order.action).await;
             let attempt = tokio::select! {
                 biased;
-                result = self.issue_command(number, command.clone(), may_be_submitted, pending_class) => Ok(result?),
+                result = self.issue_command(number, command.clone(), may_be_submitted, &mut pending_table) => Ok(result?),
                 refusal = self.wait_for_key_refusal(command.log.center) => Err(refusal),
             };
             let command = self.queue.read_state(|state| state.commands.get(&number).cloned()).unwrap_or(command);
@@ -65,6 +66,7 @@ impl CommandIssuer<'_> {
             });
             recovered_count = recovered_count.saturating_sub(1);
             may_be_submitted = recovered_count > 0 && (was_logged || self.queue.is_damaged);
+            pending_table.record_removal();
             self.finish_command(number, command, result).await?;
         }
     }
@@ -75,14 +77,16 @@ impl CommandIssuer<'_> {
         number: u64,
         mut command: QueuedCommand,
         may_be_submitted: bool,
-        pending_class: CommandClass,
+        pending_table: &mut PendingHazardTable,
     ) -> Result<(IssueResult, bool), OutboxError> {
         let mut route = self.submitter.lock_route().await;
-        if !may_be_submitted {
-            self.update_order(&mut route, number, &mut command, pending_class).await;
-        } else if let Some(result) = self.recover_command(&mut route, &command).await {
+        if may_be_submitted && let Some(result) = self.recover_command(&mut route, &command).await {
             let was_logged = result.is_ok();
             return Ok((result, was_logged));
+        }
+        let pending_class = self.fetch_pending_class(&mut route, pending_table, &command).await;
+        if !may_be_submitted {
+            self.update_order(number, &mut command, pending_class);
         }
         Ok((self.submit_command(&mut route, number, command, pending_class).await?, false))
     }
@@ -107,31 +111,44 @@ impl CommandIssuer<'_> {
         }
     }
 
-    /// Gives an order that was never submitted the incarnation, the dictionary and the class of the current root head. The
-    /// head at its arrival may be as old as the gate's last orderly stop.
-    async fn update_order(
+    /// Refreshes the root head, and returns the class of `command` once the pending operations are in effect. A packet
+    /// counts as hazardous while those are unknown.
+    async fn fetch_pending_class(
         &self,
         route: &mut SubmissionRoute,
-        number: u64,
-        command: &mut QueuedCommand,
-        pending_class: CommandClass,
-    ) {
+        pending_table: &mut PendingHazardTable,
+        command: &QueuedCommand,
+    ) -> CommandClass {
         loop {
             let center = route.select_log(false).await.center;
-            let refresh_head = async {
-                while self.client.refresh_head_from(center).await.is_err() {
-                    tokio::time::sleep(RETRY_DELAY).await;
+            let fetch_class = async {
+                for _ in 0..TABLE_ATTEMPT_COUNT {
+                    while self.client.refresh_head_from(center).await.is_err() {
+                        tokio::time::sleep(RETRY_DELAY).await;
+                    }
+                    let class = pending_table.classify_action(self.client, self.queue, center, &command.order.action);
+                    if let Some(class) = class.await {
+                        return class;
+                    }
                 }
+                CommandClass::Hazardous
             };
-            if route.run_with_failover(refresh_head).await.is_some() {
-                break;
+            if let Some(class) = route.run_with_failover(fetch_class).await {
+                return class;
             }
         }
+    }
+
+    /// Gives an order that was never submitted its predecessor, and the incarnation, the dictionary and the class of the
+    /// current root head. The head at its arrival may be as old as the gate's last orderly stop.
+    fn update_order(&self, number: u64, command: &mut QueuedCommand, pending_class: CommandClass) {
         let state = &self.client.get_session().get_head().state;
         let mut order = command.order.clone();
         order.incarnation = state.get_incarnation(order.satellite);
         order.extensions.dictionary = state.registry.extensions.find_dictionary_digest(&order.action);
-        order.set_routine_only(!self.sign_hazardous_commands && self.is_routine(command, pending_class));
+        order.predecessor = self.queue.read_state(|state| state.find_predecessor(command));
+        let is_routine_only = !self.sign_hazardous_commands && self.is_routine(command, pending_class);
+        order.set_routine_only(is_routine_only, state.registry.get_format());
         if order != command.order || !command.is_classified {
             command.order = order;
             command.is_classified = true;
@@ -175,12 +192,7 @@ impl CommandIssuer<'_> {
                 Ok(is_signed) => is_signed,
                 Err(error) => return Ok(Err(format!("{error}; it may be in a log"))),
             };
-            let submit_order = async {
-                match is_signed {
-                    true => submitter.issue_command(command.order.clone()).await,
-                    false => submitter.log_unsigned_command(command.order.clone()).await,
-                }
-            };
+            let submit_order = submitter.log_packet(command.order.clone(), is_signed);
             let result = match route.run_with_failover(submit_order).await {
                 Some(Ok(receipt)) => Some(Ok(CommandEntry {
                     location: receipt.get_location(0),
@@ -214,6 +226,8 @@ impl CommandIssuer<'_> {
                     satellite,
                     class,
                     is_signed,
+                    predecessor: command.order.predecessor,
+                    replaces: command.sequence.as_ref().and_then(|member| member.replaces),
                     packet_digest,
                     source,
                     location,
@@ -221,6 +235,7 @@ impl CommandIssuer<'_> {
                 let mut displaced = None;
                 self.queue.update_state(|update| {
                     update.remove_command(number);
+                    update.push_open_command(command);
                     displaced =
                         update.push_logged_command(LoggedCommand { id, satellite, packet_digest, location, leaf_hash });
                 });
@@ -311,7 +326,7 @@ mod tests {
     use super::*;
     use orbital_client::OutboxLimits;
     use orbital_fixtures::TestFleet;
-    use orbital_protocol::{HOUSEKEEPING_APID, LogId, codec};
+    use orbital_protocol::{FleetFormat, HOUSEKEEPING_APID, LogId, codec};
 
     fn create_command() -> QueuedCommand {
         QueuedCommand {
@@ -319,6 +334,7 @@ mod tests {
             source: ([127, 0, 0, 1], 1).into(),
             log: LogId { center: NodeId::FIRST_CENTER, epoch: 0 },
             is_classified: true,
+            sequence: None,
         }
     }
 
@@ -335,7 +351,7 @@ mod tests {
     fn keep_signature_consistent_with_routine_only_mark_after_class_change() {
         let mut command = create_command();
         let decisions = [false, true].map(|is_routine_only| {
-            command.order.set_routine_only(is_routine_only);
+            command.order.set_routine_only(is_routine_only, FleetFormat::NEWEST);
             [false, true].map(|is_routine| decide_signature(&command, is_routine, false))
         });
         assert_eq!(decisions, [[Ok(false), Ok(false)], [Err(CommandError::NoLongerRoutine), Ok(true)]]);

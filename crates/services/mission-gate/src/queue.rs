@@ -3,11 +3,12 @@
 
 use crate::GateEvent;
 use crate::command_finality::LoggedCommand;
+use crate::sequence::SequenceMember;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_client::{
     ChangeNumber, Client, DurableOptions, DurableSubmitter, Outbox, OutboxContents, OutboxError, OutboxLimits,
 };
-use orbital_protocol::{CommandAction, CommandOrder, Entry, Hash, LogId, NodeId, codec};
+use orbital_protocol::{CommandAction, CommandId, CommandOrder, Entry, Hash, LogId, NodeId, codec};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -17,10 +18,14 @@ use tokio::sync::watch;
 const FORMAT_VERSION: u8 = 2;
 /// That of a command with [`QueuedCommand::is_classified`]. The layout is that of `FORMAT_VERSION`.
 const CLASSIFIED_FORMAT_VERSION: u8 = 3;
+/// That of a command with [`QueuedCommand::sequence`], which follows the other fields.
+const ORDERED_FORMAT_VERSION: u8 = 4;
 const MAX_COMMAND_COUNT: usize = 1024;
 const MAX_LOGGED_COMMAND_COUNT: usize = 16_384;
-/// The metadata keys between this one and `FIRST_LOGGED_KEY` are the numbers of queued commands.
+const MAX_OPEN_COMMAND_COUNT: usize = 16_384;
+/// The metadata keys between this one and `FIRST_OPEN_KEY` are the numbers of queued commands.
 const STATUS_KEY: u64 = 0;
+const FIRST_OPEN_KEY: u64 = 1 << 62;
 const FIRST_LOGGED_KEY: u64 = 1 << 63;
 /// The epoch in [`QueuedCommand::log`] until just before the first submission.
 pub(crate) const UNSUBMITTED_EPOCH: u32 = u32::MAX;
@@ -36,18 +41,37 @@ pub(crate) struct QueuedCommand {
     /// Whether the gate has decided the order's routine-only mark. Earlier releases marked no order, and signed all.
     #[borsh(skip)]
     pub is_classified: bool,
+    /// Absent for an unordered port.
+    #[borsh(skip)]
+    pub sequence: Option<SequenceMember>,
 }
 
 impl QueuedCommand {
     fn encode_record(&self) -> Vec<u8> {
-        codec::encode_versioned(if self.is_classified { CLASSIFIED_FORMAT_VERSION } else { FORMAT_VERSION }, self)
+        match &self.sequence {
+            Some(member) => codec::encode_versioned(ORDERED_FORMAT_VERSION, &(self, member)),
+            None if self.is_classified => codec::encode_versioned(CLASSIFIED_FORMAT_VERSION, self),
+            None => codec::encode_versioned(FORMAT_VERSION, self),
+        }
     }
 
     fn decode_record(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
-        if bytes.first() == Some(&FORMAT_VERSION) {
-            return codec::decode_versioned(FORMAT_VERSION, bytes);
-        }
-        Ok(Self { is_classified: true, ..codec::decode_versioned(CLASSIFIED_FORMAT_VERSION, bytes)? })
+        let (command, sequence) = match bytes.first() {
+            Some(&FORMAT_VERSION) => return codec::decode_versioned(FORMAT_VERSION, bytes),
+            Some(&CLASSIFIED_FORMAT_VERSION) => (codec::decode_versioned(CLASSIFIED_FORMAT_VERSION, bytes)?, None),
+            _ => codec::decode_versioned(ORDERED_FORMAT_VERSION, bytes)
+                .map(|(command, member)| (command, Some(member)))?,
+        };
+        Ok(Self { is_classified: true, sequence, ..command })
+    }
+
+    pub fn get_port(&self) -> Option<&str> {
+        Some(&self.sequence.as_ref()?.port)
+    }
+
+    /// Returns the identifier of `previous`, unless its window had ended when this command arrived.
+    fn select_predecessor(&self, previous: Option<&Self>) -> Option<CommandId> {
+        Some(previous.filter(|previous| previous.order.not_after >= self.order.not_before)?.order.compute_id())
     }
 
     pub fn compute_packet_digest(&self) -> Hash {
@@ -80,6 +104,8 @@ pub(crate) struct QueueStatus {
 #[derive(Default)]
 pub(crate) struct QueueState {
     pub commands: BTreeMap<u64, QueuedCommand>,
+    /// The logged commands of ordered ports that may still start, oldest first, by metadata key.
+    pub open_commands: BTreeMap<u64, QueuedCommand>,
     /// The commands that await root finality, by metadata key.
     pub logged_commands: BTreeMap<u64, LoggedCommand>,
     pub status: QueueStatus,
@@ -94,6 +120,23 @@ pub(crate) struct QueueState {
 impl QueueState {
     pub fn has_command_capacity(&self) -> bool {
         self.commands.len() < MAX_COMMAND_COUNT
+    }
+
+    pub fn list_queued_commands<'a>(&'a self, port: &'a str) -> impl DoubleEndedIterator<Item = &'a QueuedCommand> {
+        self.commands.values().filter(move |command| command.get_port() == Some(port))
+    }
+
+    pub fn list_open_commands<'a>(
+        &'a self,
+        port: &'a str,
+    ) -> impl DoubleEndedIterator<Item = (u64, &'a QueuedCommand)> {
+        let commands = self.open_commands.iter().filter(move |(_, command)| command.get_port() == Some(port));
+        commands.map(|(key, command)| (*key, command))
+    }
+
+    /// Returns the open command that the oldest queued `command` must follow.
+    pub fn find_predecessor(&self, command: &QueuedCommand) -> Option<CommandId> {
+        command.select_predecessor(self.list_open_commands(command.get_port()?).next_back().map(|(_, open)| open))
     }
 
     pub fn has_drops(&self) -> bool {
@@ -111,12 +154,46 @@ impl QueueUpdate<'_> {
     /// Counts the command as dropped if the queue is full.
     pub fn push_command(&mut self, command: QueuedCommand) {
         if self.state.has_command_capacity() {
-            let number = self.state.commands.keys().next_back().unwrap_or(&STATUS_KEY) + 1;
-            self.set_command(number, command);
-            self.state.arrival_changes.insert(number, None);
+            self.append_command(command);
         } else {
             self.state.status.dropped_command_count += 1;
         }
+    }
+
+    /// Stores the command with the predecessor that it will probably have, so that a damaged queue that has lost its later
+    /// records repeats it with the same identifier.
+    pub fn append_command(&mut self, mut command: QueuedCommand) {
+        command.order.predecessor =
+            match command.get_port().and_then(|port| self.state.list_queued_commands(port).next_back()) {
+                Some(previous) => command.select_predecessor(Some(previous)),
+                None => self.state.find_predecessor(&command),
+            };
+        let number = self.state.commands.keys().next_back().unwrap_or(&STATUS_KEY) + 1;
+        self.set_command(number, command);
+        self.state.arrival_changes.insert(number, None);
+    }
+
+    /// Does nothing for a command of an unordered port.
+    pub fn push_open_command(&mut self, command: QueuedCommand) {
+        if command.sequence.is_none() {
+            return;
+        }
+        let commands = &mut self.state.open_commands;
+        let key = commands.keys().next_back().map_or(FIRST_OPEN_KEY, |key| key + 1);
+        self.outbox.set_metadata(key, Some(command.encode_record()));
+        commands.insert(key, command);
+        if let Some((&oldest_key, oldest)) =
+            commands.first_key_value().filter(|_| commands.len() > MAX_OPEN_COMMAND_COUNT)
+        {
+            let command = oldest.order.compute_id();
+            tracing::warn!(%command, "the gate repeats only the {MAX_OPEN_COMMAND_COUNT} newest open telecommands if they are blocked");
+            self.remove_open_command(oldest_key);
+        }
+    }
+
+    pub fn remove_open_command(&mut self, key: u64) {
+        self.outbox.set_metadata(key, None);
+        self.state.open_commands.remove(&key);
     }
 
     pub fn set_command(&mut self, number: u64, command: QueuedCommand) {
@@ -180,6 +257,8 @@ impl Queue {
                 state.status = codec::decode_versioned(FORMAT_VERSION, &bytes)?;
             } else if key >= FIRST_LOGGED_KEY {
                 state.logged_commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
+            } else if key >= FIRST_OPEN_KEY {
+                state.open_commands.insert(key, QueuedCommand::decode_record(&bytes)?);
             } else {
                 state.commands.insert(key, QueuedCommand::decode_record(&bytes)?);
             }
@@ -205,7 +284,7 @@ impl Queue {
     pub fn is_unfinished(&self) -> bool {
         self.describe_recovery().is_some()
             || self.outbox.get_status().acknowledged_count > 0
-            || self.read_state(|state| !state.logged_commands.is_empty())
+            || self.read_state(|state| !state.logged_commands.is_empty() || !state.open_commands.is_empty())
     }
 
     /// Describes what the previous run left to log or to report, if anything. Call it before the first change.

@@ -3,12 +3,13 @@
 use crate::channel::{PacketReceiver, PacketSender, create_channel};
 use crate::config::is_host_allowed;
 use crate::failures::FailureCounter;
+use crate::multicast::join_group;
 use anyhow::Context;
 use bytes::Bytes;
 use rustix::net::{Shutdown, sockopt};
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::LazyLock;
 use tokio::io::Interest;
 use tokio::runtime::{Builder, Runtime};
@@ -38,7 +39,11 @@ pub(crate) struct UdpInput {
 
 impl UdpInput {
     pub fn bind_socket(address: SocketAddr, allowed_hosts: &[IpAddr]) -> anyhow::Result<Self> {
-        let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?;
+        let socket = if address.ip().is_multicast() {
+            join_group(address, allowed_hosts).with_context(|| format!("cannot join the multicast group {address}"))?
+        } else {
+            UdpSocket::bind(address).with_context(|| format!("cannot listen on UDP {address}"))?
+        };
         // Only `CAP_NET_ADMIN` may exceed `net.core.rmem_max`.
         if sockopt::set_socket_recv_buffer_size_force(&socket, SOCKET_BUFFER_SIZE).is_err() {
             sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
@@ -73,7 +78,12 @@ impl UdpInput {
     /// Makes the kernel refuse further datagrams, as at a closed port, and keep those in its buffer.
     pub fn close_socket(&self) {
         // A socket that is connected to itself matches no other source.
-        let refusal = self.get_address().and_then(|address| self.socket.connect(address));
+        let refusal = self.get_address().and_then(|address| match address.ip() {
+            // The machine may have no route to a group.
+            IpAddr::V4(group) if group.is_multicast() => self.socket.connect((Ipv4Addr::LOCALHOST, address.port())),
+            IpAddr::V6(group) if group.is_multicast() => self.socket.connect((Ipv6Addr::LOCALHOST, address.port())),
+            _ => self.socket.connect(address),
+        });
         let shutdown = rustix::net::shutdown(&self.socket, Shutdown::Read).map_err(io::Error::from);
         if let Err(error) = refusal.and(shutdown) {
             tracing::warn!(%error, "cannot close a UDP input");
@@ -133,6 +143,28 @@ pub(crate) fn read_drop_counts() -> io::Result<BTreeMap<u64, u64>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn receive_multicast_group_on_the_interface_of_its_sender() {
+        let hosts = [IpAddr::from([127, 0, 0, 1]), IpAddr::from([127, 0, 0, 2])];
+        for group in ["239.255.10.1:0", "232.1.10.1:0"] {
+            let input = UdpInput::bind_socket(group.parse().unwrap(), &hosts).unwrap();
+            let address = input.get_address().unwrap();
+            let other_receiver = UdpInput::bind_socket(address, &hosts).unwrap();
+            for host in hosts {
+                let sender = UdpSocket::bind((host, 0)).unwrap();
+                sockopt::set_ip_multicast_if(&sender, &Ipv4Addr::LOCALHOST).unwrap();
+                sender.send_to(&[1], address).unwrap();
+                for receiver in [&input, &other_receiver] {
+                    let datagram =
+                        tokio::time::timeout(std::time::Duration::from_secs(30), receiver.receive_datagram());
+                    assert_eq!(datagram.await.expect("nothing has arrived").unwrap().1.ip(), host);
+                }
+            }
+            input.close_socket();
+            assert_eq!(input.receive_datagram().await, None);
+        }
+    }
 
     #[tokio::test]
     async fn receive_or_count_every_datagram_and_refuse_those_after_close() {

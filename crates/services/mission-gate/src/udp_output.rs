@@ -46,6 +46,7 @@ impl UdpOutput {
         let host: IpAddr =
             if self.target.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let socket = Rc::new(UdpSocket::bind((host, 0)).await?);
+        socket.set_broadcast(true)?;
         socket.connect(self.target).await?;
         self.socket.replace(Some(socket.clone()));
         Ok(socket)

@@ -48,6 +48,14 @@ impl Submitter {
         self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
     }
 
+    /// Logs a mission gate's packet without reading its predecessor, which is the gate's own.
+    pub async fn log_packet(&self, order: CommandOrder, is_signed: bool) -> Result<Acknowledgement, ClientError> {
+        if !is_signed {
+            return self.log_unsigned_command(order).await;
+        }
+        self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
+    }
+
     /// Logs a packet whose sender is unknown, without a signature. Its owner and then an approver must each call
     /// [`Self::approve_command`].
     pub async fn log_unsigned_command(&self, order: CommandOrder) -> Result<Acknowledgement, ClientError> {

@@ -45,7 +45,7 @@ fn reject_hazardous_command_without_second_operator() {
 fn reject_hazardous_packet_that_mission_gate_has_issued_as_routine() {
     let mut satellite = TestSatellite::new();
     let mut order = create_burn(1);
-    order.set_routine_only(true);
+    order.set_routine_only(true, FleetFormat::NEWEST);
     let bundle = satellite.ledger.log_command(satellite.ledger.keys.sign_command(order, &BOTH_OPERATORS));
     let bundle = satellite.ledger.finalize_bundle(&bundle);
     satellite.assert_ignored(&bundle, CommandError::NoLongerRoutine);
