@@ -8,9 +8,11 @@
 
 **Fix.** The uptime is `CLOCK_BOOTTIME` on Linux. A frozen virtual machine can stop that too, so a forward step that a live gateway confirms also widens the gate's time bounds.
 
-**Limit.** Without a pass, such a freeze equals a wrong step of the clock, through which a burn must run on time
-(`execute_no_burn_late_after_a_freeze_that_stops_the_uptime`, an expected failure).
+**Without a pass,** such a freeze equals a wrong step of the clock, and the first fix let the burn run by the uptime. One of the two must lose. A late burn
+is a wrong action with a false record, and a missed one is reported, so the step now widens the bounds until any later briefing confirms the time without it.
+Earlier briefings cannot refute it, because a freeze makes them all wrong. A step of over 30 days counts as an error, so that a week rollover or a wrong year still costs no burn.
 
-**Cost.** A wrong step that one gateway shares can make a timed command miss.
+**Cost.** A wrong step forward makes a timed command miss if no pass precedes it, or if one gateway shares it.
 
-**Test.** `execute_no_burn_late_after_a_step_that_one_gateway_confirms` in `orbital-command`. No test suspends a host.
+**Tests.** `execute_no_burn_late_after_a_freeze_that_stops_the_uptime` in `orbital-byzantine`; `start_burn_after_a_freeze_only_inside_its_tolerance_by_both_times` and
+`execute_no_burn_late_after_a_step_that_one_gateway_confirms` in `orbital-command`. No test suspends a host.

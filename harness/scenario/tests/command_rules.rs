@@ -510,6 +510,17 @@ fn excuse_miss_after_clock_step_only_if_a_peer_shared_the_error() {
 }
 
 #[test]
+fn excuse_miss_after_clock_step_only_if_it_may_be_a_freeze() {
+    let is_excused = |step_hours, offset_s| {
+        let step = create_fault(FaultKind::ClockSkew { nodes: vec![TARGET], offset_s }, step_hours, 10.8);
+        miss_burn(Missed, vec![step], None).is_empty()
+    };
+    assert!(is_excused(10.2, 900.0));
+    assert!(!is_excused(9.5, 900.0), "a pass has refuted the step");
+    assert!(!is_excused(10.2, -900.0) && !is_excused(10.2, 3e7), "no freeze has that effect");
+}
+
+#[test]
 fn count_pass_over_center_without_quorum() {
     let validators = Vec::from_iter((1..=3).map(ValidatorId));
     let faults = vec![

@@ -468,7 +468,8 @@ fn execute_no_burn_early_after_start_with_plausible_wrong_clock() {
     assert_eq!(fleet.count_executions(burn), 0, "the burn ran before execute_at");
 }
 
-/// The gate's inputs equal those after an outage of 61 s. See `journal/bug-undetectable-start-faults.md`.
+/// A satellite whose counter's own medium is restored is faulty. The gate's inputs equal those after an outage of 61 s. See
+/// `journal/bug-undetectable-start-faults.md`.
 #[test]
 #[should_panic(expected = "the burn ran twice")]
 fn never_repeat_burn_after_counter_is_restored_with_disk() {
@@ -485,9 +486,7 @@ fn never_repeat_burn_after_counter_is_restored_with_disk() {
     assert!(fleet.count_executions(burn) < 2, "the burn ran twice");
 }
 
-/// The gate's inputs equal those after a wrong step of its clock. See `journal/bug-suspension-delays-burn.md`.
 #[test]
-#[should_panic(expected = "the burn ran after its tolerance")]
 fn execute_no_burn_late_after_a_freeze_that_stops_the_uptime() {
     let mut fleet = VirtualFleet::start();
     let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS + MINUTE_MS, Some(MINUTE_MS));

@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 /// A clock needs no confirmation after an outage of up to this length. The specified hour counts from the last write, and
 /// the gate writes every 10 minutes.
 const SHORT_OUTAGE_MS: u64 = 49 * 60_000;
+/// A step forward of up to this size may be a freeze that has stopped the uptime.
+const MAX_FREEZE_MS: i64 = 30 * 86_400_000;
 /// A start or refusal is prompt if it follows the first opportunity by at most this much.
 const MAX_START_DELAY_MS: u64 = 60_000;
 
@@ -252,12 +254,15 @@ impl Observer {
     /// gateways among several. Once it has believed a wrong clock, that takes a gateway and more than half.
     pub(super) fn can_know_time(&self, satellite: NodeId, time: MissionTime) -> bool {
         let boot_time = self.find_boot_time(satellite, time);
+        if self.may_suspect_freeze(satellite, boot_time, time) {
+            return false;
+        }
         // By peer, the end of its last contact and whether it told the correct time.
         let mut reports = BTreeMap::new();
         for contact in self.list_contacts(satellite, boot_time, time) {
             if self.may_report_wrong_time(contact) {
                 reports.insert(contact.sender, (contact.end, false));
-            } else if contact.start >= boot_time && contact.end <= time && self.is_two_way_contact(contact) {
+            } else if contact.start >= boot_time && contact.end <= time && self.delivers_briefing(contact) {
                 reports.retain(|_, (end, _)| contact.start.get_ms_since(*end) <= CLOCK_REPORT_LIFETIME_MS);
                 reports.remove(&contact.sender);
                 if time.get_ms_since(contact.start) < CLOCK_REPORT_LIFETIME_MS {
@@ -281,6 +286,26 @@ impl Observer {
             return peer_margin >= 0 && (gateway_votes.len() < 2 || compute_margin(&gateway_votes) >= 0);
         }
         is_correct(&self.scenario.compute_conditions(time)) && peer_margin > 0 && compute_margin(&gateway_votes) > 0
+    }
+
+    /// The gate ignores the briefings of a retired peer.
+    fn delivers_briefing(&self, contact: &Contact) -> bool {
+        let is_registered = |registry: &Registry| registry.get_node_keys(contact.sender).is_some();
+        self.is_two_way_contact(contact) && self.find_registry(contact.end).is_none_or(is_registered)
+    }
+
+    /// Tests whether the clock of `satellite` is ahead at `time` as after a freeze, and no peer has refuted that step.
+    fn may_suspect_freeze(&self, satellite: NodeId, boot_time: MissionTime, time: MissionTime) -> bool {
+        let offset_ms = self.scenario.compute_conditions(time).get_clock_offset_ms(satellite);
+        let is_refutation = |contact: &Contact| {
+            let follows_step = |state: &Conditions| state.get_clock_offset_ms(satellite) == offset_ms;
+            contact.start >= boot_time
+                && contact.end <= time
+                && self.delivers_briefing(contact)
+                && !self.may_report_wrong_time(contact)
+                && self.list_conditions(contact.start, time).iter().all(follows_step)
+        };
+        (1..=MAX_FREEZE_MS).contains(&offset_ms) && !self.list_contacts(satellite, boot_time, time).any(is_refutation)
     }
 
     /// Tests whether the receiver's clock was wrong, in the direction of the time that the sender reported in `contact`, before

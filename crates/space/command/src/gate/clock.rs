@@ -18,6 +18,8 @@ const PROCESSING_DELAY_WALL_MS: f64 = 500.0;
 const MAX_REPORT_AGE_MS: u64 = 24 * HOUR_MS;
 /// A clock that reads more than this after the disk's last write may have jumped.
 const MAX_PLAUSIBLE_DOWNTIME_MS: u64 = HOUR_MS;
+/// A larger step forward is an error of the clock, such as a rollover, and not a freeze that has stopped the uptime.
+const MAX_FREEZE_MS: i128 = 30 * 24 * HOUR_MS as i128;
 
 /// The satellite's time and that of its peers, in ascending order. They are equal unless the clocks disagree.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub struct GateClock {
     uptime_ms: u64,
     /// The time by the satellite's clock, without the steps that peers have not confirmed.
     boot_time_ms: i128,
+    /// The reading has stepped, and no later report has confirmed the time without that step.
+    may_have_frozen: bool,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,
     /// The last result of [`Self::compute_peer_boot_time_ms`], so that no dispute ends merely because reports expire.
@@ -58,6 +62,7 @@ impl GateClock {
             reading,
             uptime_ms: 0,
             boot_time_ms: reading.0.into(),
+            may_have_frozen: false,
             margin_ms: LINK_DELAY_MS + (PROCESSING_DELAY_WALL_MS * clock_speed) as u64,
             reports: BTreeMap::new(),
             peer_boot_time_ms: None,
@@ -67,21 +72,24 @@ impl GateClock {
         }
     }
 
-    /// Returns whether the gate's time has stepped.
+    /// Returns whether the reading or the gate's time has stepped.
     pub fn handle_reading(&mut self, reading: MissionTime, uptime_ms: u64) -> bool {
+        let previous_ms = self.compute_boot_time_ms(self.reading);
         self.reading = reading;
         self.uptime_ms = uptime_ms;
         if !self.has_valid_bounds() {
             self.resume_uptime_ms = uptime_ms;
         }
         let boot_time_ms = self.compute_boot_time_ms(reading);
+        let has_stepped = boot_time_ms.abs_diff(previous_ms) > MAX_UNCHECKED_STEP_MS;
+        self.may_have_frozen |= has_stepped;
         let step_ms = boot_time_ms - self.boot_time_ms;
         if step_ms.unsigned_abs() <= MAX_UNCHECKED_STEP_MS {
             self.boot_time_ms = boot_time_ms;
-            return step_ms != 0;
+            return has_stepped || step_ms != 0;
         }
         if !self.is_correction(boot_time_ms) {
-            return false;
+            return has_stepped;
         }
         tracing::info!(%step_ms, "the gate follows a step of the clock toward the time of its peers");
         self.boot_time_ms = boot_time_ms;
@@ -93,6 +101,7 @@ impl GateClock {
     pub fn handle_report(&mut self, peer: NodeId, time: MissionTime, is_fresh: bool) {
         let report = ClockReport { boot_time_ms: self.compute_boot_time_ms(time), uptime_ms: self.uptime_ms, is_fresh };
         self.reports.retain(|_, other| report.uptime_ms.saturating_sub(other.uptime_ms) <= MAX_REPORT_AGE_MS);
+        self.may_have_frozen &= !self.is_within_margin(report.boot_time_ms, self.boot_time_ms);
         let is_later = |previous: &ClockReport| report.boot_time_ms - previous.boot_time_ms > self.margin_ms.into();
         if is_fresh || self.reports.get(&peer).is_none_or(is_later) {
             self.reports.insert(peer, report);
@@ -115,8 +124,12 @@ impl GateClock {
         convert_to_time(self.boot_time_ms + i128::from(self.uptime_ms))
     }
 
+    /// A freeze that stops the uptime looks like a step forward, so the reading counts until a peer refutes it.
     pub fn get_bounds(&self) -> TimeBounds {
-        self.get_bounds_at(self.uptime_ms)
+        let TimeBounds { earliest, latest } = self.get_bounds_at(self.uptime_ms);
+        let step_ms = self.compute_boot_time_ms(self.reading) - self.boot_time_ms;
+        let is_freeze_possible = self.may_have_frozen && step_ms <= MAX_FREEZE_MS;
+        TimeBounds { earliest, latest: if is_freeze_possible { latest.max(self.reading) } else { latest } }
     }
 
     pub fn get_latest_boot_time(&self) -> MissionTime {

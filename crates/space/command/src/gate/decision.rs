@@ -1,7 +1,7 @@
 //! The rules for when a command starts, waits, is held or is refused. Nothing here changes the gate.
 
 use super::clock::is_peer_quorum;
-use super::state::{Stage, get_command, get_creation_time, get_issue_time, get_order};
+use super::state::{Record, Stage, get_command, get_creation_time, get_issue_time, get_order};
 use super::{Gate, GateInputs, Hold};
 use crate::{Execution, courier::Tag};
 use orbital_protocol::*;
@@ -71,6 +71,7 @@ impl Gate {
             None if inputs.is_revocation_witnessed(bundle) => return Decision::Wait,
             // The cancellation is not admitted, for example because its proof needs a newer root head.
             None if (inputs.is_cancelled)(command, get_command(bundle)) => return Decision::Wait,
+            None if !is_recovery && self.follows_overdue_command(inputs, command, order) => return Decision::Wait,
             None => {}
         }
         let image = match order.action {
@@ -124,11 +125,9 @@ impl Gate {
     ) -> Option<Decision> {
         let order = get_order(bundle);
         let bounds = self.clock.get_bounds();
-        let is_overdue = self.get_runnable_time(command) < self.clock.get_resume_time();
+        let is_overdue = self.is_overdue(command);
         let needs_confirmation = self.needs_confirmation(command, bundle);
-        // In a one-way pass no peer can return outcomes.
-        let expects_outcomes = !inputs.has_returned_outcomes && self.briefings.values().all(|(_, is_fresh)| *is_fresh);
-        let awaits_outcomes = (is_overdue || needs_confirmation) && expects_outcomes;
+        let awaits_outcomes = (is_overdue || needs_confirmation) && self.expects_outcomes(inputs);
         let satellite = self.config.satellite;
         let refusal = if order.incarnation > inputs.root.get_incarnation(satellite)
             || inputs.root.is_incarnation_obsolete(satellite, order.incarnation)
@@ -161,6 +160,31 @@ impl Gate {
             && bounds.latest <= order.get_start_deadline();
         // While the gate could start nothing, operators may have cancelled an overdue command or revoked its signers.
         (!is_due || (is_overdue && !self.has_caught_up(inputs, command))).then_some(Decision::Wait)
+    }
+
+    /// Returns whether `command` fell due while the gate could start nothing.
+    fn is_overdue(&self, command: CommandId) -> bool {
+        self.get_runnable_time(command) < self.clock.get_resume_time()
+    }
+
+    /// In a one-way pass no peer can return outcomes.
+    fn expects_outcomes(&self, inputs: &GateInputs) -> bool {
+        !inputs.has_returned_outcomes && self.briefings.values().all(|(_, is_fresh)| *is_fresh)
+    }
+
+    /// Returns whether `command` is new and untimed, and an overdue one of its operator still waits for the peers.
+    fn follows_overdue_command(&self, inputs: &GateInputs, command: CommandId, order: &CommandOrder) -> bool {
+        let operator = self.state.records[&command].operator;
+        let awaits_peers = |(&other, record): (&CommandId, &Record)| {
+            record.get_pending_bundle().is_some_and(|bundle| {
+                record.operator == operator
+                    && !get_order(bundle).action.is_control()
+                    && self.is_overdue(other)
+                    && !self.needs_confirmation(other, bundle)
+                    && (self.expects_outcomes(inputs) || !self.has_caught_up(inputs, other))
+            })
+        };
+        order.execute_at.is_none() && !self.is_overdue(command) && self.state.records.iter().any(awaits_peers)
     }
 
     /// Returns whether a quorum of peers has neither a root head nor a valid cancellation of `command` to deliver.

@@ -20,6 +20,10 @@ fn execute_on_time_through_step_of_clock() {
         let timed = satellite.uplink_order(&create_timed_burn(2, from_hours(3), Some(0)));
         satellite.run_gate_until(from_hours(2));
         satellite.clock_offset_ms = offset_ms;
+        // Only a peer can tell this step from a freeze.
+        if offset_ms == HOUR_MS {
+            satellite.receive_briefing(NodeId(2), satellite.create_briefing(), true);
+        }
         satellite.run_gate_until(from_minutes(179));
         assert_eq!(satellite.executed, [first]);
         satellite.run_gate_until(from_hours(3));
@@ -335,4 +339,17 @@ fn execute_no_burn_late_after_a_step_that_one_gateway_confirms() {
     satellite.receive_briefing(GATEWAY, Briefing { time: from_hours(2), ..satellite.create_briefing() }, true);
     satellite.run_gate_until(from_hours(4));
     assert_eq!(satellite.list_outcomes(burn), [Accepted, Missed]);
+}
+
+#[test]
+fn start_burn_after_a_freeze_only_inside_its_tolerance_by_both_times() {
+    for (tolerance_ms, expected) in [(60_000, Missed), (2 * HOUR_MS as u64, Executed)] {
+        let mut satellite = TestSatellite::new();
+        let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(3), Some(tolerance_ms)));
+        satellite.open_ground_pass();
+        satellite.run_gate_until(from_hours(1));
+        satellite.clock_offset_ms = HOUR_MS;
+        satellite.run_gate_until(from_hours(6));
+        assert_eq!(satellite.list_outcomes(burn), [Accepted, expected]);
+    }
 }

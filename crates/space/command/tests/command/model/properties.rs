@@ -60,6 +60,8 @@ struct BootHistory {
     clock_offset_ms: i64,
     /// The previous boot knew of `initial_clock_offset_ms`.
     is_initial_error_known: bool,
+    /// The clock has stepped forward as in a freeze, and no peer has reported the true time since.
+    may_have_frozen: bool,
     has_had_wrong_clock: bool,
     has_had_false_time: bool,
     has_plausible_clock: bool,
@@ -129,7 +131,7 @@ impl History {
     }
 
     pub fn record_inputs(&mut self, clock_offset_ms: i64, inbox: &BTreeSet<BundleName>) {
-        self.boot.clock_offset_ms = clock_offset_ms;
+        self.boot.record_clock(clock_offset_ms);
         self.boot.has_had_wrong_clock |= clock_offset_ms != 0;
         if self.boot.may_have_false_time() {
             self.boot.has_had_false_time = true;
@@ -221,6 +223,7 @@ impl History {
         let must_have_run = window.contains(&now)
             && self.is_burn_scheduled
             && (self.boot.knew_time_before_burn || has_caught_up)
+            && !self.boot.may_have_frozen
             && !self.has_received_cancellation
             && !self.is_burn_lost;
         if must_have_run && !self.has_run(Order::Burn) {
@@ -231,9 +234,16 @@ impl History {
 }
 
 impl BootHistory {
+    fn record_clock(&mut self, offset_ms: i64) {
+        if std::mem::replace(&mut self.clock_offset_ms, offset_ms) != offset_ms {
+            self.may_have_frozen = (1..YEAR_MS).contains(&offset_ms);
+        }
+    }
+
     fn record_time(&mut self, peer: Peer, offset_ms: i64) {
         if offset_ms == 0 {
             self.honest_peers.insert(peer);
+            self.may_have_frozen = false;
         } else {
             self.honest_peers.remove(&peer);
             self.has_heard_shared_error = true;
