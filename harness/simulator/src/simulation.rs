@@ -131,6 +131,11 @@ impl Simulation {
         self.ground.submit_item(&mut self.context, center, branch, Item::new(entry, Origin::Harness(Subject::Probe)))
     }
 
+    /// Lets an auditor at `center` read entries of each log. A wrong answer is a violation.
+    pub fn start_read_audit(&mut self, center: NodeId) -> anyhow::Result<()> {
+        self.ground.start_read_audit(&mut self.context, center)
+    }
+
     /// Returns the action that registers the keys with which the nodes of `center` run.
     pub fn create_center_addition(&self, center: NodeId) -> GovernanceAction {
         let fleet = self.get_keys().fleet;

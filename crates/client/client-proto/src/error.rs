@@ -60,7 +60,7 @@ pub enum ClientError {
     #[error("center {center} gave no verifiable answer within {timeout_ms} ms ({failures})")]
     Timeout { center: NodeId, timeout_ms: u128, failures: String },
     /// The log's own validators may hold more.
-    #[error("center {} is unreachable, and its mirrors have no further entries of {}", .0.center, .0)]
+    #[error("center {} is unreachable, and its mirrors have no further entries of {} that they can prove", .0.center, .0)]
     MirrorEnded(LogId),
     #[error("{} may hold more of {log}, and no quorum has answered there", format_centers(centers))]
     HoldersUnread { log: LogId, centers: Vec<NodeId> },

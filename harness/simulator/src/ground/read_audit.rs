@@ -55,6 +55,15 @@ fn read_leaf(validator: &Validator, key: EntryKey) -> Option<Leaf> {
     (leaf.compute_hash() == key.leaf_hash).then_some(leaf)
 }
 
+/// A proof needs the hashes up to a root-final anchor. A copy that has missed every anchor between the entry and its own end
+/// has none, unless the newest anchor precedes the entry, so that the receipt suffices.
+fn holds_covering_anchor(validator: &Validator, key: EntryKey) -> bool {
+    validator.get_view().and_then(|view| view.copies.get(&key.log)).is_some_and(|copy| {
+        let anchor_size = copy.prover.get_root_final_size();
+        anchor_size <= copy.active_branch.reader.get_size() || key.index < copy.get_matching_size()
+    })
+}
+
 impl Ground {
     /// Lets the auditor at `center` read the newest and a random entry of each log, and prove a random period.
     pub fn start_read_audit(&mut self, context: &mut Context, center: NodeId) -> anyhow::Result<()> {
@@ -102,7 +111,7 @@ impl Ground {
         holders.map(|validator| (validator.id, validator.start_count)).collect()
     }
 
-    /// No holder may exist throughout a read that denies the entry, and no quorum of them throughout one that fails.
+    /// No holder may exist throughout a read that denies the entry, and no quorum that can prove it throughout one that fails.
     pub(super) fn check_read(&self, context: &mut Context, read: AuditedRead, result: Result<bool, ClientError>) {
         let AuditedRead { kind, key, center, is_root_final, mut holders } = read;
         holders = &holders & &self.list_reachable_holders(context, center, key);
@@ -110,8 +119,9 @@ impl Ground {
         let may_be_orphaned =
             !is_root_final && (is_forked || self.list_validators(key.log).all(|validator| validator.is_destroyed));
         let has_quorum = |center| {
-            let holder_count = holders.iter().filter(|(id, _)| id.log.center == center).count();
-            holder_count >= compute_quorum_size(VALIDATOR_COUNT.into())
+            let is_prover =
+                |id: &InstanceId| id.log.center == center && holds_covering_anchor(&self.validators[id], key);
+            holders.iter().filter(|(id, _)| is_prover(id)).count() >= compute_quorum_size(VALIDATOR_COUNT.into())
         };
         let is_violation = match &result {
             Ok(true) => false,

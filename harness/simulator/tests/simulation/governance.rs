@@ -78,6 +78,29 @@ fn stop_counting_retired_satellite() {
 }
 
 #[test]
+fn count_no_clock_of_a_retired_satellite_against_a_wrong_majority() {
+    let skew = FaultKind::ClockSkew { nodes: vec![CENTERS[0], NodeId(2), NodeId(3)], offset_s: -7000.0 };
+    let mut scenario = create_scenario(&[(10.0, CENTERS[1], 1)], vec![create_fault(skew, 20.0, Some(27.0))]);
+    scenario.commands[0].execute_time = Some(convert_hours(24.0));
+    let crosslinks = (2..=4).flat_map(|peer| {
+        let start = convert_hours(22.0 + f64::from(peer) / 2.0 - 0.13);
+        let directions = [(NodeId(1), NodeId(peer)), (NodeId(peer), NodeId(1))];
+        directions.map(|(sender, receiver)| Contact {
+            start,
+            end: start.add_ms(240_000),
+            sender,
+            receiver,
+            bytes_per_s: 2000,
+        })
+    });
+    scenario.actual = ContactPlan::new(scenario.plan.get_contacts().iter().cloned().chain(crosslinks));
+    scenario.plan = scenario.actual.clone();
+    let mut simulation = start_simulation(&scenario);
+    apply_operation(&mut simulation, vec![GovernanceAction::RetireSatellite { id: NodeId(4) }]);
+    assert_eq!(simulation.finish_without_violation().commands[0].outcome, Some(OutcomeKind::Missed));
+}
+
+#[test]
 fn readmit_satellites_while_uncertified_block_changes_proposers() {
     let fault = create_fault(FaultKind::SatelliteWipe { nodes: (1..=4).map(NodeId).collect() }, 2.0, Some(4.0));
     let configure_fleet = Arc::new(|spec: &mut FleetSpec| {

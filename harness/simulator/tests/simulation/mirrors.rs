@@ -94,3 +94,23 @@ fn execute_a_burn_that_becomes_root_final_after_its_center_has_died() {
     let report = simulation.create_report();
     assert_eq!((list_statuses(&report), report.violations), (vec![CommandStatus::Executed], vec![]));
 }
+
+/// The mirror copies an entry, and is down until the root's anchor has passed the end of its copy.
+#[test]
+fn report_entry_as_unavailable_at_isolated_mirror_that_has_missed_its_anchor() {
+    let outage = FaultKind::ValidatorDown { nodes: vec![CENTERS[1]], validators: list_validators(1..=7) };
+    let partition = FaultKind::WanPartition { sides: vec![vec![CENTERS[1]], vec![CENTERS[0], CENTERS[2]]] };
+    let faults = vec![create_fault(outage, 1.1, Some(14.0)), create_fault(partition, 13.0, Some(16.0))];
+    let mut simulation = Simulation::new(&create_scenario(&[], faults), &create_options());
+    simulation.run_to_hour(1.0);
+    let key = simulation.log_note(CENTERS[0], Branch::First, "mirrored");
+    simulation.run_to_hour(2.0);
+    simulation.log_note(CENTERS[0], Branch::First, "not mirrored");
+    simulation.run_to_hour(15.0);
+    assert!(simulation.list_copy_sizes(CENTERS[1], LOG, CopyKind::Full).iter().all(|size| *size > key.index));
+    for _ in 0..20 {
+        simulation.start_read_audit(CENTERS[1]).unwrap();
+        simulation.run_until(simulation.get_time().add_ms(60_000)).unwrap();
+    }
+    assert_eq!(simulation.create_report().violations, []);
+}
