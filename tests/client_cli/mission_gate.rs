@@ -655,6 +655,26 @@ fn run_each_uncancelled_command_once_after_the_cancellation_of_a_burn() {
 }
 
 #[test]
+fn run_command_behind_a_burn_whose_window_ends_without_approval() {
+    let cluster = TestCluster::create_with_passes(1);
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    let packets = [create_telecommand_packet(BURN_APID, &[1]).unwrap(), create_packet(1)];
+    for (packet, valid_for_s) in packets.iter().zip([7200, 200_000]) {
+        let port = format!("satellite = 1, input.udp = '127.0.0.1:0', valid_for_s = {valid_for_s}");
+        cluster.write_file("gate.toml", format!("version = 1\ncommand = [{{{port}}}]"));
+        let (process, output_path) = spawn_gate(&cluster, "2min");
+        let address = read_events(&output_path)[0]["ports"]["command"][0]["input"]["udp"].take();
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(packet, address.as_str().unwrap()).unwrap();
+        assert!(wait_until(TIMEOUT, || !select_events(&read_events(&output_path), "command-logged").is_empty()));
+        if valid_for_s > 7200 {
+            assert_executions(&cluster, &[packet]);
+        }
+        process.send_signal(Signal::TERM);
+        assert!(wait_until(TIMEOUT, || process.get_exit_status().is_some()));
+    }
+}
+
+#[test]
 fn refuse_single_approval_of_packet_that_gate_signed_before_it_became_hazardous() {
     let cluster = TestCluster::start_cluster("validator,gateway,emulator,satellite-2,satellite-3,satellite-4");
     let gate = TestGate::start_gate(&cluster);

@@ -89,14 +89,16 @@ impl SequenceFollower<'_> {
     }
 
     async fn read_progress(&self, command: &QueuedCommand) -> Progress {
-        let has_expired = self.clock.get_time() > command.order.not_after.add_ms(EXPIRY_DELAY_MS);
+        let now = self.clock.get_time();
         let report = self.read_report(command).await.ok();
+        let has_never_run = |report: CommandReport| {
+            let status = report.derive_status(&self.client.get_session().get_head().state, &Default::default(), now);
+            status.is_terminal && !status.may_have_run
+        };
         match report.as_ref().and_then(CommandReport::get_terminal_outcome) {
             Some(kind) => Progress::from_outcome(kind),
-            None if !has_expired => Progress::Open,
-            None if report.is_some_and(|report| report.is_terminal && !report.was_deliverable()) => {
-                Progress::Unsuccessful
-            }
+            None if now <= command.order.not_after.add_ms(EXPIRY_DELAY_MS) => Progress::Open,
+            None if report.is_some_and(has_never_run) => Progress::Unsuccessful,
             None => Progress::Ended,
         }
     }

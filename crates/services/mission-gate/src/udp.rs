@@ -78,11 +78,11 @@ impl UdpInput {
     /// Makes the kernel refuse further datagrams, as at a closed port, and keep those in its buffer.
     pub fn close_socket(&self) {
         // A socket that is connected to itself matches no other source.
-        let refusal = self.get_address().and_then(|address| match address.ip() {
-            // The machine may have no route to a group.
-            IpAddr::V4(group) if group.is_multicast() => self.socket.connect((Ipv4Addr::LOCALHOST, address.port())),
-            IpAddr::V6(group) if group.is_multicast() => self.socket.connect((Ipv6Addr::LOCALHOST, address.port())),
-            _ => self.socket.connect(address),
+        let refusal = self.get_address().and_then(|address| {
+            // That fails for a broadcast address, and for a group without a route.
+            let loopback: IpAddr =
+                if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
+            self.socket.connect(address).or_else(|_| self.socket.connect((loopback, address.port())))
         });
         let shutdown = rustix::net::shutdown(&self.socket, Shutdown::Read).map_err(io::Error::from);
         if let Err(error) = refusal.and(shutdown) {
