@@ -171,3 +171,114 @@ fn expect_no_arrival_of_unsent_cancellation_at_unread_center_without_a_wan() {
         }
     });
 }
+
+/// Each satellite meets one of two centers every 40 minutes, in wall time, so no pass ends during a test.
+fn start_slow_cluster(selectors: &str) -> TestCluster {
+    let cluster = TestCluster::create_with_passes(2);
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1"));
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
+    cluster
+}
+
+#[test]
+fn forecast_unapproved_burn_and_deny_its_run_while_no_root_block_can_be_final() {
+    let cluster = start_slow_cluster("validator-1001,gateway");
+    let status = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01");
+    assert_eq!(status["unread_centers"], serde_json::json!([1002]));
+    assert_explanation(&status, "approval", "It needs an approval");
+    assert_eq!(status["explanation"]["is_run_unknown"], false, "{status:#}");
+    assert_eq!(status["explanation"]["forecast_state"], "available", "{status:#}");
+}
+
+#[test]
+fn show_no_forecast_of_burn_that_a_pending_operation_voids_in_any_view() {
+    for action in ["revoke-principal 2", "close-epoch 1001 0"] {
+        let cluster = start_slow_cluster("validator,gateway");
+        cluster.write_file("campaign.toml", format!("{CAMPAIGN_HEADER}{BURN_STEP}"));
+        let burn = cluster.run_json("campaign issue campaign.toml")["id"].as_str().unwrap().to_owned();
+        assert!(
+            !cluster.run_json(&format!("campaign approve {burn} --as operator-2"))["commands"][0]["forecast"].is_null()
+        );
+        get_stdout(cluster.run_client(&format!("governance draft --void-commands operation.json {action}")));
+        for number in 1..=2 {
+            let options = format!("--key cluster/governance/governor-{number}.key --genesis cluster/genesis.json");
+            get_stdout(cluster.run_orbital(&format!("governance sign operation.json --void-commands {options}")));
+        }
+        get_stdout(cluster.run_client("governance submit operation.json --void-commands --center 1002"));
+        let status = cluster.wait_for_status(&burn, |status| status["forecast"].is_null());
+        assert_eq!(status["explanation"]["obstacles"][0]["kind"], "voiding-pending", "{status:#}");
+        let text = get_stdout(cluster.run_client(&format!("campaign status {burn}")));
+        assert!(text.starts_with("1 voiding-pending") && text.contains("operation voids it"), "{text}");
+    }
+}
+
+const CAMPAIGN_HEADER: &str = "name = \"burns\"\nsatellites = [3]\n";
+const BURN_STEP: &str = "[[step]]\npacket = \"1100c000000001\"\n";
+
+#[test]
+fn count_commands_of_campaign_under_their_obstacles() {
+    let cluster = start_slow_cluster("validator,gateway");
+    let steps = ["01", "02", "03"].map(|data| BURN_STEP.replace("01\"", &format!("{data}\""))).concat();
+    cluster.write_file("campaign.toml", format!("{CAMPAIGN_HEADER}{steps}"));
+    for (is_approved, expected) in [
+        (false, serde_json::json!({"withdrawn": 1, "unapprovable": 2})),
+        (true, serde_json::json!({"cancellation-pending": 1, "predecessor-stopped": 2})),
+    ] {
+        let campaign = cluster.run_json("campaign issue campaign.toml");
+        let [id, first] = [&campaign["id"], &campaign["commands"][0]["id"]].map(|id| id.as_str().unwrap());
+        if is_approved {
+            cluster.run_json(&format!("campaign approve {id} --as operator-2"));
+        }
+        cluster.run_json(&format!("command cancel {first}"));
+        assert_eq!(cluster.run_json(&format!("campaign status {id}"))["status_counts"], expected);
+        assert_eq!(cluster.run_json("campaign list")[usize::from(is_approved)]["status_counts"], expected);
+    }
+}
+
+#[test]
+fn show_warning_of_campaign_command_beside_its_forecast() {
+    let cluster = start_slow_cluster("validator,gateway");
+    cluster.write_file("campaign.toml", format!("{CAMPAIGN_HEADER}{BURN_STEP}"));
+    let burn = cluster.run_json("campaign issue campaign.toml")["id"].as_str().unwrap().to_owned();
+    cluster.run_client(&format!("command cancel {burn} --as operator-2"));
+    let text = get_stdout(cluster.run_client(&format!("campaign status {burn}")));
+    assert!(text.contains("  runs ") && text.contains("which needs a second signature"), "{text}");
+}
+
+#[test]
+fn forecast_root_final_burn_while_its_center_is_down() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up"));
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +200h");
+    cluster.wait_for_status(&burn, |status| status["stage"] == "accepted");
+    get_stdout(cluster.run_orbital("cluster down"));
+    get_stdout(cluster.run_orbital("cluster up --only validator-1002,gateway-1002,satellite,emulator"));
+    let status = cluster.wait_for_status(&format!("{burn} --center 1002"), |status| status["stage"] == "accepted");
+    assert_eq!(status["unread_centers"], serde_json::json!([1001]));
+    assert!(!status["forecast"].is_null(), "{status:#}");
+}
+
+#[test]
+fn refuse_predecessor_of_another_satellite_in_dry_run_as_in_issue() {
+    let cluster = TestCluster::start_cluster("validator,gateway");
+    let other = cluster.run_json("command issue --satellite 2 --apid 16 --data 01")["id"].take();
+    let arguments = format!("command issue --satellite 3 --apid 16 --data 01 --after {}", other.as_str().unwrap());
+    for option in [" --dry-run", ""] {
+        let error = super::get_error(cluster.run_client(&format!("{arguments}{option}")));
+        assert!(error.contains("cannot know predecessor"), "{error}");
+    }
+}
+
+/// Gateways with new disks answer in the same way after they have sent the command.
+#[test]
+fn count_possible_run_after_a_planned_pass_although_no_gateway_reports_an_uplink() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    let id = cluster.run_json("command issue --satellite 3 --apid 16 --data 01 --valid-for 10d")["id"].take();
+    // One revolution of 40 minutes takes 2 s.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let status = cluster.run_json(&format!("command status {}", id.as_str().unwrap()));
+    assert_eq!(status["stage"], "awaiting-uplink");
+    assert_explanation(&status, "outcome", "It may have run");
+}

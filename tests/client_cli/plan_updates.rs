@@ -69,8 +69,14 @@ fn name_outage_that_a_new_base_plan_voids() {
 #[test]
 fn count_possible_run_in_pass_that_was_cancelled_while_its_gateway_was_silent() {
     let cluster = TestCluster::create_with_passes(2);
-    get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1001"));
+    // The only pass of satellite 3 is at the silent gateway.
     let plan = std::fs::read_to_string(cluster.directory.path().join("plan.ionrc")).unwrap();
+    let mut plan = String::from_iter(plan.split_inclusive('\n').filter(|line| !line.contains(" 3 ")));
+    plan += "a contact +800000 +800480 1002 3 2000\na contact +800000 +800480 3 1002 2000\n";
+    cluster.write_file("plan.ionrc", &plan);
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1200"));
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1001"));
     let lost_passes = plan.split_inclusive('\n').filter(|line| line.contains(" 1002 "));
     cluster.write_file("lost.ionrc", String::from_iter(lost_passes));
     cluster.run_json("plan update --cancel lost.ionrc --as planner");

@@ -16,7 +16,7 @@ mod submissions;
 pub use commands::{CommandKind, ScenarioCommand, format_commands, parse_commands};
 pub use conditions::Conditions;
 pub use fault::{CenterStrategy, Fault, FaultKind};
-pub use observer::{EntryKey, Observer};
+pub use observer::{EntryKey, ForecastReading, Observer, StatusCounts, StatusReading};
 pub use operators::Operators;
 pub use report::{
     BookingKind, BookingReport, CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report, Violation,

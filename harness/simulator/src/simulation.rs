@@ -128,6 +128,7 @@ impl Simulation {
 
     /// Submits an entry as the first operator. The observer follows it once it has a receipt.
     pub fn submit_entry(&mut self, center: NodeId, branch: Branch, entry: Entry) -> anyhow::Result<()> {
+        self.context.observer.observe_disruption(self.context.now);
         self.ground.submit_item(&mut self.context, center, branch, Item::new(entry, Origin::Harness(Subject::Probe)))
     }
 
@@ -252,6 +253,7 @@ impl Simulation {
 
     /// Cuts the power of a satellite or gateway for an instant.
     pub fn restart_node(&mut self, node: NodeId, disk_state: DiskState) {
+        self.context.observer.observe_disruption(self.context.now);
         self.space.restart_node(&mut self.context, node, disk_state);
     }
 
@@ -262,16 +264,19 @@ impl Simulation {
         numbers: &[ValidatorId],
         disk_state: DiskState,
     ) -> anyhow::Result<()> {
+        self.context.observer.observe_disruption(self.context.now);
         self.ground.restart_validators(&mut self.context, center, numbers, disk_state)
     }
 
     /// Uses the key of every gateway to lock each satellite, at its next uplink, on one of `variant_count` forged blocks.
     pub fn equivocate_as_sequencer(&mut self, variant_count: u8) {
+        self.context.observer.observe_disruption(self.context.now);
         self.space.equivocate_as_sequencer(&mut self.context, variant_count);
     }
 
     /// Cuts a validator of the center's current epoch off from everything but clients.
     pub fn isolate_validator(&mut self, center: NodeId, number: ValidatorId, duration_ms: u64) -> anyhow::Result<()> {
+        self.context.observer.observe_disruption(self.context.now);
         self.ground.isolate_validator(&mut self.context, center, number, duration_ms)
     }
 
@@ -352,6 +357,7 @@ impl Simulation {
 
     /// Attacks a center as `center-fork` does, with too few validators to succeed.
     pub fn add_validator_twins(&mut self, center: NodeId, numbers: &[ValidatorId]) -> anyhow::Result<()> {
+        self.context.observer.observe_disruption(self.context.now);
         self.ground.start_fork(&mut self.context, center, numbers)
     }
 

@@ -22,6 +22,14 @@ def uplink_only_deployment(tmp_path):
     yield from run_deployment(tmp_path, speed=60, plan=plan)
 
 
+@pytest.fixture
+def late_pass_deployment(tmp_path):
+    """No satellite has a contact during a test."""
+    links = [link for satellite in SATELLITES for link in ((1001, satellite), (satellite, 1001))]
+    plan = "".join(f"a contact +100000 +900000 {sender} {receiver} 2000\n" for sender, receiver in links)
+    yield from run_deployment(tmp_path, speed=60, plan=plan)
+
+
 def get_time_ms(deployment):
     return deployment.open_http("auditor").get("/v1/overview").json()["time_ms"]
 
@@ -76,10 +84,8 @@ def test_count_timed_burn_from_its_start_time_until_its_downlink(uplink_only_dep
     assert "on time" not in page.get_text("#command")
 
 
-def test_deny_uplink_of_routine_command_only_while_its_gateway_answers(private_deployment, page):
-    deployment = private_deployment
-    deployment.run_orbital("cluster", "down")
-    deployment.run_orbital("cluster", "up", "--only", "validator,gateway")
+def test_deny_uplink_of_routine_command_only_before_its_pass_and_while_its_gateway_answers(late_pass_deployment, page):
+    deployment = late_pass_deployment
     command_id = deployment.create_client("operator-1").issue_command(1, HOUSEKEEPING)
     page.sign_in(deployment)
     page.open_command(command_id)

@@ -83,6 +83,15 @@ impl GatewayView<'_> {
         );
         let has_all_gateways = state.registry.list_active_centers().all(|center| self.statuses.contains_key(&center));
         let change_times = self.find_next_changes(reports);
+        let satellites = state.registry.committee.members.iter().map(|member| member.id);
+        // An order can be logged at any center, so the bounds assume a WAN.
+        let topology = Topology::with_non_voters(
+            self.plan,
+            satellites,
+            state.registry.committee.list_non_voters(),
+            state.registry.centers.keys().copied(),
+            true,
+        );
         let mut sweep_ends = BTreeMap::new();
         let mut results = BTreeMap::<_, (_, CommandStatus)>::new();
         for report in reports {
@@ -101,12 +110,12 @@ impl GatewayView<'_> {
                 let created_at = report.get_creation_time();
                 evidence.earliest_root_final = *sweep_ends
                     .entry(created_at)
-                    .or_insert_with(|| self.compute_sweep_end(&state.registry, created_at));
+                    .or_insert_with(|| compute_sweep_end(&topology, &state.registry, created_at));
             }
             // A silent gateway can have another plan, and uses every contact that occurs.
             let next_change_time = change_times.get(&order.satellite).copied().unwrap_or(MissionTime::MAX);
-            if has_all_gateways && is_unsent(report) && self.are_contacts_accounted_for(report) {
-                evidence.earliest_arrival = next_change_time;
+            if has_all_gateways && is_unsent(report) && !self.may_have_unlogged_uplink(report) {
+                evidence.earliest_arrival = self.compute_earliest_arrival(&topology, &state.registry, report);
             }
             if has_all_gateways && self.is_image_incomplete(order) {
                 evidence.earliest_prerequisite = next_change_time;
@@ -117,25 +126,6 @@ impl GatewayView<'_> {
             results.insert(report.id, (evidence, report.derive_status(state, &evidence, self.now)));
         }
         results
-    }
-
-    /// Returns a lower bound on the root finality of an order from `created_at`: when a quorum of satellites can have
-    /// received it from any center. Finality takes a second sweep, which is the margin for passes that the plan lacks.
-    /// Witness votes leave no such margin.
-    fn compute_sweep_end(&self, registry: &Registry, created_at: MissionTime) -> MissionTime {
-        let committee = &registry.committee;
-        let satellites = committee.members.iter().map(|member| member.id);
-        let topology = Topology::with_non_voters(
-            self.plan,
-            satellites,
-            committee.list_non_voters(),
-            registry.centers.keys().copied(),
-            true,
-        );
-        let origin = registry.centers.keys().next().filter(|_| !committee.has_witness_votes());
-        let end =
-            origin.and_then(|center| topology.compute_reach_time(*center, created_at, committee.get_quorum_size()));
-        end.unwrap_or_default()
     }
 
     /// Returns what a gateway has seen stall `command`, unless its `stage` shows that it has passed.
@@ -196,35 +186,39 @@ impl GatewayView<'_> {
         })
     }
 
-    /// Returns whether the gateways vouch for every contact in which the command can have left since it was logged: each
-    /// has run throughout its passes, has logged all their uplinks, and is not transmitting. One that has lost its disk
-    /// or has restarted in a pass has no such record.
-    fn are_contacts_accounted_for(&self, report: &CommandReport) -> bool {
+    /// Returns a lower bound on the arrival of a command that can be sent: the first planned route after the least time that
+    /// its finality takes. No gateway is trusted for it, so one that hides or loses an uplink does not change it.
+    fn compute_earliest_arrival(
+        &self,
+        topology: &Topology,
+        registry: &Registry,
+        report: &CommandReport,
+    ) -> MissionTime {
+        let center = report.location.log.center;
+        let committee = &registry.committee;
+        let phase_count = if committee.has_witness_votes() { 1 } else { 2 };
+        let release_time = report.find_approval_time().map_or(Some(report.get_creation_time()), |approved_at| {
+            topology.compute_quorum_time(center, center, approved_at, committee.get_quorum_size(), phase_count)
+        });
+        // The command is released, so a later result shows a wrong clock, or votes in passes that the plan lacks.
+        let Some(release_time) = release_time.filter(|time| *time <= self.now) else { return MissionTime::ZERO };
+        topology.compute_arrival(center, report.command.order.satellite, release_time).unwrap_or(MissionTime::MAX)
+    }
+
+    /// Returns whether a gateway shows a contact in which it may have sent the command, and whose uplinks may be unlogged.
+    /// This covers the contacts that the plan lacks.
+    fn may_have_unlogged_uplink(&self, report: &CommandReport) -> bool {
         let target = report.command.order.satellite;
-        let contacts = Vec::from_iter(self.list_contacts_since(report.logged_at));
-        let has_crosslink = contacts.iter().any(|contact| contact.receiver == target && contact.sender.is_satellite());
-        let is_route = |satellite: NodeId| has_crosslink || satellite == target;
-        self.statuses.iter().all(|(center, status)| {
-            let Some(Some(links)) = self.link_reports.get(center) else { return false };
-            let is_observed = |contact: &&&Contact| {
-                links.passes.iter().any(|pass| {
-                    let is_same_pass =
-                        pass.satellite == contact.receiver && pass.start < contact.end && contact.start < pass.end;
-                    is_same_pass && pass.result != PassResult::GatewayDown
-                })
-            };
-            let uplinks = contacts.iter().filter(|contact| contact.sender == *center && is_route(contact.receiver));
-            let has_had_contact = uplinks.clone().next().is_some()
-                || links
-                    .last_heard_at
-                    .iter()
-                    .any(|(satellite, time)| is_route(*satellite) && *time >= report.logged_at);
-            uplinks.filter(|contact| contact.end <= self.now).all(|contact| is_observed(&contact))
-                && !status.satellites_in_contact.iter().copied().any(is_route)
-                && !(has_had_contact && status.unlogged_entry_count > 0)
-        }) && contacts
-            .iter()
-            .all(|contact| contact.sender.is_satellite() || self.statuses.contains_key(&contact.sender))
+        let mut contacts = self.list_contacts_since(report.get_creation_time());
+        let has_crosslink = contacts.any(|contact| contact.receiver == target && contact.sender.is_satellite());
+        let is_route = |satellite: &NodeId| has_crosslink || *satellite == target;
+        self.statuses.iter().any(|(center, status)| {
+            let mut heard_times =
+                self.link_reports.get(center).into_iter().flatten().flat_map(|links| &links.last_heard_at);
+            let has_heard_route =
+                heard_times.any(|(satellite, time)| is_route(satellite) && *time >= report.get_creation_time());
+            status.satellites_in_contact.iter().any(is_route) || (has_heard_route && status.unlogged_entry_count > 0)
+        })
     }
 
     /// Returns, by satellite, the first time after `now` at which it can receive data or one of `reports` becomes due.
@@ -247,9 +241,19 @@ impl GatewayView<'_> {
     }
 }
 
+/// Returns a lower bound on the root finality of an order from `created_at`: when a quorum of satellites can have
+/// received it from any center. Finality takes a second sweep, which is the margin for passes that the plan lacks.
+/// Witness votes leave no such margin.
+fn compute_sweep_end(topology: &Topology, registry: &Registry, created_at: MissionTime) -> MissionTime {
+    let committee = &registry.committee;
+    let origin = registry.centers.keys().next().filter(|_| !committee.has_witness_votes());
+    let end = origin.and_then(|center| topology.compute_reach_time(*center, created_at, committee.get_quorum_size()));
+    end.unwrap_or_default()
+}
+
 /// Returns whether the command can be sent, and no entry shows that it was.
 fn is_unsent(report: &CommandReport) -> bool {
-    report.was_deliverable() && report.deliveries.is_empty() && report.outcomes.is_empty()
+    report.was_deliverable() && !report.has_uplink() && report.outcomes.is_empty()
 }
 
 fn get_image(order: &CommandOrder) -> Option<BlobId> {

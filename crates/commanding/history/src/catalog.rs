@@ -1,5 +1,6 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
+use crate::pending_operations::list_keyed_satellites;
 use crate::report::{ChainQueries, LogCoverage};
 use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares};
 use orbital_protocol::*;
@@ -18,6 +19,8 @@ pub struct CommandCatalog {
     operations: BTreeMap<EntryLocation, LoggedOperation>,
     /// Whether `operations` differ from those under which `reports` were derived.
     have_operations_changed: bool,
+    /// The satellites to which such an operation gives a key.
+    rekeyed_satellites: BTreeSet<NodeId>,
     reports: HashMap<CommandId, CommandReport>,
     stale_commands: BTreeSet<CommandId>,
     /// The history under which `reports` were derived.
@@ -98,8 +101,8 @@ impl CommandCatalog {
         self.versions.add_leaf(&entry.leaf);
         self.record_entry_time(entry.location.log, entry.leaf.time);
         if let Some(operation) = LoggedOperation::from_leaf(&entry.leaf) {
+            self.record_operation_change(&operation);
             self.operations.insert(entry.location, operation);
-            self.have_operations_changed = true;
         }
         let id = Self::get_command_id(&entry.leaf.entry);
         if !self.unproven_commands.is_empty()
@@ -248,7 +251,10 @@ impl CommandCatalog {
             self.stale_commands.extend(self.locations_by_command.keys().chain(self.branch_orders.keys()));
         }
         if std::mem::take(&mut self.have_operations_changed) {
-            let dependent = self.reports.values().filter(|report| report.release.needs_pending_operations);
+            let satellites = std::mem::take(&mut self.rekeyed_satellites);
+            let dependent = self.reports.values().filter(|report| {
+                report.release.needs_pending_operations || satellites.contains(&report.command.order.satellite)
+            });
             self.stale_commands.extend(dependent.map(|report| report.id));
         }
         if std::mem::take(&mut self.have_evictions_changed) {
@@ -339,8 +345,15 @@ impl CommandCatalog {
         }
     }
 
+    fn record_operation_change(&mut self, operation: &LoggedOperation) {
+        self.have_operations_changed = true;
+        self.rekeyed_satellites.extend(list_keyed_satellites(operation).map(|(satellite, _)| satellite));
+    }
+
     fn remove_entry(&mut self, location: EntryLocation) {
-        self.have_operations_changed |= self.operations.remove(&location).is_some();
+        if let Some(operation) = self.operations.remove(&location) {
+            self.record_operation_change(&operation);
+        }
         let Some(entry) = self.entries.remove(&location) else { return };
         self.shares.remove_entry(&entry);
         self.links.remove_entry(&entry);

@@ -10,7 +10,7 @@ mod campaigns;
 mod catalog;
 mod links;
 mod outcomes;
-mod pending_tables;
+mod pending_operations;
 mod proof;
 mod report;
 mod rules;

@@ -1,5 +1,6 @@
 //! Verifies and orders what a target has signed about one command.
 
+use crate::report::ChainQueries;
 use crate::stage::get_precedence;
 use crate::statement::has_valid_key;
 use crate::{FleetKeys, LoggedEntry};
@@ -14,12 +15,7 @@ pub(crate) struct SatelliteStatements<'a> {
 }
 
 impl<'a> SatelliteStatements<'a> {
-    /// `is_chained` returns whether the hash chain connects a link to a statement under a valid key.
-    pub fn from_entries(
-        keys: FleetKeys<'_>,
-        entries: &[&'a LoggedEntry],
-        is_chained: &dyn Fn(&ChainLink) -> bool,
-    ) -> Self {
+    pub fn from_entries(keys: FleetKeys<'_>, entries: &[&'a LoggedEntry], chains: ChainQueries<'_>) -> Self {
         let mut encodings = BTreeSet::new();
         let mut statements = Self { authentic: Vec::new(), unproven: Vec::new() };
         for entry in entries {
@@ -29,7 +25,10 @@ impl<'a> SatelliteStatements<'a> {
                 continue;
             }
             let Ok(is_valid) = has_valid_key(keys, outcome.satellite, &entry.leaf) else { continue };
-            if is_valid || entry.leaf.entry.get_link().is_some_and(|signed| is_chained(&signed.link)) {
+            // The replacement of a key counts from its entry on, so it must do so before it is final too.
+            let replacement_time = keys.find_pending_key_replacement(chains.operations.values(), outcome.satellite);
+            let is_chained = || entry.leaf.entry.get_link().is_some_and(|signed| (chains.is_chained)(&signed.link));
+            if replacement_time.is_none_or(|time| entry.leaf.time < time) && (is_valid || is_chained()) {
                 statements.authentic.push(*entry);
             } else {
                 statements.unproven.push(*entry);

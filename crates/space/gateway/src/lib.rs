@@ -11,10 +11,12 @@ mod node;
 mod outbox;
 mod pass_log;
 mod process;
+mod queries;
 mod validator_feed;
 mod vote_status;
 
 pub use machine::{GatewayEffects, GatewayMachine, LogRequest, ValidatorMessage, WanMessage};
 pub use node::GatewayNode;
 pub use process::{GatewayProcess, run_gateway};
+pub use queries::answer_query;
 pub use vote_status::read_vote_progress;

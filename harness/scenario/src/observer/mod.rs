@@ -13,6 +13,7 @@ mod heads;
 mod misses;
 mod passes;
 mod reports;
+mod statuses;
 
 use crate::{BookingKind, BookingReport, Promise, Report, Scenario, Violation};
 use accounting::DiskLoss;
@@ -23,6 +24,7 @@ use final_logs::FinalLogs;
 use heads::RootRecords;
 use orbital_protocol::{CommandId, LogId, MissionTime, NodeId, RootVerifier};
 use passes::UsablePass;
+pub use statuses::{ForecastReading, StatusCounts, StatusReading};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +58,7 @@ pub struct Observer {
     usable_passes: BTreeMap<NodeId, OnceCell<Vec<UsablePass>>>,
     root: RootRecords,
     reports: reports::ReportRecords,
+    statuses: statuses::StatusRecords,
     pass_bytes: Vec<f64>,
     bookings: Vec<BookingReport>,
     satellite_storage_max_bytes: Option<u64>,
@@ -85,6 +88,7 @@ impl Observer {
             usable_passes: scenario.fleet.get_satellites().map(|satellite| (satellite, OnceCell::new())).collect(),
             root: RootRecords::default(),
             reports: Default::default(),
+            statuses: Default::default(),
             pass_bytes: Vec::new(),
             bookings: Vec::new(),
             satellite_storage_max_bytes: None,
@@ -173,7 +177,7 @@ impl Observer {
     /// Runs the checks that need the whole record, and returns the report.
     pub fn create_report(mut self) -> Report {
         self.check_commands();
-        self.check_denials();
+        self.check_predictions();
         let (telemetry_root_wait_s, telemetry_never_final_count) = self.compute_sample_waits();
         Report {
             commands: (0..self.commands.len()).map(|index| self.create_command_report(index)).collect(),

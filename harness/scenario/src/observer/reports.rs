@@ -2,7 +2,7 @@
 
 use super::Observer;
 use crate::Promise;
-use orbital_history::{CommandReport, CommandStage, CommandStatus, HistoryProof, HistorySummary};
+use orbital_history::{CommandReport, HistoryProof, HistorySummary};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
@@ -13,38 +13,18 @@ const MAX_LOOKUP_DURATION_MS: u64 = 3_600_000;
 pub(super) struct ReportRecords {
     /// Each signed outcome that has a receipt, with the time of that and its log.
     logged_outcomes: BTreeMap<CommandId, Vec<(MissionTime, LogId, Outcome)>>,
-    /// The commands that a report has shown as ended without a run, with its time and stage.
-    denials: BTreeMap<CommandId, (MissionTime, CommandStage)>,
 }
 
 impl Observer {
-    /// Records that `log` has given a receipt for `entry`, if that holds a validly signed outcome.
+    /// Records that `log` has given a receipt for `entry`, if that holds a validly signed outcome or an operation.
     pub fn observe_logged_outcome(&mut self, now: MissionTime, log: LogId, entry: &Entry) {
+        if let Entry::Governance(signed) = entry {
+            self.observe_logged_operation(now, log, &signed.operation);
+        }
         if let Some(outcome) = entry.get_outcome()
             && entry.verify_satellite_signature(&self.verifier).is_ok()
         {
             self.reports.logged_outcomes.entry(outcome.command).or_default().push((now, log, outcome.clone()));
-        }
-    }
-
-    /// Checks a report whose lookup began at `start_time`, and which claims to cover `read_logs`.
-    pub fn observe_command_report(
-        &mut self,
-        start_time: MissionTime,
-        read_logs: &[LogId],
-        report: &CommandReport,
-        status: &CommandStatus,
-    ) {
-        // A compromised satellite can sign any outcome.
-        if !self.scenario.is_node_honest(report.command.order.satellite) {
-            return;
-        }
-        if denies_execution(report, status) {
-            self.reports.denials.entry(report.id).or_insert((start_time, report.stage));
-        }
-        if let Err(fact) = self.check_command_report(start_time, read_logs, report) {
-            let description = format!("command {:?} is reported as {}, but {fact}", report.id, report.stage);
-            self.record_violation(start_time, Promise::Command, description);
         }
     }
 
@@ -77,17 +57,8 @@ impl Observer {
         }
     }
 
-    /// Checks that no command ran, before or after a report that it had ended without a run.
-    pub(super) fn check_denials(&mut self) {
-        for (command, (time, stage)) in std::mem::take(&mut self.reports.denials) {
-            if self.was_executed(command) {
-                let description = format!("command {command:?} is reported as {stage}, but it ran");
-                self.record_violation(time, Promise::Command, description);
-            }
-        }
-    }
-
-    fn check_command_report(
+    /// Checks a report whose lookup began at `start_time`, and which claims to cover `read_logs`.
+    pub(super) fn check_command_report(
         &self,
         start_time: MissionTime,
         read_logs: &[LogId],
@@ -147,15 +118,5 @@ impl Observer {
             }
         }
         Ok(())
-    }
-}
-
-/// Returns whether an operator who reads `report` may safely issue the command again.
-fn denies_execution(report: &CommandReport, status: &CommandStatus) -> bool {
-    match report.stage {
-        CommandStage::Reported(kind) => kind.is_terminal() && !kind.is_success() && !kind.is_effect_unknown(),
-        CommandStage::Orphaned => status.is_settled,
-        CommandStage::WindowEnded | CommandStage::Withdrawn => report.is_terminal,
-        _ => false,
     }
 }

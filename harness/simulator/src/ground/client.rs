@@ -6,9 +6,11 @@ use super::subscriber::SubscriberState;
 use super::validator::{Input, InstanceId, Validator};
 use super::{Branch, ConnectionId, Ground, GroundEvent};
 use crate::context::{Context, Timer};
+use crate::space::SpaceEvent;
 use orbital_client_proto::{
     Acknowledgement, Client, ClientError, ClientMachine, Connection, Job, Session, SessionOptions, Submitter, Timeouts,
 };
+use orbital_protocol::gateway::GatewayAddress;
 use orbital_protocol::ledger::{ClientMessage, Refusal, ServerMessage, ValidatorAddress};
 use orbital_protocol::*;
 use orbital_scenario::VALIDATOR_COUNT;
@@ -41,6 +43,8 @@ pub(crate) enum ClientEvent {
     /// A message arrives on the connection with that number.
     ToValidator(u64, Arc<ClientMessage>),
     FromValidator(u64, Box<ServerMessage>),
+    /// A gateway has answered a call.
+    FromGateway,
 }
 
 /// An item, the center to which it was submitted, and its result.
@@ -92,9 +96,10 @@ impl ClientProcess {
         let timeouts = Timeouts { monitor_interval: MONITOR_INTERVAL, ..Timeouts::default() };
         let signals = Arc::new(ClientSignals { now_ms: context.now.0.into(), ..Default::default() });
         let time_source = signals.clone();
+        let gateways = context.scenario.fleet.get_centers().filter(|_| id.principal == FleetSpec::AUDITOR);
         let options = SessionOptions {
             validators,
-            gateways: Vec::new(),
+            gateways: Vec::from_iter(gateways.map(|center| GatewayAddress { center, address: ([0; 4], 0).into() })),
             scheme: context.keys.context.scheme.clone(),
             timeouts,
             mission_clock: Some(Arc::new(move || MissionTime(time_source.now_ms.load(Relaxed)))),
@@ -149,6 +154,7 @@ impl Ground {
                     Input::Client(ConnectionId::Client(id, number), id.principal, Arc::unwrap_or_clone(message));
                 return self.deliver_input(context, validator, input);
             }
+            ClientEvent::FromGateway => {}
             ClientEvent::FromValidator(number, message) => {
                 let Some((connection, _)) = process.connections.get(&number) else { return Ok(()) };
                 let center = connection.validator.center;
@@ -182,7 +188,9 @@ impl Ground {
         loop {
             process.signals.is_woken.store(false, Relaxed);
             let effects = process.machine.poll_effects(&waker);
-            assert!(effects.gateway_calls.is_empty(), "a simulated client has no gateway address");
+            for call in effects.gateway_calls {
+                context.schedule_delivery(id.center, call.gateway.center, SpaceEvent::GatewayCall(id, Box::new(call)));
+            }
             for job in effects.jobs {
                 match job {
                     Job::Read(read) => process.machine.handle_operation(read),

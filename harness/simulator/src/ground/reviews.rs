@@ -1,4 +1,4 @@
-//! An auditor reads reports and history proofs with the shipped client, for the observer to compare with what ran. An
+//! An auditor reads statuses, forecasts and history proofs with the shipped client, for the observer to compare with what ran. An
 //! approver tries to approve burns that the rules forbid.
 
 use super::calls::OperatorCall;
@@ -6,14 +6,17 @@ use super::client::ClientId;
 use super::read_audit::AuditedRead;
 use super::{Branch, Ground, GroundEvent, Item, Origin};
 use crate::context::Context;
-use orbital_client_proto::{Client, ClientError, CommandReport, CommandStage, CommandStatus};
+use orbital_client_proto::{Client, ClientError, CommandProgress, CommandReport, CommandStage};
 use orbital_history::{HistoryProof, HistoryQuery};
 use orbital_protocol::*;
-use orbital_scenario::Promise;
+use orbital_scenario::{ForecastReading, Promise, StatusReading};
 
 /// Each further review of a command comes at `REVIEW_AGE_FACTOR` times its age.
 const FIRST_REVIEW_DELAY_MS: u64 = 1_800_000;
 const REVIEW_AGE_FACTOR: u64 = 4;
+/// A command is also reviewed this long after its issue, and after each of the next starts and ends of faults.
+const FAULT_REVIEW_DELAY_MS: u64 = 60_000;
+const MAX_FAULT_REVIEW_COUNT: usize = 5;
 /// At each multiple of this time, the auditor reads all reports again and proves a history. The first precedes the
 /// earliest end of a random run.
 const AUDIT_INTERVAL_MS: u64 = 29 * 3_600_000;
@@ -36,12 +39,7 @@ pub(crate) enum ForbiddenCause {
 }
 
 pub(super) enum ReviewResult {
-    Report {
-        start_time: MissionTime,
-        read_logs: Vec<LogId>,
-        report: Box<CommandReport>,
-        status: CommandStatus,
-    },
+    Status(Box<StatusReading>),
     /// Every center has answered that it lacks the command.
     AbsentCommand {
         start_time: MissionTime,
@@ -65,24 +63,19 @@ impl Review {
             }
             _ if head_result.is_err() => None,
             Self::Report(id) => {
-                let mut report = match client.get_command_report(center, id).await {
+                let report = match client.get_command_report(center, id).await {
                     Err(error @ ClientError::CommandNotFound { .. }) if !error.is_retryable() => {
                         return Some(ReviewResult::AbsentCommand { start_time, id });
                     }
                     result => result.ok()?,
                 };
-                report.apply_time(start_time);
-                let head = client.get_session().get_head();
-                let is_target_retired = !head.state.registry.has_satellite(report.command.order.satellite);
-                let status = report.derive_status(&head.state, &Default::default(), start_time);
-                if is_target_retired && !status.is_terminal && status.obstacles.is_empty() {
+                let reading = read_status(&client, center, start_time, report).await;
+                let registry = &client.get_session().get_head().state.registry;
+                let is_target_retired = !registry.has_satellite(reading.report.command.order.satellite);
+                if is_target_retired && !reading.status.is_terminal && reading.status.obstacles.is_empty() {
                     return Some(ReviewResult::CommandOfRetiredSatellite(id));
                 }
-                let logs = head.state.chain.logs.iter().filter(|(log, state)| {
-                    state.status == EpochStatus::Open && !report.unread_centers.contains(&log.center)
-                });
-                let read_logs = logs.map(|(log, _)| *log).collect();
-                Some(ReviewResult::Report { start_time, read_logs, report: Box::new(report), status })
+                Some(ReviewResult::Status(Box::new(reading)))
             }
             Self::History(query) => {
                 let (proof, _) = client.prove_history(query).await.ok()?;
@@ -101,14 +94,50 @@ impl Review {
     }
 }
 
+/// Does what `orbital command status` does after its lookup.
+async fn read_status(
+    client: &Client,
+    center: NodeId,
+    start_time: MissionTime,
+    mut report: CommandReport,
+) -> StatusReading {
+    report.apply_time(start_time);
+    let mut progress = CommandProgress::default();
+    if (report.expects_forecast() || report.depends_on_gateways(start_time))
+        && let Ok(plan) = client.get_fleet_plan().await
+    {
+        let plan = plan.select_expected_passes(start_time);
+        let results = if report.expects_forecast() {
+            client.forecast_commands(&[&report], &plan, start_time).await.unwrap_or_default()
+        } else {
+            client.inspect_deliveries(&[&report], &plan, start_time).await
+        };
+        progress = results.first().copied().unwrap_or_default();
+    }
+    let status = client.derive_status(&report, &progress, start_time);
+    tracing::debug!(%start_time, %center, ?status, ?progress, ?report.unread_centers, id = ?report.id, "an auditor has read a status");
+    let forecast = progress.forecast.map(|forecast| ForecastReading {
+        on_time_probability: forecast.on_time_probability,
+        late_start: forecast.executed.late,
+    });
+    let head = client.get_session().get_head();
+    let logs = (head.state.chain.logs.iter())
+        .filter(|(log, state)| state.status == EpochStatus::Open && !report.unread_centers.contains(&log.center));
+    StatusReading { center, start_time, read_logs: logs.map(|(log, _)| *log).collect(), report, status, forecast }
+}
+
+/// Every center reads the status of a command just after its run, when the ground knows least about that.
+pub(crate) fn schedule_run_reviews(context: &mut Context, id: CommandId) {
+    for center in context.scenario.fleet.get_centers() {
+        context.schedule_after(1, GroundEvent::ReviewDue { center, review: Review::Report(id) });
+    }
+}
+
 impl ReviewResult {
     pub fn notify_observer(self, ground: &Ground, context: &mut Context) {
         let now = context.now;
         match self {
-            Self::Report { start_time, read_logs, report, status } => {
-                tracing::debug!(%now, stage = %report.stage, "an auditor has read a report");
-                context.observer.observe_command_report(start_time, &read_logs, &report, &status)
-            }
+            Self::Status(reading) => context.observer.observe_status(now, &reading),
             Self::AbsentCommand { start_time, id } => context.observer.observe_absent_command(start_time, now, id),
             Self::CommandOfRetiredSatellite(id) => {
                 let description = format!("command {id:?} is reported as able to start, but its target is retired");
@@ -149,6 +178,14 @@ impl Ground {
             {
                 context.schedule_at(time, GroundEvent::ReviewDue { center, review });
             }
+        }
+        // The centers take turns.
+        let centers = context.scenario.fleet.get_centers().cycle().skip(index);
+        let fault_times = context.scenario.get_fault_times().into_iter().filter(|time| *time > context.now);
+        let times = Vec::from_iter([context.now].into_iter().chain(fault_times).take(MAX_FAULT_REVIEW_COUNT));
+        for (time, center) in times.into_iter().zip(centers) {
+            let review = Review::Report(order.compute_id());
+            context.schedule_at(time.add_ms(FAULT_REVIEW_DELAY_MS), GroundEvent::ReviewDue { center, review });
         }
         if index == 0 {
             for time in audit_times {

@@ -50,7 +50,11 @@ pub(super) fn list_observed_features(simulation: &Simulation, report: &Report, h
     let outcomes = (0..report.commands.len()).flat_map(|index| simulation.get_observer().list_decisions(index));
     let outcomes = outcomes.map(|(_, kind)| format!("outcome {kind:?}"));
     let statuses = report.commands.iter().map(|command| format!("status {:?}", command.status));
+    let counts = simulation.get_observer().get_status_counts();
     let flags = select_names([
+        ("status of an unreported run", counts.unreported_run_count > 0),
+        ("status with an unread center", counts.unread_center_count > 0),
+        ("forecast", counts.forecast_count > 0),
         ("view change", report.view_change_count > 0),
         ("fork evidence", !report.forks.is_empty()),
         ("orphaned entries", report.forks.iter().any(|fork| fork.orphaned_count > 0)),

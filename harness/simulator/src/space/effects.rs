@@ -42,6 +42,9 @@ impl Space {
                 if host.is_honest() {
                     context.observer.observe_execution(context.now, id.node, execution.command);
                 }
+                if self.options.has_command_reviews {
+                    crate::ground::schedule_run_reviews(context, execution.command);
+                }
                 (execution.command, ExecutionResult::Succeeded)
             }
         };

@@ -8,13 +8,14 @@ mod host;
 mod lost_votes;
 
 use crate::context::Context;
-use crate::ground::{Ground, GroundEvent};
+use crate::ground::{ClientEvent, ClientId, Ground, GroundEvent};
 use crate::{ByzantineBehavior, DiskState, SimulationOptions};
 use disk::RecordDisk;
 use disputes::DisputeRecorder;
 pub use disputes::DisputeStep;
 use host::{Host, HostId, Software};
 use lost_votes::LostVotes;
+use orbital_client_proto::{ClientError, GatewayCall};
 use orbital_contact_plan::ContactPlan;
 use orbital_emulator::{Channel, ChannelEvent};
 use orbital_gateway::{GatewayMachine, WanMessage};
@@ -55,6 +56,7 @@ pub(crate) enum SpaceEvent {
         gateway: NodeId,
         bytes: Vec<u8>,
     },
+    GatewayCall(ClientId, Box<GatewayCall>),
     DiskWiped(NodeId),
     /// The disk is copied now, and the copy replaces it at `restore_time`.
     DiskCopied {
@@ -171,6 +173,7 @@ impl Space {
                     drop(machine.upload_blob(context.get_local_time(gateway), FleetSpec::FIRST_OPERATOR, &bytes))
                 });
             }
+            SpaceEvent::GatewayCall(client, call) => self.answer_call(context, client, *call),
             SpaceEvent::DiskWiped(node) => self.restart_node(context, node, DiskState::Empty),
             SpaceEvent::DiskCopied { node, restore_time } => {
                 context.schedule_at(
@@ -348,6 +351,18 @@ impl Space {
         let gateway = self.hosts.get_mut(&id)?.get_gateway()?;
         self.unpolled.insert(id);
         Some(gateway)
+    }
+
+    /// A gateway that is off or cut off from `client` fails the call at once.
+    fn answer_call(&mut self, context: &mut Context, client: ClientId, call: GatewayCall) {
+        let center = call.gateway.center;
+        let host = self.hosts.get_mut(&center.into()).filter(|_| context.are_centers_linked(client.center, center));
+        let response = host
+            .and_then(Host::get_gateway)
+            .and_then(|gateway| orbital_gateway::answer_query(gateway, context.get_local_time(center), &call.request));
+        let response = response.ok_or_else(|| ClientError::from_closed_connection("the gateway is not reachable"));
+        let _timed_out = call.response.send(response);
+        context.schedule_delivery(center, client.center, GroundEvent::Client(client, ClientEvent::FromGateway));
     }
 
     /// Calls `visit` with each running process of a gateway.

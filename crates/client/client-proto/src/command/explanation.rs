@@ -179,7 +179,7 @@ impl Explainer<'_> {
                 "The satellite has accepted it, and its first start time has passed."
             }
             CommandStage::Reported(_) => "It waits on board.",
-            _ if may_have_run && !self.report.deliveries.is_empty() => "A gateway has sent it.",
+            _ if may_have_run && self.report.has_uplink() => "A gateway has sent it.",
             CommandStage::AwaitingRoot if may_have_run => {
                 "It is approved. A center that did not answer may have its root proof, and may have sent it."
             }
@@ -274,6 +274,12 @@ impl Explainer<'_> {
                  approval until its last start time."
                     .into(),
             );
+        }
+        if let Some(outcome) = report.replaced_key_outcomes.last().filter(|_| !self.status.is_terminal) {
+            warnings.push(format!(
+                "The outcome {} has a key that governance replaces, and counts once the satellite confirms it under its new key.",
+                CommandStage::Reported(outcome.kind)
+            ));
         }
         if self.progress.evidence.is_cancellation_voiding_pending {
             warnings.push(

@@ -2,7 +2,8 @@
 
 use crate::mock::*;
 use orbital_client::{
-    AwaitedEvent, Client, ClientError, CommandProgress, CommandRefusal, CommandStage, Refusal, Timeouts,
+    AwaitedEvent, Client, ClientError, CommandProgress, CommandRefusal, CommandStage, Estimate, Forecast, Refusal,
+    Timeouts,
 };
 use orbital_fixtures::TestFleet;
 use orbital_net::ledger::{ClientMessage, Request, Response, ServerMessage};
@@ -382,4 +383,57 @@ async fn deny_no_uplink_of_ready_command_without_answers_of_gateways() {
     let explanation = client.explain_command(&report, CommandProgress::default(), MissionTime(2));
     assert_eq!(report.stage, CommandStage::AwaitingUplink);
     assert_eq!((explanation.awaited, explanation.is_run_unknown), (Some(AwaitedEvent::Outcome), true));
+}
+
+#[tokio::test]
+async fn keep_verdict_on_late_cancellation_after_its_uplink_to_a_carrier() {
+    let fleet = MockFleet::start_fleet();
+    let burn =
+        CommandOrder { execute_at: Some(MissionTime(600_000)), ..TestFleet::create_order(NodeId(3), BURN_APID, 0) };
+    let cancellation = burn.create_cancellation([0; 16]);
+    for (order, signers) in [(&burn, &[OPERATOR, APPROVER][..]), (&cancellation, &[OPERATOR])] {
+        fleet.append_entries(LOG, 0, vec![Entry::Command(Box::new(FLEET.sign_command(order.clone(), signers)))]);
+    }
+    let estimate = Estimate { expected: burn.execute_at, late: None };
+    let [root_final, uplinked, executed] = [estimate; 3];
+    let forecast = Forecast { root_final, uplinked, executed, on_time_probability: 1.0, warning: None, awaited: None };
+    let cancellation_arrival = Some(MissionTime(900_000));
+    let progress =
+        CommandProgress { hypothetical_forecast: Some(forecast), cancellation_arrival, ..Default::default() };
+    let client = fleet.create_client(OPERATOR);
+    for (receiver, expected) in [(NodeId(2), "TOO LATE"), (burn.satellite, "was sent")] {
+        let event = DeliveryEvent::Uplinked { satellite: receiver };
+        let delivery = Delivery { command: cancellation.compute_id(), event, time: MissionTime(1) };
+        fleet.append_entries(LOG, 0, vec![Entry::Delivery(Box::new(delivery))]);
+        let report = client.get_command_report(CENTER, burn.compute_id()).await.unwrap();
+        let text = client.explain_command(&report, progress, MissionTime(2)).text;
+        assert!(text.contains(expected), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn say_what_only_the_new_image_adds_to_a_cancellation() {
+    for (version, expected_count) in [(4, 1), (SOFTWARE_VERSION, 0)] {
+        let fleet = MockFleet::start_fleet();
+        let satellite = NodeId(3);
+        let command = log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);
+        let cancellation = TestFleet::create_order(satellite, BURN_APID, 0).create_cancellation([0; 16]);
+        let time = MissionTime::ZERO;
+        let outcome = Outcome { command, center: CENTER, satellite, kind: OutcomeKind::Accepted, time };
+        let event = ChainEvent::Outcome { outcome, copy: None };
+        let mut boot = BootId::derive(&[0; 32]);
+        boot.0[15] = version;
+        let previous = Hash::default();
+        let link = ChainLink { satellite, incarnation: 0, boot, sequence: 0, previous, final_count: 0, time, event };
+        let acceptance = link.sign(&FLEET.context, &create_keys(KeyOwner::Satellite(satellite))).into();
+        fleet.append_entries(
+            LOG,
+            0,
+            vec![acceptance, Entry::Command(Box::new(FLEET.sign_command(cancellation, &[OPERATOR])))],
+        );
+        let client = fleet.create_client(OPERATOR);
+        let report = client.get_command_report(CENTER, command).await.unwrap();
+        let warnings = client.explain_command(&report, CommandProgress::default(), time).warnings;
+        assert_eq!(warnings.iter().filter(|warning| warning.contains("software version 4")).count(), expected_count);
+    }
 }

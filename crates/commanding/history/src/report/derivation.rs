@@ -16,7 +16,7 @@ impl CommandReport {
         chains: ChainQueries<'_>,
     ) -> Option<Self> {
         entries.sort_by_key(|entry| (entry.leaf.time, entry.location));
-        let statements = SatelliteStatements::from_entries(keys, &entries, chains.is_chained);
+        let statements = SatelliteStatements::from_entries(keys, &entries, chains);
         let ledger_entries = entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
         let mut copies: Vec<_> =
             ledger_entries.chain(&statements.authentic).filter_map(|entry| LoggedCopy::from_entry(entry)).collect();
@@ -83,9 +83,6 @@ impl CommandReport {
             (None, EntryStatus::Orphaned) => CommandStage::Orphaned,
             (None, EntryStatus::Contested) => CommandStage::Contested,
             _ if needs_approval => CommandStage::AwaitingApproval,
-            _ if deliveries.iter().any(|delivery| delivery.event == DeliveryEvent::Expired) => {
-                CommandStage::WindowEnded
-            }
             _ if has_uplink && was_released => CommandStage::Uplinked,
             _ if !has_finality(release.class) => CommandStage::AwaitingRoot,
             _ => CommandStage::AwaitingUplink,
@@ -139,6 +136,11 @@ impl CommandReport {
                 was_approved: release.is_authorized || last_kind.is_some(),
                 was_deliverable: !is_abandoned && (was_released || was_uplinked || last_kind.is_some()),
                 was_routine: was_routine || has_pending_release,
+                approved_at: copies
+                    .iter()
+                    .filter(|copy| copy.command.signatures.len() > 1)
+                    .map(|copy| copy.logged_at)
+                    .min(),
                 is_abandoned,
                 has_valid_copy,
                 former_authorization,
@@ -164,7 +166,8 @@ impl CommandReport {
     }
 }
 
-/// Lists the distinct claims of gateways. A claim that the window ended counts only if the ledger's time agrees.
+/// Lists the distinct claims of gateways. A claim that the window ended is omitted unless the ledger's time agrees. It sets no
+/// stage even then, since both rest on one center's clock.
 fn list_deliveries(entries: &[&LoggedEntry], order: &CommandOrder) -> Vec<Delivery> {
     let mut encodings = BTreeSet::new();
     let mut deliveries = Vec::new();

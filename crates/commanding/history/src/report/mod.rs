@@ -91,6 +91,8 @@ pub(crate) struct Release {
     pub was_deliverable: bool,
     /// Whether it has been routine since it was logged, so that it can have been sent without a root proof.
     pub was_routine: bool,
+    /// When the first copy with two signatures was logged.
+    pub approved_at: Option<MissionTime>,
     /// Whether its entry was orphaned before it could be sent.
     pub is_abandoned: bool,
     /// Whether the newest registry authorizes one of its copies.
@@ -142,19 +144,30 @@ impl CommandReport {
         self.release.was_approved
     }
 
+    /// Returns when its wait for the root can have begun, or `None` if it can have been sent without a root proof.
+    pub fn find_approval_time(&self) -> Option<MissionTime> {
+        self.release.approved_at.filter(|_| !self.release.was_routine)
+    }
+
     /// Returns whether it has had all that a gate needs to admit it.
     pub fn was_deliverable(&self) -> bool {
         self.release.was_deliverable
     }
 
-    /// Returns whether a pending hazard table can release it, so that a reader must add the governance entries.
+    /// Returns whether a pending operation can release it or replace the key of an outcome, so that a reader must add the
+    /// governance entries.
     pub fn needs_pending_operations(&self) -> bool {
-        self.release.needs_pending_operations
+        self.release.needs_pending_operations || !self.outcomes.is_empty()
     }
 
     /// Returns whether a pending hazard table makes it routine, and it has no terminal outcome.
     pub fn has_pending_release(&self) -> bool {
         self.release.has_pending_table && self.get_terminal_outcome().is_none()
+    }
+
+    /// Returns whether a gateway claims to have sent it.
+    pub fn has_uplink(&self) -> bool {
+        self.deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }))
     }
 
     /// Returns whether the target refuses the order because it has lost its disk since. A recovery command is exempt.

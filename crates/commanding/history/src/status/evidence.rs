@@ -34,8 +34,8 @@ impl StatusEvidence {
         }
     }
 
-    /// Returns the first bound after `now`. From then on, newer evidence may deny a run that this evidence does not.
+    /// Returns the time from which newer evidence may deny a run that this evidence, which is of `now`, does not.
     pub fn find_expiry(&self, now: MissionTime) -> Option<MissionTime> {
-        [self.earliest_arrival, self.earliest_prerequisite].into_iter().filter(|time| *time > now).min()
+        (self.earliest_prerequisite > now).then_some(self.earliest_prerequisite)
     }
 }

@@ -116,11 +116,11 @@ impl CommandReport {
         } else {
             evidence.earliest_root_final
         };
-        // The gateways account only for the uplinks that no log has, so every log that they write to must be whole.
+        // An uplink in a contact that the plan lacks shows only in the log of its gateway, so every log must be whole.
         let may_hide_uplink = has_lost_tail
             || !self.unread_centers.is_empty()
             || matches!(self.status, EntryStatus::Contested | EntryStatus::Orphaned);
-        let has_event = !self.deliveries.is_empty() || !self.outcomes.is_empty();
+        let has_event = self.has_uplink() || !self.outcomes.is_empty() || !self.replaced_key_outcomes.is_empty();
         let arrival_time = if has_event || may_hide_uplink { MissionTime::ZERO } else { evidence.earliest_arrival };
         Some(self.release.earliest_run_time.max(release_time).max(arrival_time).max(evidence.earliest_prerequisite))
     }
@@ -168,7 +168,7 @@ impl CommandReport {
         Some(match obstacle {
             Some(Obstacle::Cancelled | Obstacle::Unapprovable(_)) => return None,
             Some(Obstacle::Predecessor(predecessor)) if predecessor.is_final => return None,
-            Some(Obstacle::Voided) if !is_approvable && self.deliveries.is_empty() && self.outcomes.is_empty() => {
+            Some(Obstacle::Voided) if !is_approvable && !self.has_uplink() && self.outcomes.is_empty() => {
                 return None;
             }
             Some(Obstacle::Contested) if !self.release.was_deliverable => AwaitedEvent::RootFinality,

@@ -142,7 +142,10 @@ impl Ledger {
     }
 
     pub fn create_report(&self, order: &CommandOrder) -> CommandReport {
-        let mut catalog = CommandCatalog::default();
+        self.fill_catalog(CommandCatalog::default()).get_report(order.compute_id()).unwrap().clone()
+    }
+
+    pub fn fill_catalog(&self, mut catalog: CommandCatalog) -> CommandCatalog {
         let verifier = self.create_verifier();
         let operations = self.entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf));
         let registries = RegistryHistory::reconstruct(
@@ -157,7 +160,7 @@ impl Ledger {
             catalog.add_entry(entry.clone());
             catalog.update_reports(keys);
         }
-        catalog.list_reports().find(|report| report.id == order.compute_id()).unwrap().clone()
+        catalog
     }
 
     /// Derives the status without evidence from gateways.

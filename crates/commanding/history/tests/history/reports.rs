@@ -117,10 +117,11 @@ fn ignore_expiry_claim_before_window_ends() {
     let mut ledger = Ledger::new();
     let burn = ledger.log_burn(HOME);
     let claim = Delivery { command: burn.compute_id(), event: DeliveryEvent::Expired, time: MissionTime::MAX };
-    for (now, expected) in [(ledger.now, AwaitingRoot), (burn.not_after, WindowEnded)] {
+    for (now, expected_count) in [(ledger.now, 0), (burn.not_after, 1)] {
         ledger.now = now;
         ledger.log_entry(HOME, Entry::Delivery(Box::new(claim.clone())));
-        assert_eq!(ledger.create_report(&burn).stage, expected);
+        let report = ledger.create_report(&burn);
+        assert_eq!((report.stage, report.deliveries.len()), (AwaitingRoot, expected_count));
     }
 }
 

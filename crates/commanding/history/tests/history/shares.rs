@@ -77,3 +77,26 @@ fn bound_outcomes_that_a_gateway_invents() {
     assert!(catalog.list_entries(&invented.compute_id()).count() < 100);
     assert!(catalog.get_evictions()[&HOME].principals.contains(&GATEWAY));
 }
+
+#[test]
+fn name_center_as_unread_only_for_commands_that_are_not_newer_than_an_evicted_entry() {
+    let mut ledger = Ledger::new();
+    let log_burn = |ledger: &mut Ledger| {
+        let burn = ledger.create_order(BURN_APID);
+        ledger.log_order(HOME, &burn, &[APPROVER]);
+        ledger.entries.last_mut().unwrap().leaf.client = APPROVER;
+        burn.compute_id()
+    };
+    let old_burn = log_burn(&mut ledger);
+    for _ in 0..50 {
+        log_executed_command(&mut ledger, OPERATOR);
+    }
+    let new_burn = log_burn(&mut ledger);
+    let catalog = ledger.fill_catalog(CommandCatalog::with_share_limit(20_000));
+    let results = [old_burn, new_burn].map(|id| {
+        let mut report = catalog.get_report(id).unwrap().clone();
+        report.set_unread_centers(&[]);
+        (ledger.derive_status(&report, ledger.now).is_run_unknown, report.unread_centers)
+    });
+    assert_eq!(results, [(true, vec![HOME.center]), (false, vec![])]);
+}

@@ -575,3 +575,114 @@ fn give_each_target_of_one_cancellation_its_own_result() {
     let stages = burns.each_ref().map(|burn| ledger.create_report(burn).cancellations[0].stage);
     assert_eq!(stages, [Reported(CancelledTooLate), Reported(Executed), Reported(Accepted)]);
 }
+
+#[test]
+fn count_possible_run_of_burn_whose_uplink_may_be_in_the_lost_tail_of_a_log() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    ledger.finalize_logs();
+    let may_have_run = |ledger: &Ledger, order| {
+        ledger.create_report(order).derive_status(&ledger.head.state, &deny_uplink(), ledger.now).may_have_run
+    };
+    assert!(!may_have_run(&ledger, &burn));
+    ledger.apply_governance(GovernanceAction::CloseEpoch { log: OTHER });
+    let validators = ledger.fleet.fleet.create_validator_set(LogId { epoch: 1, ..OTHER }, 7);
+    ledger.apply_governance(GovernanceAction::ReplaceValidators { center: OTHER.center, validators });
+    let pending_burn = ledger.log_burn(HOME);
+    ledger.log_entry(
+        LogId { epoch: 1, ..OTHER },
+        Entry::Governance(Box::new(ledger.fleet.sign_governance(9, Vec::new()))),
+    );
+    let later_burn = ledger.log_burn(HOME);
+    ledger.entries.iter_mut().for_each(|entry| entry.status = EntryStatus::RootFinal);
+    assert_eq!([&burn, &pending_burn, &later_burn].map(|order| may_have_run(&ledger, order)), [true, true, false]);
+}
+
+#[test]
+fn forecast_no_burn_that_a_pending_operation_voids() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    let report = ledger.create_report(&burn);
+    assert!(ledger.derive_status(&report, ledger.now).allows_forecast());
+    let evidence = StatusEvidence { is_voiding_pending: true, ..StatusEvidence::default() };
+    let status = report.derive_status(&ledger.head.state, &evidence, ledger.now);
+    assert_eq!((status.allows_forecast(), status.get_label()), (false, "voiding-pending".to_owned()));
+}
+
+#[test]
+fn name_fork_or_closed_epoch_as_the_cause_of_an_orphaned_burn() {
+    let forked = EpochStatus::Forked { culprits: Vec::new() };
+    for (log_status, expected) in [(forked, Obstacle::ForkLost), (EpochStatus::Closed, Obstacle::EpochClosed)] {
+        let mut ledger = Ledger::new();
+        let burn = ledger.log_burn(HOME);
+        ledger.entries.iter_mut().for_each(|entry| entry.status = EntryStatus::Orphaned);
+        ledger.head = ledger
+            .fleet
+            .finalize_block(&ledger.head, |state| state.chain.logs.get_mut(&HOME).unwrap().status = log_status);
+        for now in [ledger.now, MissionTime::MAX] {
+            assert_eq!(ledger.find_obstacle(&burn, now), Some(expected.clone()));
+        }
+        assert_eq!(ledger.create_report(&burn).leaf_hash, ledger.entries[1].leaf.compute_hash());
+    }
+}
+
+#[test]
+fn keep_stage_of_voided_command_unless_it_is_unsent_and_needs_a_new_approval() {
+    let mut ledger = Ledger::new();
+    let [unsent, sent] = [(); 2].map(|()| ledger.log_burn(HOME));
+    let routine = ledger.create_order(HOUSEKEEPING_APID);
+    ledger.log_order(HOME, &routine, &[APPROVER]);
+    ledger.finalize_logs();
+    log_uplink(&mut ledger, &sent);
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
+    for (order, expected) in [(unsent, AwaitingApproval), (sent, Uplinked), (routine, AwaitingUplink)] {
+        let status = ledger.derive_status(&ledger.create_report(&order), ledger.now);
+        assert_eq!((status.stage, status.obstacles), (expected, vec![Obstacle::Voided]));
+    }
+}
+
+#[test]
+fn count_possible_run_of_approved_command_that_was_routine_before_a_hazard_table() {
+    let mut ledger = Ledger::new();
+    let command = ledger.create_order(HOUSEKEEPING_APID);
+    ledger.log_order(HOME, &command, &[OPERATOR, APPROVER]);
+    ledger.apply_governance(GovernanceAction::SetHazardTable { table: HazardTable { routine: Vec::new() } });
+    let status = ledger.derive_status(&ledger.create_report(&command), ledger.now);
+    assert!(status.is_run_unknown, "{status:?}");
+}
+
+#[test]
+fn end_no_window_by_the_clock_of_one_center() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    let cancellation = burn.create_cancellation([0; 16]);
+    ledger.log_order(HOME, &cancellation, &[OPERATOR]);
+    let now = std::mem::replace(&mut ledger.now, burn.not_after);
+    for command in [burn.compute_id(), cancellation.compute_id()] {
+        let delivery = Delivery { command, event: DeliveryEvent::Expired, time: ledger.now };
+        ledger.log_entry(OTHER, Entry::Delivery(Box::new(delivery)));
+    }
+    let status = ledger.derive_status(&ledger.create_report(&burn), now);
+    assert_eq!((status.stage, status.obstacles), (AwaitingRoot, vec![Obstacle::CancellationPending]));
+}
+
+#[test]
+fn keep_stage_when_the_pending_replacement_of_the_key_of_an_outcome_becomes_final() {
+    let mut ledger = Ledger::new();
+    let [early, late] = [(); 2].map(|()| ledger.log_burn(HOME));
+    ledger.finalize_logs();
+    ledger.log_outcome(&early, Executed);
+    let earlier_head = ledger.head.clone();
+    let keys = ledger.fleet.create_signer(KeyOwner::Satellite(NodeId(99))).get_node_keys();
+    ledger.apply_governance(GovernanceAction::SetSatellite { id: SATELLITE, keys });
+    ledger.log_outcome(&late, Executed);
+    for head in [earlier_head, ledger.head.clone()] {
+        ledger.head = head;
+        let statuses = [&early, &late]
+            .map(|order| ledger.create_report(order).derive_status(&ledger.head.state, &deny_uplink(), ledger.now));
+        assert_eq!(
+            statuses.map(|status| (status.stage, status.may_have_run)),
+            [(Reported(Executed), true), (AwaitingUplink, true)]
+        );
+    }
+}

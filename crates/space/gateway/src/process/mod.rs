@@ -240,41 +240,9 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
 
     fn answer_request(&mut self, now: MissionTime, principal: PrincipalId, request: GatewayRequest) -> GatewayResponse {
         match request {
-            GatewayRequest::GetStatus => GatewayResponse::Status(self.node.get_status(now)),
             GatewayRequest::GetHead { known_position, known_registry_hash } => {
                 create_head_response(&self.head.borrow(), known_position, known_registry_hash)
             }
-            GatewayRequest::GetVoteProgress { log, index } => {
-                GatewayResponse::VoteProgress(self.node.get_vote_progress(now, log, index))
-            }
-            GatewayRequest::GetPendingOperations => {
-                let replica = self.node.get_replica_mut();
-                let operations = replica.iter().flat_map(|replica| replica.list_pending_operations());
-                GatewayResponse::PendingOperations(operations.map(|(_, signed)| (**signed).clone()).collect())
-            }
-            GatewayRequest::GetRecoveryReport => match self.node.create_recovery_report() {
-                Some(report) => GatewayResponse::RecoveryReport {
-                    head: Box::new((*self.node.get_snapshot()).clone()),
-                    report: orbital_protocol::codec::encode(&report),
-                },
-                None => GatewayResponse::Refused("the gateway has no root replica".into()),
-            },
-            GatewayRequest::GetPlanChanges => GatewayResponse::PlanChanges(self.node.list_plan_changes()),
-            GatewayRequest::GetPlan => match self.node.read_plan() {
-                Some(bytes) => GatewayResponse::Plan(bytes),
-                None => GatewayResponse::Refused("the contact plan has not reached this gateway yet".into()),
-            },
-            GatewayRequest::GetDictionary(id) => match self.node.read_dictionary(id) {
-                Some(bytes) => GatewayResponse::Dictionary(bytes),
-                None => GatewayResponse::Refused("this gateway does not have the dictionary".into()),
-            },
-            GatewayRequest::GetLinkReport => {
-                let mut report = self.node.get_link_report(now);
-                report.stalled_commands.clear();
-                report.pending_rejoins.clear();
-                GatewayResponse::LinkReport(report)
-            }
-            GatewayRequest::GetLinkReportWithStalls => GatewayResponse::LinkReport(self.node.get_link_report(now)),
             GatewayRequest::UploadBlob(bytes) => self.store_blob(now, principal, &bytes),
             GatewayRequest::RelayBlob { uploader, bytes } => {
                 let registry = self.node.get_snapshot().state.registry.clone();
@@ -282,6 +250,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                     && registry.get_client(principal).is_some_and(|(_, roles)| roles.contains(&Role::Relay));
                 self.store_blob(now, if is_relayed { uploader } else { principal }, &bytes)
             }
+            query => crate::answer_query(&mut self.node, now, &query).expect("the other requests are queries"),
         }
     }
 
