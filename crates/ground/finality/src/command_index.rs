@@ -39,7 +39,7 @@ impl CommandHistory {
 }
 
 /// A digest of a [`CommandId`]. A prefix would not do, because an entry can name any identifier.
-pub(crate) type Fingerprint = [u8; 12];
+type Fingerprint = [u8; 12];
 
 /// The index holds the first entry of each slot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -271,7 +271,7 @@ impl CommandIndex {
     }
 }
 
-pub(crate) fn compute_fingerprint(command: &CommandId) -> Fingerprint {
+fn compute_fingerprint(command: &CommandId) -> Fingerprint {
     *Hash::compute(&command.0).0.first_chunk().expect("a hash has 32 bytes")
 }
 

@@ -1,12 +1,10 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
-mod deferral;
 mod outcomes;
 mod quota;
 
 pub use quota::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES};
 
-use crate::command_index::Fingerprint;
 use crate::{CommandIndex, Prover, SpillSet, SpillStorage, outcome_keys::OutcomeKeys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
@@ -22,17 +20,24 @@ const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
 /// The clock may be ahead, so this many commands without a terminal outcome are kept after their delivery has ended.
 const MAX_EXPIRED_COUNT: usize = 65_536;
 
-/// A validator tracks this many commands of one submitting principal, and as many of its cancellations. Its later commands
-/// and its earlier cancellations are deferred until tracked ones end.
+/// A validator tracks this many commands of one submitting principal. Its later ones are deferred until tracked ones end.
 pub const MAX_OPEN_COMMANDS_PER_AUTHOR: usize = 32_768;
+
+/// The same for its cancellations. Validators admit under a third of it (see [`quota`]), so only a faulty principal with a faulty
+/// validator can have one deferred.
+const MAX_OPEN_CANCELLATIONS_PER_AUTHOR: usize = 262_144;
 
 /// Cancellations have a share of their own, so that no number of commands defers one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct ShareId {
     author: PrincipalId,
     is_cancellation: bool,
-    /// The share of the cancellations that [`CommandTracker::attach_cancellations`] has resumed. It has no limit.
-    is_attached: bool,
+}
+
+impl ShareId {
+    fn get_capacity(self) -> usize {
+        if self.is_cancellation { MAX_OPEN_CANCELLATIONS_PER_AUTHOR } else { MAX_OPEN_COMMANDS_PER_AUTHOR }
+    }
 }
 
 /// One submitting principal's part of the tracker.
@@ -49,8 +54,8 @@ struct AuthorShare {
 }
 
 impl AuthorShare {
-    fn has_capacity(&self) -> bool {
-        self.deliverable_indexes.len() < MAX_OPEN_COMMANDS_PER_AUTHOR
+    fn has_capacity(&self, id: ShareId) -> bool {
+        self.deliverable_indexes.len() < id.get_capacity()
     }
 
     fn set_class(&mut self, index: u64, class: Option<CommandClass>) {
@@ -72,7 +77,6 @@ impl AuthorShare {
 /// A command entry that may still need delivery.
 struct OpenCommand {
     id: CommandId,
-    cancelled_ids: Vec<CommandId>,
     share_id: ShareId,
     satellite: NodeId,
     weight: usize,
@@ -95,12 +99,6 @@ pub(crate) struct CommandTracker {
     shares: BTreeMap<ShareId, AuthorShare>,
     /// The share and index of each command that has exceeded its share.
     deferred: SpillSet<(ShareId, u64)>,
-    /// The cancelled command and the index of each cancellation in `deferred`.
-    deferred_cancellations: SpillSet<(Fingerprint, u64)>,
-    /// The open commands whose deferred cancellations from the given index on are not examined yet. They are not released.
-    unchecked_commands: BTreeMap<CommandId, u64>,
-    /// The indexes of a command's attached cancellations: a verified one, and per author one that only gateways can judge.
-    attached_indexes: BTreeMap<(CommandId, Option<PrincipalId>), u64>,
     /// The first command that waits for a receipt, or that was resumed after the last release.
     first_awaiting_index: Option<u64>,
     /// The latest `delivery_end` of an expired command.
@@ -120,7 +118,7 @@ impl CommandTracker {
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
-        self.deferred.is_damaged() || self.deferred_cancellations.is_damaged()
+        self.deferred.is_damaged()
     }
 
     pub(crate) fn get_first_awaiting_index(&self) -> Option<u64> {
@@ -160,19 +158,16 @@ impl CommandTracker {
         let entry = &leaf.entry;
         match entry {
             Entry::Command(command) if !command.signatures.is_empty() => {
-                let share_id =
-                    ShareId { author: leaf.client, is_cancellation: is_cancellation(command), is_attached: false };
+                let share_id = ShareId { author: leaf.client, is_cancellation: is_cancellation(command) };
                 let share = self.shares.entry(share_id).or_default();
-                if share.has_capacity() && share.first_deferred_index.is_none() {
-                    self.open_command(verifier.get_context(), registry, now, index, share_id, command);
-                } else if share_id.is_cancellation
-                    && classify_command(verifier.get_context(), registry, &self.key_history, command).is_some()
-                {
-                    self.reserve_capacity(share_id);
-                    self.open_command(verifier.get_context(), registry, now, index, share_id, command);
-                } else {
-                    self.defer_command(share_id, index, command.order.list_cancelled_ids());
+                if share.has_capacity(share_id) && share.first_deferred_index.is_none() {
+                    return self.open_command(verifier.get_context(), registry, now, index, share_id, command);
                 }
+                share.first_deferred_index.get_or_insert_with(|| {
+                    tracing::warn!(author = share_id.author.0, index, "deferring commands: too many are open");
+                    index
+                });
+                self.deferred.insert_item((share_id, index));
             }
             _ => {
                 for ended_index in self.list_ended_indexes(verifier, registry, &self.outcome_keys, leaf) {
@@ -192,14 +187,11 @@ impl CommandTracker {
         now: MissionTime,
     ) -> Result<(), MerkleError> {
         for share_id in Vec::from_iter(self.shares.keys().copied()) {
-            while let Some(share) = self.shares.get_mut(&share_id).filter(|share| share.has_capacity())
+            while let Some(share) = self.shares.get_mut(&share_id).filter(|share| share.has_capacity(share_id))
                 && let Some(first_index) = share.first_deferred_index
             {
-                let is_open = |(found, index): &(ShareId, u64)| *found == share_id && self.open.contains_key(index);
-                let item = (self.deferred.read_items_from((share_id, first_index)))
-                    .find(|item| !item.as_ref().is_ok_and(is_open))
-                    .transpose()
-                    .map_err(|error| SourceError(error.to_string()))?;
+                let item = self.deferred.read_first_from((share_id, first_index));
+                let item = item.map_err(|error| SourceError(error.to_string()))?;
                 let Some((_, index)) = item.filter(|(found, _)| *found == share_id) else {
                     share.first_deferred_index = None;
                     break;
@@ -215,7 +207,7 @@ impl CommandTracker {
                 self.shares.entry(share_id).or_default().first_deferred_index = Some(index + 1);
             }
         }
-        self.attach_cancellations(view, command_index, context, registry, now)
+        Ok(())
     }
 
     fn open_command(
@@ -248,15 +240,10 @@ impl CommandTracker {
         self.indexes_by_id.insert((id, index));
         self.later_logs.clear();
         let is_cancellable = command.order.is_ended_by(OutcomeKind::Cancelled);
-        let cancelled_ids = command.order.list_cancelled_ids();
-        if class.is_some() {
-            self.schedule_cancellation_check(id, 0);
-        }
         self.open.insert(
             index,
             OpenCommand {
                 id,
-                cancelled_ids,
                 share_id,
                 satellite,
                 weight: quota::compute_weight(command),
@@ -277,13 +264,6 @@ impl CommandTracker {
         let command = self.open.remove(&index).expect("index names an open command");
         self.shares.entry(command.share_id).or_default().remove_index(index);
         self.indexes_by_id.remove(&(command.id, index));
-        for target in command.cancelled_ids {
-            for slot in [(target, None), (target, Some(command.share_id.author))] {
-                if self.attached_indexes.get(&slot) == Some(&index) {
-                    self.attached_indexes.remove(&slot);
-                }
-            }
-        }
         self.hazardous_indexes.remove(&index);
     }
 
@@ -294,9 +274,6 @@ impl CommandTracker {
         context: &CryptoContext,
         registry: &Registry,
     ) -> Result<(), MerkleError> {
-        for id in Vec::from_iter(self.open.values().map(|open| open.id)) {
-            self.schedule_cancellation_check(id, 0);
-        }
         for (index, open) in self.open.iter_mut().filter(|(_, open)| !open.is_expired) {
             if let Entry::Command(command) = view.read_leaf(*index)?.entry {
                 let class = classify_command(context, registry, &self.key_history, &command);
@@ -351,8 +328,7 @@ impl CommandTracker {
     ) -> Result<Vec<CommandBundle>, MerkleError> {
         let mut releases = Vec::new();
         for (index, command) in self.open.range_mut(first_index..).filter(|(_, command)| now <= command.delivery_end) {
-            let status =
-                source.select_status(*index, command).filter(|_| !self.unchecked_commands.contains_key(&command.id));
+            let status = source.select_status(*index, command);
             if let Some(status) = status.filter(|status| Some(*status) != command.released) {
                 releases.push((source.read_bundle(*index, status)?, status, command));
             }
@@ -373,8 +349,7 @@ impl CommandTracker {
         let read_bundle = |(index, command): (&u64, &OpenCommand)| {
             Some(source.read_bundle(*index, source.select_status(*index, command)?))
         };
-        let checked = self.open.iter().filter(|(_, command)| !self.unchecked_commands.contains_key(&command.id));
-        checked.filter_map(read_bundle).collect()
+        self.open.iter().filter_map(read_bundle).collect()
     }
 }
 

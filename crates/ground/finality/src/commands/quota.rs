@@ -11,6 +11,8 @@ const PROOF_BYTES: usize = 600;
 pub const MAX_OPEN_CANCELLATION_BYTES: usize = 512 << 10;
 /// Per submitter.
 const MAX_TOTAL_BYTES: usize = 5 << 20;
+/// Per submitter, and the only limit in format 3, where a campaign takes one order per command. It holds about 40,000.
+const MAX_FORMAT_3_BYTES: usize = 32 << 20;
 
 pub(super) fn compute_weight(command: &SignedCommand) -> usize {
     codec::get_encoded_size(command) + PROOF_BYTES
@@ -26,15 +28,22 @@ impl CancellationUsage {
     }
 
     /// Refuses a cancellation whose submitter has reached a limit. One submission can pass a limit by its own size.
-    pub fn check_submission(&self, submission: &Submission) -> Result<(), Refusal> {
+    pub fn check_submission(&self, submission: &Submission, format: FleetFormat) -> Result<(), Refusal> {
         let client = submission.client;
         let get_total_bytes =
             || self.0.range((client, NodeId(0))..=(client, NodeId(u16::MAX))).map(|(_, bytes)| bytes).sum::<usize>();
         let orders = submission.entries.iter().filter_map(Entry::get_order);
         for satellite in orders.filter(|order| order.action.is_cancellation()).map(|order| order.satellite) {
             let bytes = self.0.get(&(client, satellite)).copied().unwrap_or_default();
-            if bytes >= MAX_OPEN_CANCELLATION_BYTES || get_total_bytes() >= MAX_TOTAL_BYTES {
-                return Err(Refusal::CancellationLimit { satellite });
+            let refusal = Refusal::CancellationLimit { satellite };
+            if format >= FleetFormat::V4
+                && (bytes >= MAX_OPEN_CANCELLATION_BYTES || get_total_bytes() >= MAX_TOTAL_BYTES)
+            {
+                return Err(refusal);
+            }
+            if format < FleetFormat::V4 && get_total_bytes() >= MAX_FORMAT_3_BYTES {
+                // Clients of that format cannot decode the typed refusal.
+                return Err(Refusal::Invalid(refusal.to_string()));
             }
         }
         Ok(())

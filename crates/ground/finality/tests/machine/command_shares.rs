@@ -3,7 +3,7 @@
 use crate::{branch::*, spill::MemoryStorage};
 use orbital_finality::MAX_OPEN_COMMANDS_PER_AUTHOR;
 use orbital_fixtures::TestFleet;
-use orbital_protocol::*;
+use orbital_protocol::{ledger::Refusal, *};
 use std::sync::Arc;
 
 const SHARE_SIZE: u64 = MAX_OPEN_COMMANDS_PER_AUTHOR as u64;
@@ -83,22 +83,32 @@ fn create_cancellation_leaf(fleet: &TestFleet, nonce: u64) -> Leaf {
 }
 
 #[test]
-fn release_each_cancellation_before_its_command_despite_full_share_of_cancellations() {
+fn release_each_cancellation_before_its_command_up_to_the_limit_of_format_3() {
     let fleet = create_fleet();
     let mut branch = Branch::new(&fleet, &[1]);
     let create_command_leaf = |nonce| create_order_leaf(&fleet, OTHER_OPERATOR, OTHER_OPERATOR, nonce);
     commit_leaves(&mut branch, [create_command_leaf(1)]);
     // The index of each cancellation is the nonce of its command.
-    commit_leaves(&mut branch, (1..=SHARE_SIZE).map(|nonce| create_cancellation_leaf(&fleet, nonce)));
-    // The cancellation that this one displaces has an open command, so it is attached and released again.
-    assert_eq!(commit_leaves(&mut branch, [create_cancellation_leaf(&fleet, SHARE_SIZE + 1)]), [1, SHARE_SIZE + 1]);
-    for nonce in SHARE_SIZE + 2..=SHARE_SIZE + 3 {
-        assert_eq!(commit_leaves(&mut branch, [create_cancellation_leaf(&fleet, nonce)]), [nonce]);
-    }
-    assert_eq!(commit_leaves(&mut branch, [create_command_leaf(2)]), [2, SHARE_SIZE + 4]);
+    let mut commit_cancellations = |nonces: std::ops::Range<u64>| {
+        let leaves = nonces.clone().map(|nonce| create_cancellation_leaf(&fleet, nonce));
+        assert!(commit_leaves(&mut branch, leaves).into_iter().eq(nonces));
+        branch.nodes[0].machine.poll_cancellation_usage().unwrap()
+    };
+    let entries = vec![create_cancellation_leaf(&fleet, 0).entry];
+    let submission = Submission { log: LOG, client: FLOODER, sequence: 0, stream: Default::default(), entries };
+    let refusal = Refusal::CancellationLimit { satellite: NodeId(1) };
 
+    let usage = commit_cancellations(1..SHARE_SIZE + 10);
+    assert_eq!(usage.check_submission(&submission, FleetFormat::V3), Ok(()));
+    assert_eq!(usage.check_submission(&submission, FleetFormat::V4), Err(refusal.clone()));
+    let end_index = SHARE_SIZE + 16_000;
+    let usage = commit_cancellations(SHARE_SIZE + 10..end_index);
+    assert_eq!(usage.check_submission(&submission, FleetFormat::V3), Err(Refusal::Invalid(refusal.to_string())));
+    assert_eq!(usage.check_submission(&Submission { client: OTHER_OPERATOR, ..submission }, FleetFormat::V3), Ok(()));
+
+    assert_eq!(commit_leaves(&mut branch, [create_command_leaf(2)]), [end_index]);
     let repeated_indexes = list_command_indexes(branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap());
-    assert!(repeated_indexes.into_iter().eq([1, 2].into_iter().chain(4..=SHARE_SIZE + 3).chain([0, SHARE_SIZE + 4])));
+    assert!(repeated_indexes.into_iter().eq((1..end_index).chain([0, end_index])));
 }
 
 #[test]
@@ -130,7 +140,7 @@ fn rebuild_damaged_indexes_and_resume_deferred_commands() {
 }
 
 #[test]
-fn attach_deferred_cancellation_whose_key_the_validator_has_never_seen() {
+fn keep_oldest_cancellation_whose_key_the_validator_has_never_seen() {
     let fleet = create_fleet();
     let mut branch = Branch::new(&fleet, &[1]);
     let id = PrincipalId(500);
@@ -147,5 +157,7 @@ fn attach_deferred_cancellation_whose_key_the_validator_has_never_seen() {
     commit_leaves(&mut branch, [Leaf { client: FLOODER, ..TestFleet::create_leaf(MissionTime::ZERO, entry) }]);
     commit_leaves(&mut branch, (1..=SHARE_SIZE).map(|nonce| create_cancellation_leaf(&fleet, nonce)));
     let command_leaf = create_order_leaf(&fleet, OTHER_OPERATOR, OTHER_OPERATOR, 0);
-    assert_eq!(commit_leaves(&mut branch, [command_leaf]), [0, SHARE_SIZE + 1]);
+    assert_eq!(commit_leaves(&mut branch, [command_leaf]), [SHARE_SIZE + 1]);
+    let repeated_indexes = list_command_indexes(branch.nodes[0].machine.list_gateway_messages(&branch.log).unwrap());
+    assert!(repeated_indexes.into_iter().eq(0..=SHARE_SIZE + 1));
 }

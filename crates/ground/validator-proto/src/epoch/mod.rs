@@ -222,14 +222,14 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     ) {
         let reply = match &mut self.writer {
             WriterState::Consensus(consensus) if self.view.prover.is_acknowledging() && consensus.may_sign() => {
-                // A repetition gets its receipt, and clients of format 3 cannot decode the refusal.
-                let is_limited = submission.get_sequence()
-                    >= consensus.ledger.get_log().get_next_sequence(submission.get_client())
-                    && self.view.prover.get_knowledge().snapshot.state.registry.get_format() >= FleetFormat::V4;
+                // A repetition gets its receipt.
+                let is_new =
+                    submission.get_sequence() >= consensus.ledger.get_log().get_next_sequence(submission.get_client());
                 let result = if self.view.is_disk_full {
                     Err(Refusal::StorageFailure("the disk is full".into()))
-                } else if is_limited {
-                    self.cancellation_usage.check_submission(&submission.submission)
+                } else if is_new {
+                    let format = self.view.prover.get_knowledge().snapshot.state.registry.get_format();
+                    self.cancellation_usage.check_submission(&submission.submission, format)
                 } else {
                     Ok(())
                 };
