@@ -50,6 +50,7 @@ pub const TARGETS: &[Target] = &[
     define_target("access-token", |bytes| {
         drop(String::from_utf8_lossy(bytes).parse::<orbital_protocol::AccessToken>())
     }),
+    define_target("cancellation", check_cancellation),
     // The ground network.
     define_borsh_target::<orbital_net::ledger::ClientMessage>("client-message"),
     define_borsh_target::<orbital_net::ledger::ServerMessage>("server-message"),
@@ -130,6 +131,27 @@ fn check_history(bytes: &[u8]) {
     let Ok(history) = orbital_history::HistoryProof::from_json(&String::from_utf8_lossy(bytes)) else { return };
     let is_accepted = history.verify(&SAMPLES.fleet.genesis, &SAMPLES.fleet.create_verifier()).is_ok();
     assert!(!is_accepted || history == SAMPLES.create_history(), "a forged history verifies");
+}
+
+/// An operator signs any bytes, evidence included. That gives it authority only over what it owns, has signed, or is routine.
+fn check_cancellation(bytes: &[u8]) {
+    let Some(order) = decode_canonical::<CommandOrder>(bytes) else { return };
+    let (fleet, signer) = (&SAMPLES.fleet, FleetSpec::SECOND_OPERATOR);
+    let registry = &fleet.genesis.registry;
+    let signed = fleet.sign_command(order, &[signer]);
+    if signed.authorize(&fleet.context, registry).is_err() {
+        return;
+    }
+    let is_permitted = |target: &CancellationTarget| {
+        let evidence = codec::decode::<SignedCommand>(&target.evidence);
+        target.owner == Some(signer) || evidence.is_ok_and(|command| !command.order.needs_two_signers(registry))
+    };
+    let permitted_targets = signed.order.list_cancellation_targets().into_iter().filter(is_permitted);
+    let mut permitted_ids = SAMPLES.cancellation.list_cancelled_ids();
+    permitted_ids.extend(permitted_targets.map(|target| target.compute_id(signed.order.satellite)));
+    for id in signed.list_authorized_targets(&fleet.context, registry) {
+        assert!(permitted_ids.contains(&id), "forged evidence gives authority over {id}");
+    }
 }
 
 fn check_gateway_input(bytes: &[u8]) {

@@ -20,6 +20,8 @@ pub(crate) struct Samples {
     pub proofs: Vec<EntryProof>,
     batch_proof: BatchProof,
     pub gateway_inputs: Vec<ToGateway>,
+    /// Of a burn, by its approver, so its target has evidence.
+    pub cancellation: CommandOrder,
 }
 
 impl Samples {
@@ -29,6 +31,8 @@ impl Samples {
         let fleet = TestFleet::create_stand_in(&spec);
         let order = TestFleet::create_order(NodeId(1), BURN_APID, 0);
         let command = fleet.sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+        let targets = vec![CancellationTarget::for_signer(&command, FleetSpec::SECOND_OPERATOR)];
+        let cancellation = CommandOrder::create_cancellations([0; 16], NodeId(1), targets).remove(0);
         let mut log = FillerLog::default();
         log.fill_to_size(1000);
         let index = log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command))));
@@ -55,7 +59,7 @@ impl Samples {
             ToGateway::Governance(fleet.sign_governance(0, vec![GovernanceAction::RetireSatellite { id: NodeId(4) }])),
             ToGateway::Command(Box::new(TestFleet::create_bundle(&log, index, finality))),
         ];
-        Self { fleet, head, proofs, batch_proof, gateway_inputs }
+        Self { fleet, head, proofs, batch_proof, gateway_inputs, cancellation }
     }
 
     pub fn encode_seeds(&self) -> Vec<Vec<u8>> {
@@ -64,6 +68,7 @@ impl Samples {
             PLAN_TEXT.into(),
             HDTN_TEXT.into(),
             create_plan().encode(),
+            codec::encode(&self.cancellation),
             create_telecommand_packet(BURN_APID, &[1; 8]).expect("the packet is valid"),
             self.fleet.genesis.to_json().into(),
             self.create_history().to_json().into(),

@@ -154,7 +154,7 @@ impl ProposalPolicy for Hide {
             PeerInput::Message(orbital_relay::PassMessage::Courier(CourierMessage::Bundles { finality, leaves })) => {
                 for bundle in leaves.iter().map(|leaf| leaf.clone().into_bundle(finality.clone())) {
                     if let Some(order) = bundle.leaf.entry.get_order()
-                        && order.compute_cancelled_id().is_some()
+                        && order.action.is_cancellation()
                         && self.copied_orders.insert(order.compute_id())
                     {
                         self.unsigned_orders.push(order.clone());

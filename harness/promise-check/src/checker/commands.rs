@@ -295,7 +295,7 @@ impl Checker<'_> {
         let faults = &self.run.faults;
         match kind {
             OutcomeKind::Cancelled => {
-                commands.values().flat_map(|other| &other.order).any(|other| other.compute_cancelled_id() == Some(id))
+                commands.values().flat_map(|other| &other.order).any(|other| other.list_cancelled_ids().contains(&id))
             }
             OutcomeKind::Missed => {
                 compute_latest_start(order).is_some_and(|latest_start| latest_start <= facts.outcome_time)
@@ -324,11 +324,10 @@ impl Checker<'_> {
         };
         let is_executed = !facts.executions.is_empty();
         for kind in &facts.outcomes {
-            let is_true = match (kind, order.compute_cancelled_id()) {
-                (OutcomeKind::Executed, Some(target)) => {
-                    commands.get(&target).is_none_or(|facts| facts.executions.is_empty())
-                }
-                (OutcomeKind::Executed, None) => is_executed || order.compute_confirmed_id().is_some(),
+            let is_true = match kind {
+                OutcomeKind::Executed if order.action.is_cancellation() => (order.list_cancelled_ids().iter())
+                    .all(|target| commands.get(target).is_none_or(|facts| facts.executions.is_empty())),
+                OutcomeKind::Executed => is_executed || order.compute_confirmed_id().is_some(),
                 _ if !kind.is_terminal() || kind.is_effect_unknown() => true,
                 _ => !is_executed,
             };

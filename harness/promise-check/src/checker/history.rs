@@ -29,7 +29,7 @@ impl Checker<'_> {
         let executions = self.run.nodes.get(&satellite).map_or(&[][..], |log| &log.executions);
         for command in summary.commands.iter().filter(|command| command.outcome == OutcomeKind::Executed) {
             let action = command.record.as_ref().map(|record| &record.order.action);
-            let is_true = matches!(action, Some(CommandAction::Cancel { .. } | CommandAction::Confirm { .. }))
+            let is_true = action.is_some_and(CommandAction::is_control)
                 || executions.iter().any(|execution| execution.command == command.id);
             self.require(Rule::HistoryIsTrue, is_true, || format!("satellite {satellite} did not execute {command:?}"));
         }

@@ -130,8 +130,18 @@ impl Operator {
                 self.send_authorized(client.create_order(satellite, create_packet(ROUTINE_APID), options), &one_signer);
             }
             CommandKind::Cancelled => {
-                self.send_authorized(order.clone(), &two_signers);
-                self.send_authorized(order.create_cancellation(rand::random()), &one_signer);
+                let second_order = client.create_order(satellite, create_packet(HAZARDOUS_APID), options);
+                let commands = [order, second_order].map(|order| self.sign_order(order, &two_signers));
+                commands.iter().for_each(|command| self.send_authorized(command.order.clone(), &two_signers));
+                let format = self.recorder.session.get_head().state.registry.get_format();
+                for order in CommandOrder::plan_cancellations(
+                    format,
+                    self.operator.principal,
+                    &commands.each_ref(),
+                    rand::random,
+                ) {
+                    self.send_authorized(order, &one_signer);
+                }
             }
             CommandKind::SoftwareLoad => {
                 if let Ok((image, _)) = client.upload_blob((0..IMAGE_BYTES).map(|_| rand::random()).collect()).await {
