@@ -139,6 +139,23 @@ impl CommandOrder {
         self.list_cancelled_ids().into_iter().chain(self.compute_confirmed_id()).collect()
     }
 
+    /// Returns whether an entry that `cancellers` sign may cancel this order, if its evidence has the valid `evidence_signers`.
+    pub fn permits_cancellation<'a>(
+        &self,
+        cancellers: &[PrincipalId],
+        mut evidence_signers: impl Iterator<Item = (PrincipalId, &'a Principal)>,
+        registry: &Registry,
+    ) -> bool {
+        let owner = self.extensions.owner;
+        // Anyone can add a signature to the evidence. Besides the owner, only an approver's counts on a command.
+        let is_countersigned = |(id, principal): (PrincipalId, &Principal)| {
+            cancellers.contains(&id) && (owner.is_none() || principal.roles.contains(&Role::Approver))
+        };
+        !self.needs_two_signers(registry)
+            || owner.is_some_and(|owner| cancellers.contains(&owner))
+            || evidence_signers.any(is_countersigned)
+    }
+
     pub(crate) fn create_target(&self, order_hash: Hash) -> CancellationTarget {
         let Self { incarnation, not_before, not_after, .. } = *self;
         let owner = self.extensions.owner;
@@ -166,13 +183,7 @@ impl SignedCommand {
         let signers = Vec::from_iter(self.list_valid_signers(context, registry).map(|(id, _)| id));
         let has_two_signers = self.has_two_signers(context, registry);
         let permits_cancellation = |command: SignedCommand| {
-            // Anyone can add a signature to the evidence. Besides the owner, only an approver's counts on a command.
-            let is_countersigned = |(id, principal): (PrincipalId, &Principal)| {
-                signers.contains(&id)
-                    && (command.order.extensions.owner.is_none() || principal.roles.contains(&Role::Approver))
-            };
-            !command.order.needs_two_signers(registry)
-                || command.list_valid_signers(context, registry).any(is_countersigned)
+            command.order.permits_cancellation(&signers, command.list_valid_signers(context, registry), registry)
         };
         let targets = self.order.list_cancellation_targets().into_iter().filter(|target| {
             has_two_signers

@@ -86,11 +86,12 @@ impl Submitter {
         report: &CommandReport,
         now: MissionTime,
     ) -> Result<(CommandId, Acknowledgement), ClientError> {
-        let permission = self.fetch_signer_context(now).await?.check_cancellation(report)?;
+        let signer = self.fetch_signer_context(now).await?;
+        let permission = signer.check_cancellation(report)?;
         let order = if permission.effect.needs_approver() {
             report.command.order.create_cancellation(self.get_client().get_session().draw_random())
         } else {
-            self.plan_cancellations(&[report])?.remove(0)
+            self.plan_cancellations(&signer, &[report]).remove(0)
         };
         let command = self.sign_request(permission, order)?;
         let id = command.order.compute_id();
@@ -145,12 +146,12 @@ impl Submitter {
     /// Logs a cancellation of each command that has not ended and has none by this client at this center, and returns their
     /// number. Unless this client may cancel all of them alone, it logs none.
     pub async fn cancel_campaign(&self, reports: &[CommandReport], now: MissionTime) -> Result<usize, ClientError> {
-        let cancellable =
-            match self.fetch_signer_context(now).await?.check_campaign_cancellation(reports, Some(self.get_center())) {
-                Err(CommandRefusal::NothingToCancel(_)) => return Ok(0),
-                result => result?,
-            };
-        let orders = self.plan_cancellations(&cancellable)?;
+        let signer = self.fetch_signer_context(now).await?;
+        let cancellable = match signer.check_campaign_cancellation(reports, Some(self.get_center())) {
+            Err(CommandRefusal::NothingToCancel(_)) => return Ok(0),
+            result => result?,
+        };
+        let orders = self.plan_cancellations(&signer, &cancellable);
         let commands = orders.into_iter().map(|order| self.sign_new_order(order)).collect::<Result<Vec<_>, _>>()?;
         join(self.submit_commands(commands.clone()), self.copy_cancellations(&cancellable, &commands)).await.0?;
         Ok(cancellable.len())
@@ -160,12 +161,12 @@ impl Submitter {
         self.get_client().fetch_signer_context(self.get_center(), now).await
     }
 
-    fn plan_cancellations(&self, reports: &[&CommandReport]) -> Result<Vec<CommandOrder>, ClientError> {
+    fn plan_cancellations(&self, signer: &SignerContext, reports: &[&CommandReport]) -> Vec<CommandOrder> {
         let session = self.get_client().get_session();
-        let signer = self.get_client().get_principal()?;
-        let commands = Vec::from_iter(reports.iter().map(|report| report.select_evidence(signer)));
-        let format = session.get_head().state.registry.get_format();
-        Ok(CommandOrder::plan_cancellations(format, signer, &commands, || session.draw_random()))
+        let evidence = reports.iter().map(|report| report.select_evidence(signer.principal));
+        let commands = Vec::from_iter(evidence.clone().map(|(copy, _)| copy));
+        let format = signer.select_cancellation_format(evidence);
+        CommandOrder::plan_cancellations(format, signer.principal, &commands, || session.draw_random())
     }
 
     /// Logs `cancellations` at the other centers that release the commands of `reports`, whose gateways then get them first.

@@ -137,8 +137,8 @@ impl CommandReport {
 
     /// Returns the stage of `request` for this command. A cancellation of several commands has the worst of their results.
     fn select_request_stage(&self, request: &Self) -> CommandStage {
-        use OutcomeKind::{Accepted, CancelledTooLate, EffectUnknown};
-        if matches!(request.stage, CommandStage::Reported(CancelledTooLate | EffectUnknown))
+        use OutcomeKind::{Accepted, CancelledTooLate, EffectUnknown, WrongIncarnation};
+        if matches!(request.stage, CommandStage::Reported(CancelledTooLate | EffectUnknown | WrongIncarnation))
             && request.command.order.list_cancelled_ids().len() > 1
         {
             return CommandStage::Reported(
@@ -148,11 +148,13 @@ impl CommandReport {
         request.stage
     }
 
-    /// Returns the copy that best shows the authority of `signer` over this command.
-    pub fn select_evidence(&self, signer: PrincipalId) -> &SignedCommand {
+    /// Returns the copy that best shows the authority of `signer` over this command, and its signers.
+    pub fn select_evidence(&self, signer: PrincipalId) -> (&SignedCommand, &[CommandSigner]) {
         let has_signer = |signers: &[CommandSigner]| signers.iter().any(|other| other.principal == signer);
-        let other_copy = self.authority.other_copies.iter().find(|(_, signers)| has_signer(signers));
-        other_copy.filter(|_| !has_signer(&self.signers)).map_or(&self.command, |(copy, _)| copy)
+        match self.authority.other_copies.iter().find(|(_, signers)| has_signer(signers)) {
+            Some((copy, signers)) if !has_signer(&self.signers) => (copy, signers),
+            _ => (&self.command, &self.signers),
+        }
     }
 
     /// A command without an approval has ended at its last start time, so a later cancellation does not change its stage.

@@ -76,6 +76,20 @@ impl SignerContext {
         Ok(Permission { effect: SignatureEffect::RequestCancellation, report, request: None })
     }
 
+    /// Returns the format in which the principal cancels the copies in `evidence`, each given with its signers. It is format 3 if
+    /// one of them does not show the principal's authority by itself, so that the target judges by the copies that it has.
+    pub fn select_cancellation_format<'a>(
+        &self,
+        evidence: impl IntoIterator<Item = (&'a SignedCommand, &'a [CommandSigner])>,
+    ) -> FleetFormat {
+        let registry = &self.state.registry;
+        let shows_authority = |(copy, signers): (&SignedCommand, &[CommandSigner])| {
+            let signers = list_current_signers(registry, signers).filter(|(id, _)| *id == self.principal);
+            copy.order.permits_cancellation(&[self.principal], signers, registry)
+        };
+        if evidence.into_iter().all(shows_authority) { registry.get_format() } else { FleetFormat::V3 }
+    }
+
     /// A held command is confirmed by as many people as it needed signers.
     pub fn check_confirmation<'a>(&self, report: &'a CommandReport) -> Result<Permission<'a>, CommandRefusal> {
         let boot = self.check_confirmable(report)?;

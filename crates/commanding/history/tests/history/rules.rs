@@ -164,3 +164,36 @@ fn repeat_campaign_cancellation_for_another_signer_or_center() {
     });
     assert_eq!(results, [false, true, true]);
 }
+
+#[test]
+fn plan_a_cancellation_with_authority_for_each_principal_that_may_cancel_alone() {
+    const FIFTH: PrincipalId = PrincipalId(52);
+    let mut ledger = create_ledger();
+    let key = ledger.fleet.create_signer(KeyOwner::Principal(FIFTH)).get_ed25519_key();
+    let principal = Principal { name: "person-52".into(), key, roles: vec![Role::Operator, Role::Approver] };
+    ledger.apply_governance(GovernanceAction::SetPrincipal { id: FIFTH, principal });
+    let mut burn = ledger.create_order(BURN_APID);
+    burn.extensions.owner = Some(OPERATOR);
+    // An operator without the approver role issues it for its owner. Two approvers sign a copy each.
+    let approvers = [FleetSpec::SECOND_OPERATOR, FIFTH];
+    let copies = approvers.map(|approver| ledger.fleet.sign_command(burn.clone(), &[THIRD, approver]));
+    for (log, approver) in [HOME, OTHER].into_iter().zip(approvers) {
+        ledger.log_order(log, &burn, &[THIRD, approver]);
+    }
+    let report = ledger.create_report(&burn);
+    let mut formats = Vec::new();
+    for principal in [OPERATOR, THIRD, approvers[0], approvers[1]] {
+        assert_eq!(check_cancellation(&ledger, principal, &burn), Ok(Cancel));
+        let signer = create_signer(&ledger, principal);
+        // The Rust client selects a copy. The HTTP API shows only that of the report.
+        for evidence in [report.select_evidence(principal), (&report.command, &report.signers[..])] {
+            let format = signer.select_cancellation_format([evidence]);
+            let order = CommandOrder::plan_cancellations(format, principal, &[evidence.0], || [1; 16]).remove(0);
+            let signed = ledger.fleet.sign_command(order, &[principal]);
+            let may_cancel = |copy| signed.may_cancel(copy, &ledger.fleet.context, &signer.state.registry);
+            assert!(copies.iter().any(may_cancel), "principal {principal} has no authority in format {format}");
+            formats.push(u8::from(format));
+        }
+    }
+    assert_eq!(formats, [4, 4, 3, 3, 4, 4, 4, 3]);
+}

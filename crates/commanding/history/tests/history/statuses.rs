@@ -553,6 +553,13 @@ fn keep_approval_of_burn_that_was_logged_while_retirement_of_its_target_was_pend
 
 #[test]
 fn give_each_target_of_one_cancellation_its_own_result() {
+    check_results_of_targets(Executed, CancelledTooLate);
+    check_results_of_targets(EffectUnknown, EffectUnknown);
+    check_results_of_targets(WrongIncarnation, WrongIncarnation);
+}
+
+/// The first of three targets ends as `first_outcome`, which gives the cancellation `result`.
+fn check_results_of_targets(first_outcome: OutcomeKind, result: OutcomeKind) {
     let mut ledger = Ledger::new();
     let burns = [1, 2, 3].map(|number| CommandOrder { nonce: [number; 16], ..create_timed_burn(&ledger) });
     let signers = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
@@ -569,11 +576,11 @@ fn give_each_target_of_one_cancellation_its_own_result() {
     );
 
     // The outcome of the third burn is not logged yet.
-    ledger.log_outcome(&burns[0], Executed);
+    ledger.log_outcome(&burns[0], first_outcome);
     ledger.log_outcome(&burns[1], Cancelled);
-    ledger.log_outcome(&cancellation, CancelledTooLate);
+    ledger.log_outcome(&cancellation, result);
     let stages = burns.each_ref().map(|burn| ledger.create_report(burn).cancellations[0].stage);
-    assert_eq!(stages, [Reported(CancelledTooLate), Reported(Executed), Reported(Accepted)]);
+    assert_eq!(stages, [Reported(result), Reported(Executed), Reported(Accepted)]);
 }
 
 #[test]

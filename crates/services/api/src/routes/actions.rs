@@ -36,8 +36,10 @@ impl ActionBody {
         Self { code, reason: Some(refusal.get_reason()), text: refusal.to_string(), ..Self::default() }
     }
 
-    fn with_format(self, signer: &SignerContext) -> Self {
-        Self { format: Some(signer.state.registry.get_format()), ..self }
+    /// The caller's evidence is the copy in each of `reports`.
+    fn with_format<'a>(self, signer: &SignerContext, reports: impl IntoIterator<Item = &'a CommandReport>) -> Self {
+        let evidence = reports.into_iter().map(|report| (&report.command, &report.signers[..]));
+        Self { format: Some(signer.select_cancellation_format(evidence)), ..self }
     }
 
     fn from_check(result: Result<Permission<'_>, CommandRefusal>) -> Self {
@@ -82,7 +84,7 @@ impl CommandActions {
     pub fn new(signer: &SignerContext, report: &CommandReport, target: Option<&CommandReport>) -> Self {
         Self {
             approve: ActionBody::from_check(signer.check_approval(report, target)),
-            cancel: ActionBody::from_check(signer.check_cancellation(report)).with_format(signer),
+            cancel: ActionBody::from_check(signer.check_cancellation(report)).with_format(signer, [report]),
             confirm: ActionBody::from_check(signer.check_confirmation(report)),
         }
     }
@@ -125,10 +127,11 @@ impl CampaignActions {
         let cancellations = centers.iter().map(|center| signer.check_campaign_cancellation(reports, Some(*center)));
         let cancellation = cancellations.max_by_key(|result| result.as_ref().map_or(0, Vec::len));
         let cancellation = cancellation.unwrap_or_else(|| signer.check_campaign_cancellation(reports, None));
+        let cancellable = cancellation.as_ref().cloned().unwrap_or_default();
         Self {
             approve: ActionBody::from_campaign_check(approval, SignatureEffect::Release, format_approval),
             cancel: ActionBody::from_campaign_check(cancellation, SignatureEffect::Cancel, format_cancellation)
-                .with_format(signer),
+                .with_format(signer, cancellable),
         }
     }
 }
