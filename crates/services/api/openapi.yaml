@@ -555,6 +555,7 @@ components:
           code: { type: [string, "null"], description: The error code with which the server would refuse the submission. }
           text: { type: string, description: The effect or the reason in words. }
           command_ids: { type: array, description: The commands of a campaign that the action covers. }
+          format: { enum: [3, 4], description: "Of `cancel`. With 3, sign one `cancel` order per command. With 4, a `cancel-commands` order with each `command` as evidence has authority too." }
     Page:
       type: object
       required: [items, next_cursor, indexed_until, is_current, is_complete]
