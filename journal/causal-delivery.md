@@ -22,9 +22,10 @@ No node delivers anything for a target ahead of a cancellation for it that the n
 | A gateway's briefing after a start | It releases the commands that the gateway holds, until every center's quorum has confirmed | Waiting for all centers, so that one dead center stops every overdue burn. Waiting for the own center alone, which releases another center's cancelled burn |
 | Commands that arrive before their quorum | Ignored, and requested again | A buffer: unverified, it needs a copy per validator |
 | A confirmation after a validator disconnects | It stays | Revoking it: three failed validators would stop burns that are already root-final |
-| Format 3 | Orders first, and a target that answers signs for them before it gets more | Keeping the search for predecessors and images, which is the mechanism that failed |
+| Format 3 | Orders first, and one walk over the predecessors of each cancelled command on board | Order alone, which I built first: an upgraded ground would be weaker than the release |
 
-A wrong guess: I let any logged entry prove that the fleet has format 4. Validators do not check that, so one stray entry would have sent barriers to satellites that cannot decode them.
+Two wrong guesses. I put every order of format 3 behind the barrier, and on real processes 600 of them without authority made an overdue burn miss. Exempting all whose command the sender lacks
+failed the model at seed 3, so they are exempt only once the target has answered without listing that command. I also let any logged entry prove that the fleet has format 4. Validators do not check that, so one stray entry would have sent barriers to satellites that cannot decode them.
 
 ## Speed
 

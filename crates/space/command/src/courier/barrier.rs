@@ -49,7 +49,8 @@ impl Courier {
     pub(super) fn send_manifest(&self, session: &mut CourierSession, target: NodeId) -> Barrier {
         assert!(!session.blocked_targets.contains(&target), "a manifest of {target} precedes its cancellations");
         self.find_sent_barrier(session, target).unwrap_or_else(|| {
-            let tags = Vec::from_iter(self.cancellations.list_active(target).map(|held| held.tag));
+            let blocking = self.cancellations.list_active(target).filter(|held| self.is_blocking(session, held));
+            let tags = Vec::from_iter(blocking.map(|held| held.tag));
             let barrier = Barrier::from_manifest(target, &tags);
             session.barriers.insert(target, (self.cancellations.get_generation(target), barrier));
             session.outgoing.push_back(CourierMessage::Manifest { target, tags });

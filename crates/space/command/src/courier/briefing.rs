@@ -38,7 +38,7 @@ pub enum CommandList {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BriefingVersion {
     barrier: Option<Barrier>,
-    void_order_count: usize,
+    announcements: Option<(usize, bool)>,
     /// Unless the cancellations are complete: the number of held commands that were logged before this node's start.
     restored_count: Option<usize>,
 }
@@ -90,8 +90,8 @@ impl Courier {
         let count_restored = |start_time| {
             self.bundles.list_target_entries(peer).filter(|(_, held)| held.bundle.leaf.time <= start_time).count()
         };
-        let void_order_count = if self.has_barriers() { 0 } else { self.count_void_orders(peer) };
-        Some(BriefingVersion { barrier, void_order_count, restored_count: self.incomplete_since.map(count_restored) })
+        let announcements = self.get_announcement_version(peer);
+        Some(BriefingVersion { barrier, announcements, restored_count: self.incomplete_since.map(count_restored) })
     }
 
     /// The recipient must pass both results to [`Self::check_briefing`].

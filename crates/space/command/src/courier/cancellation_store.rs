@@ -149,7 +149,7 @@ impl CancellationStore {
         self.keys_by_id.insert((held.id, key));
         *self.byte_counts.entry((held.operator, Some(held.target) == self.node)).or_default() += held.size;
         self.has_unsaved_insertion |= replaced.is_none();
-        *self.generations.entry(held.target).or_default() += 1;
+        self.increment_generation(held.target);
         self.cancellations.insert(key, held);
     }
 
@@ -163,6 +163,10 @@ impl CancellationStore {
         *self.byte_counts.entry((held.operator, Some(target) == self.node)).or_default() -= held.size;
         self.has_unsaved_removal = true;
         Some(held)
+    }
+
+    pub fn increment_generation(&mut self, target: NodeId) {
+        *self.generations.entry(target).or_default() += 1;
     }
 
     /// Removes the cancellation with `tag` if it is stored, and lets it satisfy barriers all the same.

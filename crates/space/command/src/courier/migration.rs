@@ -8,6 +8,7 @@ use super::cancellation_store::{Authority, HeldCancellation};
 use super::session::CourierSession;
 use super::{Courier, Tag};
 use orbital_protocol::*;
+use std::collections::BTreeSet;
 
 impl Courier {
     /// Lists the tags of the stored orders for `command` whose signers have no authority over it.
@@ -16,8 +17,15 @@ impl Courier {
         orders.filter(|held| held.authority == Authority::Void).map(|held| held.tag).collect()
     }
 
-    pub(super) fn count_void_orders(&self, target: NodeId) -> usize {
-        self.cancellations.list_for_target(target).filter(|held| held.authority == Authority::Void).count()
+    /// Returns a value that changes when [`Self::list_announced_cancellations`] may have become shorter.
+    pub(super) fn get_announcement_version(&self, target: NodeId) -> Option<(usize, bool)> {
+        let mut orders = self
+            .cancellations
+            .list_for_target(target)
+            .filter(|held| held.authority != Authority::Sufficient)
+            .peekable();
+        let has_answered = self.sessions.get(&target).is_some_and(|session| session.answering_peer.is_some());
+        orders.peek().is_some().then(|| (orders.filter(|held| held.authority == Authority::Void).count(), has_answered))
     }
 
     /// Returns whether every peer decodes format 4.
@@ -31,30 +39,39 @@ impl Courier {
         self.has_barriers() || held.is_proven
     }
 
-    /// Returns whether data for the target of `held` waits until that is sent. Without barriers, the orders for unknown
-    /// commands only take their turns, since no validator limits their number.
-    pub(super) fn is_blocking(&self, held: &HeldCancellation) -> bool {
-        let is_open = |command: &CommandId| {
-            self.bundles.find_bundle(*command).is_some() || self.outcomes.is_accepted(held.target, *command)
+    /// Returns whether data for the target of `held` waits for it. An order that may be void must give its signer no veto, so it is
+    /// exempt once the target has answered without listing its command. Without barriers, any order for an unknown command is,
+    /// since no validator of format 3 limits their number.
+    pub(super) fn is_blocking(&self, session: &CourierSession, held: &HeldCancellation) -> bool {
+        let exists = |command: &CommandId| {
+            self.bundles.find_bundle(*command).is_some() || self.may_be_on_board(session, held.target, *command)
         };
-        self.has_barriers() || held.commands.iter().any(is_open)
+        let is_exempt = held.authority == Authority::Unknown && session.answering_peer == Some(held.target);
+        (self.has_barriers() && !is_exempt) || held.commands.iter().any(exists)
     }
 
-    /// Without barriers, returns whether `peer` has answered this pass, and has yet to sign for the cancellation of a command
-    /// that it holds. The frame with that cancellation may be lost.
-    pub(super) fn awaits_signature(&self, peer: NodeId, session: &CourierSession) -> bool {
-        let is_on_board = |command: &CommandId| {
-            session.inventory.contains(&Tag::from_command(peer, *command)) && !self.outcomes.has_ended(peer, *command)
-        };
-        !self.has_barriers()
-            && self.cancellations.list_active(peer).any(|held| {
-                held.is_proven
-                    && !held.is_entry()
-                    && held.commands.iter().any(is_on_board)
-                    && !session.inventory.contains(&held.tag)
-                    && held.authority == Authority::Sufficient
-                    && !self.outcomes.has_outcome(peer, held.id)
-            })
+    /// Without barriers, a frame with a cancellation may be lost. Lists each cancelled command that may be on board `target`, and
+    /// its predecessors, until the target has signed for the cancellation or the peer has listed it.
+    pub(super) fn list_withheld_commands(&self, session: &CourierSession, target: NodeId) -> BTreeSet<CommandId> {
+        let cancellations = self.cancellations.list_active(target).take_while(|_| !self.has_barriers());
+        let unconfirmed = cancellations
+            .filter(|held| !session.inventory.contains(&held.tag) && !self.outcomes.has_outcome(target, held.id));
+        let mut withheld = BTreeSet::new();
+        for &command in unconfirmed.flat_map(|held| &held.commands) {
+            let mut next = self.may_be_on_board(session, target, command).then_some(command);
+            while let Some(id) = next.filter(|id| withheld.insert(*id)) {
+                let mut copies = self.list_command_copies(id).chain(self.outcomes.list_admitted_copies(target, id));
+                next = copies.next().and_then(|signed| signed.order.predecessor);
+            }
+        }
+        withheld
+    }
+
+    /// Returns whether `image` is that of one of [`Self::list_withheld_commands`].
+    pub(super) fn is_image_withheld(&self, session: &CourierSession, image: BlobId) -> bool {
+        let mut commands =
+            self.bundles.list_load_targets(image).flat_map(|target| self.list_withheld_commands(session, target));
+        commands.any(|command| self.bundles.find_bundle(command).is_some_and(|held| held.get_image() == Some(image)))
     }
 
     /// Call it whenever a copy of `command` has arrived or left.
@@ -66,14 +83,27 @@ impl Courier {
         Vec::from_iter(orders).into_iter().for_each(|held| self.cancellations.insert_cancellation(held));
     }
 
-    /// Lists what a briefing without a barrier must name: each cancelled command, with the tag of its order if that may be void.
+    /// Lists what a briefing must name because no barrier covers it: each cancelled command, with the tag of its order if that may
+    /// be void. Once `target` has listed its commands, such an order counts only for those.
     pub(super) fn list_announced_cancellations(&self, target: NodeId) -> Vec<(CommandId, Option<Tag>)> {
-        let cancellations = self.cancellations.list_active(target).filter(|_| !self.has_barriers());
+        let no_session = CourierSession::default();
+        let session = self.sessions.get(&target).unwrap_or(&no_session);
+        let cancellations = self.cancellations.list_active(target).filter(|held| {
+            if self.is_blocking(session, held) {
+                return !self.has_barriers();
+            }
+            held.authority == Authority::Sufficient || session.answering_peer.is_none()
+        });
         let announced = cancellations.flat_map(|held| {
             let tag = (held.authority == Authority::Unknown).then_some(held.tag);
             held.commands.iter().map(move |command| (*command, tag))
         });
         announced.collect()
+    }
+
+    pub(super) fn may_be_on_board(&self, session: &CourierSession, target: NodeId, command: CommandId) -> bool {
+        let is_listed = session.inventory.contains(&Tag::from_command(target, command));
+        (is_listed || self.outcomes.has_outcome(target, command)) && !self.outcomes.has_ended(target, command)
     }
 
     pub(super) fn judge_order(&self, order: &SignedCommand) -> Authority {

@@ -71,13 +71,18 @@ impl OutcomeStore {
 
     /// Like [`Self::find_kind`], but the acceptance of a cancellation or confirmation counts only for the accepted copy.
     pub fn find_copy_kind(&self, command: CommandId, signed: &SignedCommand) -> Option<OutcomeKind> {
-        let store = self.get_store(signed.order.satellite)?;
-        let kind = store.find_kind(command)?;
+        let satellite = signed.order.satellite;
+        let kind = self.find_kind(satellite, command)?;
         if kind.is_terminal() {
             return signed.order.is_ended_by(kind).then_some(kind);
         }
-        let links = store.list_command_reports(command).filter_map(|held| held.report.as_ref()?.get_link());
-        let mut copies = links.filter_map(ChainLink::get_copy);
-        (!signed.order.action.is_control() || copies.any(|copy| copy.command == *signed)).then_some(kind)
+        (!signed.order.action.is_control() || self.list_admitted_copies(satellite, command).any(|copy| copy == signed))
+            .then_some(kind)
+    }
+
+    /// Lists the copies of `command` in the links of `satellite`.
+    pub fn list_admitted_copies(&self, satellite: NodeId, command: CommandId) -> impl Iterator<Item = &SignedCommand> {
+        let reports = self.get_store(satellite).into_iter().flat_map(move |store| store.list_command_reports(command));
+        reports.filter_map(|held| Some(&held.report.as_ref()?.get_link()?.get_copy()?.command))
     }
 }

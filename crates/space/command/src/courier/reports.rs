@@ -1,5 +1,6 @@
 //! Verifies and stores incoming reports, chain heads and proofs of root finality.
 
+use super::cancellation_store::Authority;
 use super::outcome_store::StoreId;
 use super::report::{Report, ReportInclusion, ReportProof, get_required_center_count};
 use super::report_store::{Claim, HeldReport, Retention};
@@ -128,6 +129,9 @@ impl Courier {
         let command = held.outcome.as_ref().map(|outcome| outcome.command);
         self.outcomes.reports.entry(id).or_default().insert_report(held);
         if let Some(command) = command {
+            if self.cancellations.list_for_command(command).any(|held| held.authority == Authority::Unknown) {
+                self.cancellations.increment_generation(id.satellite);
+            }
             self.retire_bundles(now, command);
             self.retire_cancellations(
                 now,

@@ -53,9 +53,7 @@ impl Courier {
     ) -> Vec<QueuedItem> {
         let bundles = self.list_bundle_items(now, peer, session, satellite);
         let mut items = self.list_cancellation_items(peer, session, satellite);
-        if items.iter().any(|(.., item)| matches!(item, Item::Cancellation { is_blocking: true, .. }))
-            || (satellite == peer && self.awaits_signature(peer, session))
-        {
+        if items.iter().any(|(.., item)| matches!(item, Item::Cancellation { is_blocking: true, .. })) {
             session.blocked_targets.insert(satellite);
         } else {
             session.blocked_targets.remove(&satellite);
@@ -98,12 +96,12 @@ impl Courier {
         }));
         missing.sort_by_key(|held| (held.bundle.leaf.time, held.bundle.index));
         let items = missing.into_iter().map(|held| {
-            let is_on_board = held.commands.iter().any(|command| self.outcomes.is_accepted(target, *command));
+            let is_on_board = held.commands.iter().any(|command| self.may_be_on_board(session, target, *command));
             let item = Item::Cancellation {
                 id: held.id,
                 tag: held.get_inventory_tag(),
                 operator: held.operator,
-                is_blocking: self.is_blocking(held),
+                is_blocking: self.is_blocking(session, held),
                 size: held.size,
                 bundle: held.bundle.clone(),
             };
@@ -135,10 +133,12 @@ impl Courier {
         session: &mut CourierSession,
         target: NodeId,
     ) -> Vec<(Rank, Position, Item)> {
+        let withheld = self.list_withheld_commands(session, target);
         let missing = self.bundles.list_target_entries(target).filter(|(command, held)| {
             let signed = get_command(&held.bundle);
             !session.known.contains(&self.bundles.get_exchange_tag(**command, held))
                 && self.is_repetition_due(peer, session, held.received_at)
+                && !withheld.contains(&signed.order.compute_confirmed_id().unwrap_or(**command))
                 && (!self.is_cancelled(**command, signed) || self.is_evidence_due(session, **command, signed))
         });
         let mut candidates = Vec::from_iter(missing.map(|(command, held)| (*command, held.clone())));

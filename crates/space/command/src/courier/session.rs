@@ -68,6 +68,8 @@ pub struct CourierSession {
     /// When the last inventory was sent, and when that of the peer arrived.
     inventory_time: MissionTime,
     pub(super) peer_inventory_time: Option<MissionTime>,
+    /// The peer, once its inventory has arrived.
+    pub(super) answering_peer: Option<NodeId>,
     is_return_due: bool,
     is_head_due: bool,
     /// What the peer has listed in its last inventory.
@@ -256,6 +258,7 @@ impl Courier {
             session.forget_sent_items();
         }
         session.known.extend(&session.inventory);
+        session.answering_peer = Some(peer);
         session.is_return_due = is_starting && peer.is_satellite();
         session.queue_revision = None;
         let known = session.known.clone();
@@ -396,8 +399,8 @@ impl Courier {
 
     fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> CourierMessage {
         let tags = (self.list_key_operation_tags())
-            .chain(self.cancellations.list_cancellations().map(|held| held.get_inventory_tag()))
             .chain(self.bundles.list_inventory_tags())
+            .chain(self.cancellations.list_cancellations().map(|held| held.get_inventory_tag()))
             .chain(self.list_report_tags(now, peer))
             .chain(self.cancellations.list_retired_tags());
         CourierMessage::Inventory {
@@ -522,15 +525,15 @@ impl Courier {
         // The peer may have a load that this node lacks.
         let list_targets = |id| BTreeSet::from_iter(self.bundles.list_load_targets(id).chain([peer]));
         let has_budget = session.carriage_budget > 0 && !session.is_at_limit;
-        let (blob, index, chunk) = session.blob_requests.iter_mut().find_map(|(id, missing_count)| {
-            let index = missing_count.checked_sub(1)?;
-            let chunk = self.images.blobs.get_blob(*id)?.get_chunk(index)?;
-            if (!has_budget && !is_for_peer(*id)) || !list_targets(*id).is_disjoint(&session.blocked_targets) {
-                return None;
-            }
-            *missing_count = index;
-            Some((*id, index, chunk.clone()))
-        })?;
+        let (position, blob, index, chunk) =
+            session.blob_requests.iter().enumerate().find_map(|(position, &(id, missing_count))| {
+                let index = missing_count.checked_sub(1)?;
+                let chunk = self.images.blobs.get_blob(id)?.get_chunk(index)?;
+                let is_blocked =
+                    !list_targets(id).is_disjoint(&session.blocked_targets) || self.is_image_withheld(session, id);
+                ((has_budget || is_for_peer(id)) && !is_blocked).then(|| (position, id, index, chunk.clone()))
+            })?;
+        session.blob_requests[position].1 = index;
         if !is_for_peer(blob) {
             session.charge_budget(CHUNK_BYTES);
         }

@@ -1,5 +1,6 @@
 //! The commands that a limit keeps from their gates, as far as a gateway can tell.
 
+use super::session::CourierSession;
 use super::{Courier, Tag};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,10 +39,17 @@ impl Courier {
         });
         let displaced = self.stalls.displaced_loads.values().flatten();
         let displaced = displaced.filter(|command| self.bundles.find_bundle(**command).is_some());
+        let withheld = self.cancellations.list_targets().flat_map(|target| {
+            let commands = self.list_withheld_commands(&CourierSession::default(), target).into_iter();
+            commands.filter(move |command| {
+                self.bundles.find_bundle(*command).is_some() && !self.outcomes.has_outcome(target, *command)
+            })
+        });
         (listed.map(|(command, (cause, _))| (*command, *cause)))
             .chain(displaced.map(|command| (*command, StallCause::ImageNotStored)))
             .chain(unstored.map(|(command, _)| (*command, StallCause::GatewayFull)))
             .chain(self.list_unverifiable_successors().map(|command| (command, StallCause::PredecessorUnverifiable)))
+            .chain(withheld.map(|command| (command, StallCause::CancellationPending)))
             .take(LinkReport::MAX_STALLED_COUNT)
             .collect()
     }

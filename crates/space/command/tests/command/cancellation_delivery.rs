@@ -36,7 +36,7 @@ pub fn open_session(courier: &mut Courier, peer: NodeId, kind: SessionKind, tags
     }
 }
 
-fn poll_messages(courier: &mut Courier, peer: NodeId) -> Vec<CourierMessage> {
+pub fn poll_messages(courier: &mut Courier, peer: NodeId) -> Vec<CourierMessage> {
     std::iter::from_fn(|| courier.poll_message(START, peer, Urgency::Normal)).collect()
 }
 

@@ -1,7 +1,7 @@
 //! Cancellation orders: how they travel in a fleet of format 3, and that they count after its switch.
 
 use crate::cancellation_delivery::*;
-use crate::courier::{restore_courier, run_pass, send_bundle};
+use crate::courier::{list_sent_indexes, restore_courier, run_pass, send_bundle};
 use crate::ledger::*;
 use crate::satellite::GATEWAY;
 use orbital_command::courier::*;
@@ -41,17 +41,65 @@ fn send_order_first_with_a_barrier_only_after_the_switch() {
     }
 }
 
+/// The cancelled burn on board follows a load on board, which follows a burn that the sender holds.
 #[test]
-fn send_nothing_to_a_target_until_it_signs_for_the_cancellation_of_a_command_on_board() {
-    let mut ledger = create_ledger();
-    let successor_order = CommandOrder { predecessor: Some(create_burn(1).compute_id()), ..create_burn(2) };
-    let [burn, successor] = [&create_burn(1), &successor_order].map(|order| ledger.finalize_order(order));
-    let order = log_cancellation(&mut ledger, &successor_order, OWNER);
-    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &successor, &order]);
-    open_session(&mut gateway, TARGET, SessionKind::TwoWayPass, vec![Tag::from_order(&successor_order)]);
-    assert_eq!(poll_indexes(&mut gateway, TARGET), [order.index]);
-    report_acceptances(&ledger, &mut gateway, create_current_boot(), &[&order]);
-    assert_eq!(poll_indexes(&mut gateway, TARGET), [burn.index]);
+fn withhold_all_that_starts_a_cancelled_command_on_board_until_its_target_signs_for_the_order() {
+    use SessionKind::{OneWayPass, TwoWayPass};
+    for (node, peer, kind) in
+        [(GATEWAY, TARGET, TwoWayPass), (GATEWAY, CARRIER, TwoWayPass), (CARRIER, TARGET, OneWayPass)]
+    {
+        let mut ledger = create_ledger();
+        let mut courier = create_filled_courier(&ledger, node, &[]);
+        let image = courier.upload_blob(START, OWNER, &[7; 100]).unwrap();
+        let action = CommandAction::SoftwareLoad { image };
+        let load = CommandOrder { predecessor: Some(create_burn(1).compute_id()), action, ..create_burn(2) };
+        let cancelled = CommandOrder { predecessor: Some(load.compute_id()), ..create_burn(3) };
+        let confirmation = load.create_confirmation([0; 16], create_current_boot(), CommandClass::Hazardous);
+        let bundles = [&create_burn(1), &load, &cancelled, &confirmation, &create_burn(4)]
+            .map(|order| ledger.finalize_order(order));
+        let order = log_cancellation(&mut ledger, &cancelled, OWNER);
+        bundles
+            .iter()
+            .chain([&order])
+            .for_each(|bundle| courier.insert_bundle(START, Source::Local, bundle.clone()).unwrap());
+        report_acceptances(&ledger, &mut courier, create_current_boot(), &[&bundles[1], &bundles[2]]);
+        open_session(&mut courier, peer, kind, Vec::new());
+        courier.handle_message(START, peer, CourierMessage::BlobRequests(vec![(image, 1)]), true);
+        let messages = poll_messages(&mut courier, peer);
+        assert_eq!(list_sent_indexes(&messages).concat(), [order.index, bundles[4].index], "{node} to {peer}");
+        assert!(!messages.iter().any(CourierMessage::has_chunk));
+        assert_eq!(courier.list_stalled_commands(), [(create_burn(1).compute_id(), StallCause::CancellationPending)]);
+        report_acceptances(&ledger, &mut courier, create_current_boot(), &[&bundles[1], &bundles[2], &order]);
+        let messages = poll_messages(&mut courier, peer);
+        assert!(
+            list_sent_indexes(&messages).concat().contains(&bundles[0].index)
+                && messages.iter().any(CourierMessage::has_chunk)
+        );
+    }
+}
+
+#[test]
+fn release_overdue_burn_through_a_carrier_before_a_flood_of_orders_without_authority() {
+    for format in [FleetFormat::V3, FleetFormat::V4] {
+        let mut ledger = Ledger::from_spec(&FleetSpec { format, ..FleetSpec::new(4, 2) });
+        ledger.add_third_operator();
+        let burn = ledger.finalize_order(&create_burn(0));
+        let orders =
+            Vec::from_iter((0..600).map(|nonce| log_cancellation(&mut ledger, &create_burn(nonce), THIRD_OPERATOR)));
+        let mut carrier = create_filled_courier(&ledger, CARRIER, &Vec::from_iter(orders.iter().rev()));
+        let mut target = create_filled_courier(&ledger, TARGET, &[&burn]);
+        let tag = Tag::from_order(&create_burn(0));
+        open_session(&mut carrier, TARGET, SessionKind::TwoWayPass, vec![tag]);
+        for _ in 0..4 {
+            target.handle_message(START, CARRIER, carrier.poll_message(START, TARGET, Urgency::Normal).unwrap(), true);
+        }
+        let (briefing, barrier) = carrier.create_briefing(START, TARGET, (0, 1));
+        let briefing = target.check_briefing(START, CARRIER, briefing, barrier);
+        assert!(
+            briefing.excludes_cancellation(tag, &target.list_void_copies(create_burn(0).compute_id())),
+            "format {format}"
+        );
+    }
 }
 
 #[test]

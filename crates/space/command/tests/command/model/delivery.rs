@@ -30,6 +30,8 @@ struct Network {
     /// Each command with the gateway whose validators have it, and the commands with a logged cancellation.
     commands: Vec<(NodeId, Arc<CommandBundle>)>,
     cancelled: BTreeSet<CommandId>,
+    /// Those whose approver has cancelled them with an order of format 3.
+    approver_orders: BTreeSet<CommandId>,
     /// The terminal outcome of each command on board.
     outcomes: BTreeMap<CommandId, OutcomeKind>,
     discarded_count: usize,
@@ -54,6 +56,7 @@ impl Network {
             has_faults: true,
             commands: Vec::new(),
             cancelled: BTreeSet::new(),
+            approver_orders: BTreeSet::new(),
             outcomes: BTreeMap::new(),
             discarded_count: 0,
         }
@@ -102,6 +105,7 @@ impl Network {
         let signer = BOTH_OPERATORS[self.draw_number(2)];
         let cancellation = if self.draw_number(4) == 0 {
             orders.truncate(1);
+            self.approver_orders.extend((signer == BOTH_OPERATORS[1]).then(|| first.compute_id()));
             let nonce = u128::from(self.draw_count).to_le_bytes();
             self.satellite.ledger.log_order(&first.create_cancellation(nonce), &[signer])
         } else {
@@ -206,7 +210,16 @@ impl Network {
     }
 
     fn assert_causal_delivery(&self, sender: NodeId, receiver: NodeId) {
-        let is_causal = self.list_open_cancellations(sender).is_subset(&self.list_open_cancellations(receiver));
+        let mut expected = self.list_open_cancellations(sender);
+        // An approver's order of format 3 is a cancellation only beside its command, which here is at neither end.
+        let has_command = |node, id: &CommandId| self.couriers[&node].list_command_copies(*id).next().is_some();
+        expected.retain(|id| {
+            receiver != TARGET
+                || !self.approver_orders.contains(id)
+                || has_command(sender, id)
+                || has_command(TARGET, id)
+        });
+        let is_causal = expected.is_subset(&self.list_open_cancellations(receiver));
         assert!(is_causal, "seed {}: a message of {sender} overtook a cancellation at {receiver}", self.seed);
     }
 
