@@ -153,3 +153,9 @@ fn write_equal_reports_for_generated_scenario() {
     assert!(report["commands"][4]["root_final_s"].is_f64() && report["commands"][4]["accepted_s"].is_f64());
     assert!(report["pass_bytes"]["p99"].as_f64() > Some(0.0) && report["workload"].is_null());
 }
+
+#[test]
+fn refuse_a_genesis_that_format_3_cannot_carry() {
+    let error = Workspace::new().run_orbital(&format!("{INIT} --format 3 --submitter-count 20000")).unwrap_err();
+    assert!(error.contains("format 3 carries at most 983040"), "{error}");
+}

@@ -28,6 +28,29 @@ async fn wait_until_root_final(center: &TestCenter, number: u8, location: EntryL
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn send_proof_without_handovers_and_complete_it_in_the_client() {
+    let mut center = TestCenter::start_processes().await;
+    let signed = center.sign_submission(LOG, CLIENTS[0], 0, 1, 0);
+    assert_eq!(center.connect_client(CLIENTS[0], 1).await.submit_signed(&signed).await, Ok(0));
+    for epoch in 1..=3 {
+        let mut registry = Registry::clone(&center.head.state.registry);
+        registry.committee = Hashed::new(Committee { epoch, ..Committee::clone(&registry.committee) });
+        center.head = center.fleet.finalize_block(&center.head, |state| state.registry = Hashed::new(registry));
+    }
+    let mut gateway = TestGateway::start(&center);
+    gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 1).await;
+    let location = EntryLocation { log: LOG, index: 0 };
+    wait_until_root_final(&center, 1, location).await;
+
+    let request = ledger::Request::GetEntry { log: LOG, index: 0, leaf_hash: None };
+    let response = center.connect_client(FleetSpec::AUDITOR, 1).await.send_request(request).await;
+    assert!(matches!(response, Ok(ledger::Response::Entry(proof)) if proof.handovers.is_empty()));
+    let file = center.create_client(FleetSpec::AUDITOR, [1]).get_entry(location, None).await.unwrap().proof.to_json();
+    let entry = EntryProof::from_json(&file).unwrap().verify(&center.fleet.create_verifier()).unwrap();
+    assert_eq!((entry.status, file.matches("committee_difference").count()), (EntryStatus::RootFinal, 3));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn learn_root_head_from_peers_and_keep_it_through_restart() {
     let mut center = TestCenter::create();
     let config_path = center.cluster.get_config_path(get_process_id(7));
