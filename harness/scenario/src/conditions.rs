@@ -91,7 +91,15 @@ impl Scenario {
                     }
                 }
                 FaultKind::WanPartition { sides } => conditions.partitions.push(sides.clone()),
-                FaultKind::SatelliteBitFlip { .. } | FaultKind::CenterFork { .. } => {}
+                FaultKind::SatelliteBitFlip { .. }
+                | FaultKind::SatelliteLaunch { .. }
+                | FaultKind::SatelliteRetirement { .. }
+                | FaultKind::CenterFork { .. } => {}
+            }
+        }
+        for fault in self.faults.iter().filter(|fault| time < fault.get_start()) {
+            if let FaultKind::SatelliteLaunch { nodes } = &fault.kind {
+                conditions.offline_nodes.extend(nodes);
             }
         }
         conditions

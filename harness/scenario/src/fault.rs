@@ -46,6 +46,14 @@ pub enum FaultKind {
         nodes: Vec<NodeId>,
         count: u32,
     },
+    /// Not in genesis, and off until `start_s`. One governance operation then registers them.
+    SatelliteLaunch {
+        nodes: Vec<NodeId>,
+    },
+    /// One governance operation retires them at `start_s`. They keep their power.
+    SatelliteRetirement {
+        nodes: Vec<NodeId>,
+    },
     /// The clocks of these satellites or centers are ahead by `offset_s`.
     ClockSkew {
         nodes: Vec<NodeId>,
@@ -106,6 +114,8 @@ impl FaultKind {
             | Self::SatelliteRollback { nodes }
             | Self::SatelliteByzantine { nodes }
             | Self::SatelliteBitFlip { nodes, .. }
+            | Self::SatelliteLaunch { nodes }
+            | Self::SatelliteRetirement { nodes }
             | Self::ClockSkew { nodes, .. }
             | Self::CenterDown { nodes }
             | Self::GatewayDown { nodes }
@@ -126,6 +136,8 @@ impl FaultKind {
             | Self::SatelliteWipe { .. }
             | Self::SatelliteRollback { .. }
             | Self::SatelliteByzantine { .. }
+            | Self::SatelliteLaunch { .. }
+            | Self::SatelliteRetirement { .. }
             | Self::SatelliteBitFlip { .. } => nodes.iter().try_for_each(|&node| fleet.check_satellite(node))?,
             Self::ClockSkew { .. } => nodes.iter().try_for_each(|&node| fleet.check_node(node))?,
             Self::CenterDown { .. }
@@ -188,6 +200,9 @@ impl Fault {
         validate_seconds("start_s", self.start_s)?;
         if let Some(end_s) = self.end_s {
             validate_seconds("end_s", end_s)?;
+            if matches!(self.kind, FaultKind::SatelliteLaunch { .. } | FaultKind::SatelliteRetirement { .. }) {
+                return Err("a launch or a retirement has no end_s".to_owned());
+            }
             if end_s <= self.start_s {
                 return Err(format!("end_s {end_s} is not after start_s {}", self.start_s));
             }

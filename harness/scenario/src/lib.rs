@@ -7,6 +7,7 @@ mod commands;
 mod conditions;
 mod fault;
 pub mod generator;
+mod membership;
 mod observer;
 mod operators;
 mod report;
@@ -19,7 +20,8 @@ pub use fault::{CenterStrategy, Fault, FaultKind};
 pub use observer::{EntryKey, ForecastReading, Observer, StatusCounts, StatusReading};
 pub use operators::Operators;
 pub use report::{
-    BookingKind, BookingReport, CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report, Violation,
+    BookingKind, BookingReport, CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report,
+    SatelliteReport, Violation, Waits,
 };
 pub use scenario::{FleetSize, GroundNetwork, PlannerSetup, Scenario, VALIDATOR_COUNT};
 pub use submissions::{COLLUDING_OPERATOR, ScheduledSubmission, Subject};

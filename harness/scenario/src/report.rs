@@ -9,6 +9,12 @@ use std::path::Path;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub commands: Vec<CommandReport>,
+    /// From submission to `root_final_s`.
+    #[serde(default)]
+    pub command_root_wait_s: Waits,
+    /// From submission to `accepted_s`. It omits a command that was cancelled before its acceptance.
+    #[serde(default)]
+    pub command_acceptance_wait_s: Waits,
     /// The commands that ran on a private receipt, and that the target's outcome chain brought into a root-final log.
     #[serde(default)]
     pub recovered_command_count: usize,
@@ -22,6 +28,9 @@ pub struct Report {
     /// Bytes that an honest node sent in one direction of one pass, with framing and retransmissions.
     pub pass_bytes: Distribution,
     pub forks: Vec<ForkReport>,
+    /// The satellites that the scenario launches or retires.
+    #[serde(default)]
+    pub satellites: Vec<SatelliteReport>,
     /// Each pass that the planner booked or cancelled, in the order of its decisions.
     #[serde(default)]
     pub bookings: Vec<BookingReport>,
@@ -54,6 +63,15 @@ pub struct CommandReport {
     pub outcome: Option<OutcomeKind>,
     /// When a center first held a final head that covers `outcome`.
     pub outcome_logged_s: Option<f64>,
+}
+
+/// Each time is when an honest node first held a final head that says so. It is 0 for what genesis says.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SatelliteReport {
+    pub satellite: NodeId,
+    pub registered_s: Option<f64>,
+    pub voting_s: Option<f64>,
+    pub retired_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +173,41 @@ impl FromIterator<f64> for Distribution {
     }
 }
 
+/// A [`Distribution`] of waits, in which one that never ended counts as infinite. `None` stands for infinity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waits {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub sample_count: usize,
+    /// The samples that never ended.
+    pub never_count: usize,
+}
+
+impl FromIterator<Option<f64>> for Waits {
+    fn from_iter<I: IntoIterator<Item = Option<f64>>>(waits: I) -> Self {
+        let waits = Vec::from_iter(waits);
+        let Distribution { p50, p99, sample_count, .. } =
+            waits.iter().map(|wait| wait.unwrap_or(f64::INFINITY)).collect();
+        let [p50, p99] = [p50, p99].map(|wait| wait.is_finite().then_some(wait));
+        Self { p50, p99, sample_count, never_count: waits.iter().filter(|wait| wait.is_none()).count() }
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let format_wait =
+            |wait: Option<f64>| wait.map_or("infinite".to_owned(), |seconds| format!("{:.2} h", seconds / 3600.0));
+        let [p50, p99] = [self.p50, self.p99].map(format_wait);
+        write!(formatter, "p50 {p50}, p99 {p99} ({} samples, {} never)", self.sample_count, self.never_count)
+    }
+}
+
+impl CommandReport {
+    pub(crate) fn compute_wait_s(&self, end_s: Option<f64>) -> Option<f64> {
+        Some(end_s? - self.submit_s)
+    }
+}
+
 impl Report {
     pub fn write_file(&self, path: &Path) -> Result<(), ConfigError> {
         let json = serde_json::to_string_pretty(self).map_err(|error| ConfigError::from_reason(path, error))?;
@@ -164,11 +217,6 @@ impl Report {
     pub fn count_commands(&self, status: CommandStatus) -> usize {
         self.commands.iter().filter(|command| command.status == status).count()
     }
-
-    /// Returns the waits from submission until `get_time`, for the commands that got that far.
-    pub fn compute_waits_s(&self, get_time: impl Fn(&CommandReport) -> Option<f64>) -> Distribution {
-        self.commands.iter().filter_map(|command| Some(get_time(command)? - command.submit_s)).collect()
-    }
 }
 
 /// A summary for the terminal.
@@ -176,14 +224,12 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let executed_count = self.count_commands(CommandStatus::Executed);
         writeln!(formatter, "commands executed    {executed_count} of {}", self.commands.len())?;
-        for (label, waits) in [
-            ("wait for root proof", self.compute_waits_s(|command| command.root_final_s)),
-            ("wait for acceptance", self.compute_waits_s(|command| command.accepted_s)),
-            ("telemetry root wait", self.telemetry_root_wait_s),
-        ] {
-            let [p50, p99] = [waits.p50, waits.p99].map(|seconds| seconds / 3600.0);
-            writeln!(formatter, "{label}  p50 {p50:.2} h, p99 {p99:.2} h ({} samples)", waits.sample_count)?;
-        }
+        writeln!(formatter, "wait for root proof  {}", self.command_root_wait_s)?;
+        writeln!(formatter, "wait for acceptance  {}", self.command_acceptance_wait_s)?;
+        let Distribution { p50, p99, sample_count, .. } = self.telemetry_root_wait_s;
+        let never_count = self.telemetry_never_final_count;
+        let telemetry_waits = Waits { p50: Some(p50), p99: Some(p99), sample_count, never_count };
+        writeln!(formatter, "telemetry root wait  {telemetry_waits}")?;
         let Distribution { p50, p99, max, .. } = self.pass_bytes;
         writeln!(formatter, "bytes per pass       p50 {p50}, p99 {p99}, max {max}")?;
         writeln!(formatter, "root height          {}", self.root_height)?;
@@ -195,6 +241,16 @@ impl fmt::Display for Report {
                 formatter,
                 "fork of center {}  culprits {culprits:?}, {orphaned_count} entries orphaned",
                 center.0
+            )?;
+        }
+        if !self.satellites.is_empty() {
+            let launched = self.satellites.iter().filter(|satellite| satellite.registered_s != Some(0.0));
+            let admitted_count = launched.clone().filter(|satellite| satellite.voting_s.is_some()).count();
+            let retired_count = self.satellites.iter().filter(|satellite| satellite.retired_s.is_some()).count();
+            let launched_count = launched.count();
+            writeln!(
+                formatter,
+                "satellites           {launched_count} launched, {admitted_count} admitted, {retired_count} retired"
             )?;
         }
         write!(formatter, "violations           {}", self.violations.len())?;

@@ -142,6 +142,7 @@ impl ScenarioFile {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate_fields(fleet).map_err(|reason| format!("[[fault]] number {}: {reason}", index + 1))?;
         }
+        crate::membership::validate_membership(&self.faults, fleet)?;
         Ok(fleet)
     }
 }

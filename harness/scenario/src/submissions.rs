@@ -26,7 +26,7 @@ pub enum Subject {
     Probe,
 }
 
-/// Due at `time`, or as soon afterwards as the center accepts entries.
+/// Due at `time`, or as soon afterwards as the center accepts entries, and its head lists a command's launched target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ScheduledSubmission {
     pub time: MissionTime,
@@ -37,7 +37,7 @@ pub struct ScheduledSubmission {
 impl Scenario {
     /// Returns the default fleet for the plan, with a validity limit that admits the scenario's commands.
     pub fn create_fleet_spec(&self) -> FleetSpec {
-        let satellite_count = self.fleet.satellite_count;
+        let satellite_count = self.get_initial_fleet().satellite_count;
         let center_count = self.fleet.center_count;
         let mut spec = orbital_root::create_fleet_spec(satellite_count, center_count, &self.plan, self.ground.wan);
         spec.finality = self.finality;

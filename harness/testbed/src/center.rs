@@ -51,6 +51,16 @@ impl CenterClient {
     /// Submits one entry of the scenario at its time, and follows it.
     pub async fn run_submission(self: Arc<Self>, submission: ScheduledSubmission) {
         self.context.sleep_until(submission.time).await;
+        if let Subject::Command(index) = submission.subject {
+            let scenario = &self.context.scenario;
+            let get_head = || self.get_client().get_session().get_head();
+            while scenario.awaits_launch(scenario.commands[index].satellite, &get_head().state.registry) {
+                sleep(RETRY_DELAY).await;
+                if let Err(error) = self.get_client().refresh_head(self.center).await {
+                    tracing::debug!(center = %self.center, %error, "cannot refresh the head");
+                }
+            }
+        }
         let (entry, image) = match submission.subject {
             Subject::Command(index) => self.create_command(index),
             Subject::Sample { .. } | Subject::Probe => (submission.create_telemetry_entry(), None),

@@ -27,6 +27,8 @@ use std::time::Duration;
 pub struct ClusterOptions {
     /// Sizes, principals and parameters. Without `parameters.has_wan`, no node lists an address in another center.
     pub spec: FleetSpec,
+    /// They get processes and keys, and the plans may name them, but governance must still register them.
+    pub unregistered_satellites: Vec<NodeId>,
     /// Derives every key. It is not stored.
     pub key_seed: [u8; 32],
     /// Takes every public key from this directory instead, and writes no secret key.
@@ -56,6 +58,7 @@ impl ClusterOptions {
     pub fn new(satellite_count: u16, center_count: u16, plan: ContactPlan, has_wan: bool) -> Self {
         Self {
             spec: orbital_root::create_fleet_spec(satellite_count, center_count, &plan, has_wan),
+            unregistered_satellites: Vec::new(),
             key_seed: rand::random(),
             public_key_directory: None,
             plan,
@@ -106,6 +109,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
         first_port: options.first_port,
     };
     let mut ids = list_processes(&genesis);
+    ids.extend(options.unregistered_satellites.iter().copied().map(ProcessId::Satellite));
     ids.extend(options.planner.iter().flat_map(|files| 1..=files.instance_count).map(ProcessId::Planner));
     let addresses = placement.assign_addresses(&ids, &mut ports)?;
     let manifest = Manifest { version: FormatVersion, port_blocks: ports.get_blocks(), processes: addresses.0.clone() };
@@ -162,7 +166,9 @@ fn validate_options(options: &ClusterOptions, genesis: &Genesis, clock: &ClockCo
         }
     }
     let mut planned_nodes = [&options.plan].into_iter().chain(&options.actual).flat_map(ContactPlan::collect_nodes);
-    if let Some(node) = planned_nodes.find(|&node| genesis.registry.get_node_keys(node).is_none()) {
+    let is_known =
+        |node| genesis.registry.get_node_keys(node).is_some() || options.unregistered_satellites.contains(&node);
+    if let Some(node) = planned_nodes.find(|&node| !is_known(node)) {
         return Err(format!("the contact plan names node {node}, which is not in the fleet"));
     }
     Ok(())

@@ -216,7 +216,8 @@ impl Observer {
                 let satellites = satellites.iter().copied();
                 Topology::new(&scenario.actual, satellites, scenario.fleet.get_centers(), scenario.ground.wan)
             });
-            let quorum_size = self.root.quorum_sizes.iter().copied().fold(scenario.fleet.get_root_quorum(), usize::min);
+            let quorum_size =
+                self.root.quorum_sizes.iter().copied().fold(scenario.get_initial_fleet().get_root_quorum(), usize::min);
             let start = MissionTime(command.submit_time.0.saturating_sub(FLOOR_TOLERANCE_MS));
             let phase_count = if self.root.one_sweep_start.is_some_and(|time| time <= accepted_time) { 1 } else { 2 };
             let floor =

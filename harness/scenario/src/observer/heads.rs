@@ -80,6 +80,7 @@ impl Observer {
             return self.record_violation(now, Promise::P2, description);
         }
         self.check_header(now, header);
+        self.observe_membership(now, &snapshot.state.registry);
         let committee = &snapshot.state.registry.committee;
         self.root.quorum_sizes.insert(committee.get_quorum_size());
         if committee.finality != FinalityMode::TwoPhase {

@@ -10,12 +10,13 @@ mod entries;
 mod executions;
 mod final_logs;
 mod heads;
+mod membership;
 mod misses;
 mod passes;
 mod reports;
 mod statuses;
 
-use crate::{BookingKind, BookingReport, Promise, Report, Scenario, Violation};
+use crate::{BookingKind, BookingReport, CommandReport, Promise, Report, Scenario, Violation};
 use accounting::DiskLoss;
 use commands::{CommandRecord, OrderRecord};
 pub use entries::EntryKey;
@@ -49,7 +50,7 @@ pub struct Observer {
     gateway_anchors: BTreeMap<(NodeId, LogId), Vec<(MissionTime, u64)>>,
     /// When each node first held a root state in which an epoch had ended.
     known_epoch_ends: BTreeMap<NodeId, BTreeMap<LogId, MissionTime>>,
-    retirement_times: BTreeMap<NodeId, MissionTime>,
+    membership: membership::MembershipRecords,
     disk_losses: Vec<DiskLoss>,
     has_monotonic_counters: bool,
     /// Mission time per wall time. It is 0 on virtual time, where processing takes no time.
@@ -69,7 +70,8 @@ pub struct Observer {
 impl Observer {
     /// `verifier` must not be shared with a node, whose cache it would then trust.
     pub fn new(scenario: &Scenario, verifier: RootVerifier) -> Self {
-        Self {
+        let genesis_registry = verifier.get_genesis_registry().clone();
+        let mut observer = Self {
             scenario: scenario.clone(),
             verifier,
             entries: BTreeMap::new(),
@@ -81,7 +83,7 @@ impl Observer {
             gateway_partitions: Vec::new(),
             gateway_anchors: BTreeMap::new(),
             known_epoch_ends: BTreeMap::new(),
-            retirement_times: BTreeMap::new(),
+            membership: Default::default(),
             disk_losses: Vec::new(),
             has_monotonic_counters: true,
             clock_speed: 0.0,
@@ -94,7 +96,9 @@ impl Observer {
             satellite_storage_max_bytes: None,
             workload: None,
             violations: Vec::new(),
-        }
+        };
+        observer.observe_membership(MissionTime::ZERO, &genesis_registry);
+        observer
     }
 
     /// Declares all contacts that occur, from the start of the run.
@@ -179,9 +183,19 @@ impl Observer {
         self.check_commands();
         self.check_predictions();
         let (telemetry_root_wait_s, telemetry_never_final_count) = self.compute_sample_waits();
+        let commands = Vec::from_iter((0..self.commands.len()).map(|index| self.create_command_report(index)));
+        let is_awaited = |command: &&CommandReport| {
+            command.accepted_s.is_some() || self.scenario.commands[command.index].cancel_time.is_none()
+        };
+        let awaited_commands = commands.iter().filter(is_awaited);
         Report {
-            commands: (0..self.commands.len()).map(|index| self.create_command_report(index)).collect(),
+            command_root_wait_s: commands.iter().map(|command| command.compute_wait_s(command.root_final_s)).collect(),
+            command_acceptance_wait_s: awaited_commands
+                .map(|command| command.compute_wait_s(command.accepted_s))
+                .collect(),
+            commands,
             recovered_command_count: self.count_recovered_commands(),
+            satellites: self.list_satellite_reports(),
             telemetry_root_wait_s,
             telemetry_never_final_count,
             violations: self.violations,

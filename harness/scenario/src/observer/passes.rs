@@ -49,18 +49,7 @@ impl Observer {
         for (log, _) in state.chain.logs.iter().filter(|(log, _)| state.get_active_validators(**log).is_none()) {
             epoch_ends.entry(*log).or_insert(now);
         }
-        if state.registry.committee.members.len() < usize::from(self.scenario.fleet.satellite_count) {
-            for satellite in self.scenario.fleet.get_satellites() {
-                if state.registry.committee.get_keys(satellite).is_none() {
-                    self.retirement_times.entry(satellite).or_insert(now);
-                }
-            }
-        }
-    }
-
-    /// Returns when the first honest node learned of the retirement of `satellite`.
-    pub fn get_retirement_time(&self, satellite: NodeId) -> Option<MissionTime> {
-        self.retirement_times.get(&satellite).copied()
+        self.observe_membership(now, &state.registry);
     }
 
     /// Tests whether `node` had learned of the end of `log` by `time`, or its root states are not observed.

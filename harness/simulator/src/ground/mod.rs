@@ -50,6 +50,8 @@ pub(crate) enum ConnectionId {
 
 pub(crate) enum GroundEvent {
     SubmissionDue(ScheduledSubmission),
+    /// The launch or the retirement of a scenario's satellites.
+    OperationDue(Vec<GovernanceAction>),
     HoldReviewDue,
     ReviewDue {
         center: NodeId,
@@ -147,6 +149,9 @@ impl Ground {
         for submission in context.scenario.list_submissions() {
             context.schedule_at(submission.time, GroundEvent::SubmissionDue(submission));
         }
+        for (time, actions) in context.scenario.list_satellite_operations(&context.keys.fleet) {
+            context.schedule_at(time, GroundEvent::OperationDue(actions));
+        }
         context.schedule_after(0, GroundEvent::HoldReviewDue);
         context.schedule_after(0, GroundEvent::SubmissionReviewDue);
         fork::schedule_forks(context);
@@ -160,6 +165,9 @@ impl Ground {
     pub fn handle_event(&mut self, context: &mut Context, event: GroundEvent) -> anyhow::Result<()> {
         match event {
             GroundEvent::SubmissionDue(submission) => self.submit_scheduled(context, submission),
+            GroundEvent::OperationDue(actions) => {
+                self.submit_governance(context, context.scenario.select_governance_center(), actions)
+            }
             GroundEvent::HoldReviewDue => self.answer_holds(context),
             GroundEvent::ReviewDue { center, review } => self.start_review(context, center, review),
             GroundEvent::LogRequest { center, item } => self.submit_item(context, center, Branch::First, *item),

@@ -9,6 +9,8 @@ use orbital_scenario::{CommandKind, ScheduledSubmission, Subject};
 const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
 /// How often operators read the ledgers for holds.
 const REVIEW_INTERVAL_MS: u64 = 300_000;
+/// How often operators check whether the registry lists a launched target.
+const LAUNCH_POLL_INTERVAL_MS: u64 = 60_000;
 
 fn create_control_item(context: &Context, order: CommandOrder) -> Item {
     let call = OperatorCall::Request { signer: FleetSpec::FIRST_OPERATOR };
@@ -27,6 +29,10 @@ impl Ground {
             return self.submit_item(context, center, Branch::First, item);
         };
         let command = context.scenario.commands[index];
+        if context.scenario.awaits_launch(command.satellite, &self.client_heads[&center].state.registry) {
+            context.schedule_after(LAUNCH_POLL_INTERVAL_MS, GroundEvent::SubmissionDue(submission));
+            return Ok(());
+        }
         let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
         let incarnation = self.client_heads[&center].state.get_incarnation(command.satellite);
         let (order, image) = self.operators.issue_order(&context.scenario, index, incarnation);

@@ -3,6 +3,7 @@
 use super::disruption::Disruption;
 use super::{FAULT_END, HOUR_MS, RandomRun, choose};
 use orbital_protocol::{MissionTime, NodeId};
+use orbital_scenario::generator::GeneratorOptions;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -15,18 +16,21 @@ pub(super) enum SeedFamily {
     Reads,
     Cancellations,
     CenterChanges,
+    Launches,
 }
 
 impl SeedFamily {
     pub fn from_seed(seed: u64) -> Self {
-        [Self::General, Self::Reads, Self::Cancellations, Self::CenterChanges][(seed / FAMILY_SEED_COUNT % 4) as usize]
+        let families = [Self::General, Self::Reads, Self::Cancellations, Self::CenterChanges, Self::Launches];
+        families[(seed / FAMILY_SEED_COUNT) as usize % families.len()]
     }
 }
 
 impl RandomRun {
-    pub(super) fn draw_family(&mut self, random: &mut ChaCha8Rng) {
+    pub(super) fn draw_family(&mut self, random: &mut ChaCha8Rng, generator: &GeneratorOptions) {
         match self.family {
             SeedFamily::General => {}
+            SeedFamily::Launches => self.draw_launches(random, generator),
             SeedFamily::Reads => {
                 self.add_read_audits(random);
                 self.add_reads_of_old_disks(random);

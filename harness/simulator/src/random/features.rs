@@ -61,6 +61,8 @@ pub(super) fn list_observed_features(simulation: &Simulation, report: &Report, h
         ("run of a private command", report.recovered_command_count > 0),
         ("log repair", simulation.get_transfer_counts().repair_count > 0),
         ("readmission", has_readmission),
+        ("admitted satellite", report.satellites.iter().any(|satellite| satellite.voting_s > Some(0.0))),
+        ("silent launched satellite", report.satellites.iter().any(|satellite| satellite.voting_s.is_none())),
     ]);
     let steps = simulation.get_dispute_steps().iter().map(|step| format!("dispute {step:?}"));
     outcomes.chain(statuses).chain(steps).chain(flags).map(|name| format!("observed: {name}")).collect()

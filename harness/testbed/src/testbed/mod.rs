@@ -15,8 +15,8 @@ use orbital_cluster::{
 };
 use orbital_config::{ClientProfile, ConfigFile, write_key_file};
 use orbital_protocol::{
-    Entry, FleetSpec, GovernanceAction, GovernanceOperation, KeyOwner, LogId, MissionTime, NodeId, NodeKeys, Role,
-    RootVerifier, SecretKeys, SignedGovernance, Signer, StandardScheme, ValidatorId,
+    Entry, Fleet, FleetSpec, GovernanceAction, GovernanceOperation, KeyOwner, LogId, MissionTime, NodeId, NodeKeys,
+    Role, RootVerifier, SecretKeys, SignedGovernance, Signer, StandardScheme, ValidatorId,
 };
 use orbital_scenario::{FaultKind, Observer, Scenario, Subject};
 use orbital_workload::{LoadGenerator, Workload, create_rng, flip_stored_bit};
@@ -58,6 +58,8 @@ enum Step {
     RestoreDisk(NodeId, usize),
     WipeSatellite(NodeId),
     ApplyConditions,
+    /// Submits the launch or retirement with this index in [`Scenario::list_satellite_operations`].
+    SubmitOperation(usize),
     FlipBit(NodeId),
 }
 
@@ -122,7 +124,7 @@ impl Testbed {
         }
         drop(guard);
         Ok(Self {
-            steps: list_steps(scenario),
+            steps: list_steps(scenario, &context.fleet),
             tasks,
             generator: None,
             centers,
@@ -257,6 +259,11 @@ impl Testbed {
             self.step_time = time;
             match step {
                 Step::ApplyConditions => self.apply_conditions()?,
+                Step::SubmitOperation(index) => {
+                    let scenario = &self.context.scenario;
+                    let (_, actions) = scenario.list_satellite_operations(&self.context.fleet).swap_remove(index);
+                    self.submit_governance(scenario.select_governance_center(), actions);
+                }
                 Step::WipeSatellite(satellite) => {
                     self.processes.kill_process(ProcessId::Satellite(satellite));
                     self.context.cluster.wipe_data(ProcessId::Satellite(satellite))?;
@@ -343,9 +350,11 @@ fn create_context(
     directory: &TemporaryDirectory,
 ) -> anyhow::Result<Context> {
     let satellite_count = scenario.fleet.satellite_count;
+    let initial_count = scenario.get_initial_fleet().satellite_count;
     let center_count = scenario.fleet.center_count;
     let mut cluster_options = ClusterOptions {
         spec: scenario.create_fleet_spec(),
+        unregistered_satellites: scenario.fleet.get_satellites().skip(initial_count.into()).collect(),
         actual: Some(scenario.actual.clone()),
         planner: scenario.planner.as_ref().map(|setup| PlannerFiles {
             instance_count: 1,
@@ -401,9 +410,11 @@ fn create_context(
     })
 }
 
-fn list_steps(scenario: &Scenario) -> VecDeque<(MissionTime, Step)> {
+fn list_steps(scenario: &Scenario, keys: &Fleet) -> VecDeque<(MissionTime, Step)> {
     let fault_times = scenario.get_fault_times().into_iter().chain([MissionTime::ZERO]);
     let mut steps: Vec<_> = fault_times.map(|time| (time, Step::ApplyConditions)).collect();
+    let operations = scenario.list_satellite_operations(keys).into_iter().enumerate();
+    steps.extend(operations.map(|(index, (time, _))| (time, Step::SubmitOperation(index))));
     let mut random = create_rng(scenario.seed, "bit flip times");
     for (fault_index, fault) in scenario.faults.iter().enumerate() {
         let start = fault.get_start();
