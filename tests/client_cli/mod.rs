@@ -10,6 +10,7 @@ mod governance;
 mod governance_preconditions;
 mod history;
 mod history_timing;
+mod launches;
 mod mission_gate;
 mod mission_gate_output;
 mod plan_updates;

@@ -41,6 +41,22 @@ fn execute_each_kind_of_command_without_wan() {
 }
 
 #[test]
+fn launch_working_and_silent_satellite_and_retire_silent_one() {
+    let _lock = lock_machine();
+    let faults = r#"
+        { kind = "satellite-launch", nodes = [3, 4], start_s = 100 },
+        { kind = "satellite-down", nodes = [4], start_s = 0 },
+        { kind = "satellite-retirement", nodes = [4], start_s = 1000 },
+    "#;
+    let mut testbed = start_testbed(&create_scenario(&[(200, 1002, 3)], faults));
+    let has_admission = |testbed: &Testbed| get_head(testbed, CENTERS[0]).state.registry.committee.members.len() == 3;
+    assert!(testbed.run_until(has_admission).unwrap());
+    let report = finish_run(testbed, &[0]);
+    let [working, silent] = report.satellites[..] else { panic!("{report}") };
+    assert!(working.registered_s.is_some() && silent.retired_s.is_some() && silent.voting_s.is_none(), "{report}");
+}
+
+#[test]
 fn queue_command_until_root_quorum_returns() {
     let _lock = lock_machine();
     let faults = r#"

@@ -57,6 +57,10 @@ fn name_cause_of_invalid_scenario() {
         (format_fault("kind = 'center-fork'; nodes = [1001]; validators = [1, 2, 2]"), "at least 3"),
         (format_fault("kind = 'validator-down'; nodes = [1001]; validators = [8]"), "validator 8"),
         (format_fault("kind = 'wan-partition'; sides = [[1001], [1004]]"), "center 1004"),
+        (format_fault("kind = 'satellite-launch'; nodes = [3]"), "the highest numbers"),
+        (format_fault("kind = 'satellite-launch'; nodes = [1, 2, 3, 4]"), "not satellite 1"),
+        (format_fault("kind = 'satellite-launch'; nodes = [4]; end_s = 6"), "has no end_s"),
+        (format_fault("kind = 'satellite-retirement'; nodes = [2, 2]"), "satellite 2 is retired twice"),
     ] {
         let message = read_scenario(&text).unwrap_err();
         assert!(message.contains(expected), "`{expected}` is missing from: {message}");

@@ -1,7 +1,7 @@
 //! The nodes that vote and relay, with dense indexes.
 
 use orbital_contact_plan::Pass;
-use orbital_protocol::{MissionTime, NodeId, compute_quorum_size};
+use orbital_protocol::{Committee, MissionTime, NodeId, compute_quorum_size};
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeSet;
 
@@ -17,6 +17,8 @@ pub struct Fleet {
     /// One sweep makes a command root-final. Otherwise it needs two.
     pub has_witness_votes: bool,
     satellites: Vec<NodeId>,
+    /// Per satellite. The others only relay and receive.
+    is_voter: Vec<bool>,
     centers: Vec<NodeId>,
     has_wan: bool,
     /// Members whose passes carry nothing.
@@ -43,12 +45,25 @@ impl Fleet {
         Self {
             quorum_size: compute_quorum_size(satellites.len()),
             has_witness_votes,
+            is_voter: vec![true; satellites.len()],
             satellites,
             centers,
             has_wan,
             silent_nodes: BTreeSet::new(),
             processing_delay_ms: 0,
         }
+    }
+
+    /// Lets only the members of `committee` vote.
+    pub(crate) fn set_voters(&mut self, committee: &Committee) {
+        self.quorum_size = committee.get_quorum_size();
+        self.is_voter = self.satellites.iter().map(|satellite| committee.get_index(*satellite).is_some()).collect();
+    }
+
+    /// Returns `false` for the index of a center.
+    #[inline(always)]
+    pub(crate) fn is_voter(&self, index: usize) -> bool {
+        self.is_voter.get(index) == Some(&true)
     }
 
     /// Widens the transfer margin for a mission clock that runs `clock_speed` times faster than the wall clock.

@@ -152,18 +152,18 @@ impl<'a, const WORD_COUNT: usize> SizedFlood<'a, WORD_COUNT> {
     fn apply_protocol(&mut self, node: usize, proposer: usize, center: usize) {
         let known = &mut self.knowledge[node];
         let quorum_size = self.fleet.quorum_size;
-        let is_satellite = node < self.fleet.get_satellites().len();
+        let is_voter = self.fleet.is_voter(node);
         if node == proposer && known.flags & HAS_ANCHOR != 0 {
             known.flags |= HAS_BLOCK;
         }
-        if is_satellite && known.flags & HAS_BLOCK != 0 {
+        if is_voter && known.flags & HAS_BLOCK != 0 {
             known.add_vote(WITNESS, node);
             known.add_vote(PREPARE, node);
         }
         if known.count_votes(PREPARE) >= quorum_size {
             known.flags |= HAS_PREPARE_CERTIFICATE;
         }
-        if is_satellite && known.flags & HAS_PREPARE_CERTIFICATE != 0 {
+        if is_voter && known.flags & HAS_PREPARE_CERTIFICATE != 0 {
             known.add_vote(COMMIT, node);
         }
         if node == center

@@ -99,7 +99,7 @@ impl InputFiles {
         let timestamp = self.utc.to_timestamp(now).context("the mission time is after the year 9999")?;
         let satellites = parse_file(element_path, |text| parse_satellites(text, &context.names, timestamp))?;
         let stations = parse_file(station_path, |text| parse_stations(text, &context.names))?;
-        for member in &registry.committee.members {
+        for member in registry.committee.list_satellites() {
             let has_elements = satellites.iter().any(|satellite| satellite.node == member.id);
             ensure!(has_elements, "{} lacks satellite {}; add or retire it", format_file_name(element_path), member.id);
         }

@@ -36,9 +36,9 @@ impl RandomRun {
     pub(super) fn check_plan_agreement(&self, simulation: &Simulation) -> anyhow::Result<()> {
         let mut holders: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let nodes = self.scenario.fleet.get_satellites().chain(self.scenario.fleet.get_centers());
-        for node in
-            nodes.filter(|&node| self.scenario.is_node_honest(node) && self.find_retirement_time(node).is_none())
-        {
+        let is_retired =
+            |node| self.find_retirement_time(node).or(simulation.get_observer().get_retirement_time(node)).is_some();
+        for node in nodes.filter(|&node| self.scenario.is_node_honest(node) && !is_retired(node)) {
             if let Some(changes) = simulation.get_relay(node).map(|relay| relay.get_plans().get_changes()) {
                 holders.entry((changes.list_changes().len(), changes.compute_digest())).or_default().push(node);
             }

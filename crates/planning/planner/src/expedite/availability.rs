@@ -18,15 +18,16 @@ pub(super) fn select_excluded_nodes(
         |node: &NodeId| health.get_node(*node).outage_probability > 0.0 || health.unreliable_satellites.contains(node);
     let is_suspect = |node: &NodeId| is_down(node) || (*node != target && has_misses(node));
     let quorum_size = health.quorum.size;
+    let members = health.satellites.keys().filter(|id| !health.unadmitted_satellites.contains(id));
     let has_quorum_without = |is_excluded: &dyn Fn(&NodeId) -> bool| {
-        let voters = health.satellites.keys().filter(|id| !is_excluded(id) || progress.commit_voters.contains(id));
+        let voters = members.clone().filter(|id| !is_excluded(id) || progress.commit_voters.contains(id));
         progress.is_final || voters.count() >= quorum_size
     };
     if health.stations.keys().all(is_down) {
         return Err(Awaited::Station);
     }
     if !has_quorum_without(&is_down) {
-        let available_count = health.satellites.keys().filter(|satellite| !is_suspect(satellite)).count();
+        let available_count = members.clone().filter(|satellite| !is_suspect(satellite)).count();
         return Err(Awaited::Quorum { available_count, quorum_size });
     }
     if is_down(&target) {

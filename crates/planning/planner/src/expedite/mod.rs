@@ -80,9 +80,10 @@ impl WaitingCommand {
         let mut excluded_nodes =
             select_excluded_nodes(health, &progress, target).map_err(ExpediteError::Unreachable)?;
         excluded_nodes.extend(registry.centers.keys().filter(|center| registry.is_center_retired(**center)));
-        let nodes = registry.committee.members.iter().map(|member| member.id).chain(registry.centers.keys().copied());
+        let nodes = registry.list_satellites().into_iter().chain(registry.centers.keys().copied());
         let mut fleet =
             Fleet::from_nodes(&nodes.collect(), registry.committee.has_witness_votes(), registry.parameters.has_wan);
+        fleet.set_voters(&registry.committee);
         fleet.set_clock_speed(clock_speed);
         let proposer = progress.proposer.filter(|proposer| !excluded_nodes.contains(proposer));
         let pending_proposer = if progress.height.is_none() { proposer } else { None };

@@ -158,6 +158,11 @@ impl Limits {
         }
     }
 
+    /// Returns whether the satellite with `index` has more ground passes than its minimum.
+    pub fn has_surplus_pass(&self, index: usize) -> bool {
+        self.satellites.get(index).is_some_and(|[surplus_count, _]| *surplus_count > 0)
+    }
+
     pub fn compute_cost(&self) -> f64 {
         let shortfall_count: i32 = self.satellites.iter().map(|[surplus_count, _]| (-surplus_count).max(0)).sum();
         let mut excess_count: i32 = self.satellites.iter().map(|[_, spare_count]| (-spare_count).max(0)).sum();
@@ -172,7 +177,7 @@ impl Limits {
 
 impl Step<'_> {
     /// Returns the limits of changes to passes that start before `end`. The fleet's limits hold at every whole hour.
-    /// A pass that was reported as missed is free, and urgent and pinned passes are beside the budget.
+    /// A pass that was reported as missed is free, and probes and urgent and pinned passes are beside the budget.
     pub fn create_rebooking_limits(&self, end: MissionTime) -> Limits {
         let start = self.history.get_start();
         let now = self.input.now;
@@ -181,6 +186,7 @@ impl Step<'_> {
             || self.history.list_started_passes().copied().chain(self.draft.list_passes(now..end.add_ms(HOUR_MS)));
         let is_free = |pass: &Pass| {
             self.history.get_result(pass) == Some(PassResult::Missed)
+                || self.has_down_node(pass)
                 || self.is_urgent(pass)
                 || self.pinned.contains(pass)
         };

@@ -70,16 +70,27 @@ impl Step<'_> {
         let max_interval_ms =
             if node.is_center() { MAX_STATION_PROBE_INTERVAL_MS } else { MAX_SATELLITE_PROBE_INTERVAL_MS };
         let due_time = last.add_ms((last.get_ms_since(first) / 2).min(max_interval_ms));
-        // Two or three misses in a row are often chance, so the probe of a command's target may displace another pass.
+        // Two or three misses in a row are often chance, so the probe of a command's target may displace a pass
+        // that its satellite has beyond its minimum.
         let may_displace = attempt_times.len() <= MAX_CHANCE_MISS_COUNT
             && self.input.commands.iter().any(|command| command.target == node);
+        let limits = may_displace.then(|| self.create_rebooking_limits(period.end));
         let is_displaceable = |other: Pass| {
-            may_displace && self.is_cancellable(&other) && !self.is_urgent(&other) && !self.has_down_node(&other)
+            let victim = self.fleet.get_index(other.satellite);
+            limits.as_ref().zip(victim).is_some_and(|(limits, index)| limits.has_surplus_pass(index))
+                && self.is_cancellable(&other)
+                && !self.is_urgent(&other)
+                && !self.has_down_node(&other)
         };
         let is_free = |pass: &Pass| self.draft.list_conflicts(*pass, self.options.rules.slew_ms).all(is_displaceable);
         let candidates =
             self.list_bookable_passes(due_time.max(period.start)..period.end).filter(is_attempt).filter(is_free);
-        // A pass between two nodes that are down is the last resort.
-        candidates.min_by_key(|pass| self.down_nodes.contains(&pass.satellite) && self.down_nodes.contains(&pass.peer))
+        // The miss of a silent satellite says nothing about a station, and would keep it down. A pass between two nodes that
+        // are down is the last resort.
+        candidates.min_by_key(|pass| {
+            let satellite = self.health.get_node(pass.satellite);
+            let is_doubly_down = self.down_nodes.contains(&pass.satellite) && self.down_nodes.contains(&pass.peer);
+            (is_doubly_down, satellite.last_heard_at.is_none(), satellite.consecutive_miss_count)
+        })
     }
 }

@@ -79,7 +79,8 @@ impl<'a> Step<'a> {
             NodeState::Unreachable => unreachable_stations.contains(node),
             state => state.is_down(),
         };
-        let fleet = Fleet::from_nodes(&nodes, true, true);
+        let mut fleet = Fleet::from_nodes(&nodes, true, true);
+        fleet.set_voters(&input.registry.committee);
         let budget = Budget::new(input.budget, opportunities, options.rules.max_interval_ms);
         let passes = input.plan.list_passes();
         let two_way_passes = list_two_way_passes(input.plan.get_contacts());
@@ -236,14 +237,14 @@ impl<'a> Step<'a> {
         let satellites = self.fleet.get_satellites();
         let is_working = |satellite: &NodeId| goal == Goal::Renewal || !self.down_nodes.contains(satellite);
         let is_reliable = |satellite: &NodeId| {
-            !self.health.non_voting_satellites.contains(satellite)
-                && !self.health.unreliable_satellites.contains(satellite)
+            self.health.may_vote(*satellite) && !self.health.unreliable_satellites.contains(satellite)
         };
         let has_reliable_quorum =
             satellites.iter().filter(|id| is_working(id) && is_reliable(id)).count() >= self.health.quorum.size;
         let counts_on_all = goal == Goal::Renewal || !has_reliable_quorum;
-        let is_voter: Vec<bool> =
-            satellites.iter().map(|id| is_working(id) && (counts_on_all || is_reliable(id))).collect();
+        let is_voter: Vec<bool> = (satellites.iter().enumerate())
+            .map(|(index, id)| self.fleet.is_voter(index) && is_working(id) && (counts_on_all || is_reliable(id)))
+            .collect();
         let working_indexes = satellites.iter().positions(is_working);
         let create_exchange = |(order, satellite): (usize, usize)| {
             let start_ms =

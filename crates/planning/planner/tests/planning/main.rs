@@ -2,6 +2,7 @@
 
 mod expedite;
 mod ideal_fleet;
+mod launches;
 mod optimize;
 mod rebooking;
 

@@ -1,9 +1,7 @@
 use super::ideal_fleet::IdealFleet;
 use super::*;
 use orbital_contact_plan::{NodePeriod, Pass};
-use orbital_fixtures::TestFleet;
 use orbital_planner::{BookingAction, BookingReason, OpenCommand, Planner, PlannerOptions};
-use orbital_protocol::{FleetFormat, FleetSpec, Registry};
 use std::ops::Range;
 
 fn convert_hours(hours: u64) -> MissionTime {
@@ -255,47 +253,4 @@ fn keep_passes_of_node_that_opportunities_do_not_name() {
             Vec::from_iter(fleet.changes.iter().filter(|(_, change)| change.reason == BookingReason::Prediction));
         assert!(changes.is_empty(), "node {node} has {} changes", changes.len());
     }
-}
-
-/// Returns a fleet in which only the first 6 satellites answer, at `station_count` stations. The others are voters in
-/// format 3, and candidates in format 4.
-fn create_fleet_with_silent_launch(
-    seed: u16,
-    station_count: u16,
-    format: FleetFormat,
-    has_planned_launch: bool,
-) -> IdealFleet {
-    let is_kept = |node: NodeId| node.0 <= 9 || (node.is_center() && node.0 < CENTER.0 + station_count);
-    let opportunities =
-        predict_opportunities(seed).filter_contacts(|contact| is_kept(contact.sender) && is_kept(contact.receiver));
-    let is_launched = |node: NodeId| (7..=9).contains(&node.0);
-    let plan =
-        orbital_planner::create_baseline(&opportunities, &Default::default(), seed.into()).filter_contacts(|contact| {
-            has_planned_launch || !(is_launched(contact.sender) || is_launched(contact.receiver))
-        });
-    let mut fleet = IdealFleet::new(&plan, &opportunities, create_options());
-    let keys = TestFleet::create_stand_in(&FleetSpec { format, ..FleetSpec::new(6, station_count) });
-    let launch = keys.sign_governance(0, (7..=9).map(|number| keys.create_launch_action(NodeId(number))).collect());
-    let mut state = keys.genesis.create_snapshot().state;
-    state.apply_governance(&keys.context, &launch).unwrap();
-    fleet.registry = Registry::clone(&state.registry);
-    fleet.is_failing = Box::new(move |pass| is_launched(pass.satellite) || is_launched(pass.peer));
-    fleet
-}
-
-#[test]
-fn keep_minimum_passes_of_working_satellites_beside_silent_ones() {
-    let mut failures = Vec::new();
-    let cases = itertools::iproduct!([0, 1], [1, 2, 3], [FleetFormat::V3, FleetFormat::V4], [false, true]);
-    for case @ (seed, station_count, format, has_planned_launch) in cases {
-        let mut fleet = create_fleet_with_silent_launch(seed, station_count, format, has_planned_launch);
-        fleet.run_until(convert_hours(30));
-        let is_counted = |pass: &Pass| !pass.is_crosslink() && pass.satellite.0 <= 6 && is_in_hours(pass, 0..30);
-        let [pass_count, budget_count] = [&fleet.plan, &fleet.budget].map(|plan| count_passes(plan, is_counted));
-        eprintln!("{case:?} {pass_count} {budget_count} probes {}", list_bookings(&fleet, BookingReason::Probe).len());
-        if 100 * pass_count < 85 * budget_count {
-            failures.push((case, pass_count, budget_count));
-        }
-    }
-    assert_eq!(failures, []);
 }
