@@ -26,7 +26,10 @@ impl TestCluster {
     }
 
     fn apply_operation(&self, file: &str, actions: &[&str]) {
-        self.draft_and_sign(file, actions);
+        for action in actions {
+            get_stdout(self.run_client(&format!("governance draft {file} {action}")));
+        }
+        self.draft_and_sign(file, &[]);
         get_stdout(self.run_client(&format!("governance submit {file} --wait")));
     }
 
@@ -79,7 +82,7 @@ fn command_new_satellite_before_it_votes_and_keep_quorum_beside_silent_ones() {
     cluster.apply_operation("key.json", &["set-satellite 1 absent.key.pub"]);
     assert_eq!(cluster.list_satellite_fields("membership")[0], "rekeying");
     // The quorum of 4 now needs the new satellite, and the one whose key is not on board.
-    get_stdout(cluster.run_orbital("cluster down --only satellite-2"));
+    get_stdout(cluster.run_orbital("cluster remove 2"));
     cluster.execute_burn(5);
     get_stdout(cluster.run_orbital("verify history.json --genesis cluster/genesis.json"));
 }

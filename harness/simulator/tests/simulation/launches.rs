@@ -1,5 +1,5 @@
 use super::*;
-use orbital_simulator::random::{SeedVerdict, check_seed};
+use orbital_simulator::{SeedVerdict, check_seed};
 
 fn list_nodes(numbers: impl IntoIterator<Item = u16>) -> Vec<NodeId> {
     numbers.into_iter().map(NodeId).collect()
