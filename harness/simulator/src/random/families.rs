@@ -21,8 +21,13 @@ pub(super) enum SeedFamily {
 
 impl SeedFamily {
     pub fn from_seed(seed: u64) -> Self {
-        let families = [Self::General, Self::Reads, Self::Cancellations, Self::CenterChanges, Self::Launches];
-        families[(seed / FAMILY_SEED_COUNT) as usize % families.len()]
+        match seed / FAMILY_SEED_COUNT % 8 {
+            0 => Self::General,
+            1 | 5 => Self::Reads,
+            2 | 6 => Self::Cancellations,
+            3 | 7 => Self::CenterChanges,
+            _ => Self::Launches,
+        }
     }
 }
 

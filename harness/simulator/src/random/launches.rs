@@ -27,7 +27,9 @@ impl RandomRun {
             self.add_lasting_fault(FaultKind::SatelliteLaunch { nodes: nodes.to_vec() }, time);
             self.draw_launched_satellites(random, nodes, time);
         }
-        self.draw_retirement(random, initial_fleet.satellite_count);
+        if random.random_ratio(1, 3) {
+            self.draw_retirement(random, initial_fleet.satellite_count);
+        }
     }
 
     /// Makes each of `nodes` silent, late, wiped or a command's target. Half of the launches retire their silent ones.
@@ -69,26 +71,19 @@ impl RandomRun {
         }
     }
 
-    /// Retires a satellite of genesis, which may be dead, if no other one is faulty or changed by an operation.
+    /// Retires a voter of genesis, which may be dead. It takes the place of the faulty satellites, and of their operations.
     fn draw_retirement(&mut self, random: &mut ChaCha8Rng, initial_count: u16) {
-        let has_faulty_satellite = self.scenario.faults.iter().any(|fault| {
-            matches!(
-                fault.kind,
-                FaultKind::SatelliteByzantine { .. }
-                    | FaultKind::SatelliteWipe { .. }
-                    | FaultKind::SatelliteRollback { .. }
-            )
+        use FaultKind::{SatelliteByzantine, SatelliteRollback, SatelliteWipe};
+        self.scenario.faults.retain(|fault| {
+            !matches!(fault.kind, SatelliteByzantine { .. } | SatelliteWipe { .. } | SatelliteRollback { .. })
         });
-        let has_changed_satellite = self.disruptions.iter().any(|(_, disruption)| match disruption {
+        self.disruptions.retain(|(_, disruption)| match disruption {
             Disruption::NodeRestart(node, DiskState::Stale)
             | Disruption::Governance(_, Operation::RetireSatellite(node) | Operation::RotateKey(node)) => {
-                node.is_satellite()
+                node.is_center()
             }
-            _ => false,
+            _ => true,
         });
-        if has_faulty_satellite || has_changed_satellite {
-            return;
-        }
         let satellite = NodeId(random.random_range(1..=initial_count));
         let time = MissionTime(random.random_range(0..FAULT_END.0));
         self.add_lasting_fault(FaultKind::SatelliteRetirement { nodes: vec![satellite] }, time);
