@@ -103,9 +103,12 @@ fn refuse_cancellations_beyond_the_limit_of_one_operator_and_satellite() {
             let targets =
                 (256 * index..256 * (index + 1)).map(|nonce| CancellationTarget::from_order(&create_order(nonce)));
             let order = CommandOrder::create_cancellations([0; 16], NodeId(4), targets.collect()).remove(0);
+            let id = order.compute_id();
             if let Err(error) = submitter.issue_command(order).await {
                 return (256 * index, error);
             }
+            // Validators count an entry once they have indexed it.
+            client.get_command_report(NodeId::FIRST_CENTER, id).await.unwrap();
         }
         panic!("the validators have refused none of 25,600 targets");
     });
