@@ -10,6 +10,7 @@ were not measured with it.
 | Foundations | [rejected-foundations](rejected-foundations.md) | Why the root has two voting phases, and the ground its own consensus core |
 | | [baseline](baseline.md) | The first end-to-end version, against which later ones are measured |
 | | [released-formats](released-formats.md) | Data and known-answer bytes from the release, and why a round trip pins nothing |
+| | [format-4](format-4.md) | One format number in the registry, and room for the planned features |
 | Ground | [ground-protocol](ground-protocol.md) | The choice of BFT protocol, by the disk syncs on the path of a receipt |
 | | [ground-timeouts](ground-timeouts.md) | Fast failover without heartbeats or needless view changes |
 | | [ground-recovery](ground-recovery.md) | Every start assumes an old disk |
@@ -27,6 +28,8 @@ were not measured with it.
 | | [disk-writes](disk-writes.md) | Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync` |
 | | [tree-hashing](tree-hashing.md) | Batched SHA-256 near the limit of the compression function |
 | | [retention](retention.md) | One format for archive, backup and audit |
+| | [archive-marker](archive-marker.md) | Only a command starts an archive directory |
+| | [incomplete-copies](incomplete-copies.md) | Second sources that show what a gauge, a backup or an audit lacks |
 | | [mirrors](mirrors.md) | Every validator of the next center pulls the log, with one transfer protocol |
 | | [source-rotation](source-rotation.md) | Sources take turns whose time only verified data refills |
 | | [wan-replication](wan-replication.md) | One validator at a time fetches over the WAN, with a window, and its peers copy from it |
@@ -46,6 +49,9 @@ were not measured with it.
 | | [root-deadlines](root-deadlines.md) | Deadlines derived from the contact plan |
 | | [root-quotas](root-quotas.md) | A share of the block window for each center |
 | | [governance-queue](governance-queue.md) | Operations apply in any order, once each, and a revocation never loses |
+| | [root-state-transfer](root-state-transfer.md) | Heads as differences and in chunks |
+| | [root-deleted-compatibility](root-deleted-compatibility.md) | What served only older root nodes, and what had to stay |
+| | [satellite-admission](satellite-admission.md) | A key votes only after it has signed |
 | | [fleet-growth](fleet-growth.md) | Starting an added center, and retiring one without a new encoding |
 | | [readmission](readmission.md) | Restarting a root that has lost more than a third of its disks |
 | Planning | [pass-prediction](pass-prediction.md) | Passes from orbital elements, and plans that keep their UTC times |
@@ -79,6 +85,7 @@ were not measured with it.
 | | [http-api](http-api.md) | A server that holds no author's key, and its search index |
 | | [durable-submission](durable-submission.md) | Keeping digests until they are root-final, and showing every branch |
 | | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
+| | [mission-gate-order](mission-gate-order.md) | A port's commands run in the order sent |
 | | [unaltered-input](unaltered-input.md) | Stated layouts instead of guessed ones, and packet boundaries in a TCP stream |
 | | [python-binding](python-binding.md) | One verifier for Rust and Python |
 | | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |
@@ -86,7 +93,10 @@ were not measured with it.
 | | [operator-console](operator-console.md) | Paging on the server, the age of all data, and signing decoded bytes |
 | | [command-dictionary](command-dictionary.md) | Which dictionary decodes a packet, the comparison with Yamcs, and the meaning of UTC |
 | | [verified-input](verified-input.md) | Packets that decode to what was typed, tables that drop nothing, and stale plans |
+| | [orbit-data-over-time](orbit-data-over-time.md) | Each element set from its epoch, and ephemerides |
 | | [campaigns](campaigns.md) | One approval for many orders, and what lowered the forecast's error |
+| | [causal-delivery](causal-delivery.md) | One store and one barrier instead of a rule per cancellation race |
+| | [status-from-positive-facts](status-from-positive-facts.md) | One function for the status, checked against what ran |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
 | | [observer](observer.md) | How the observer judges executions, and which mutant each scenario catches |
 | | [seed-excuses](seed-excuses.md) | What the checks still excuse, and what the stricter seeds found |
@@ -177,7 +187,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
 - [A distant booking in the base plan stopped all renewals](bug-distant-booking-empties-budget.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
-- [An earlier image rejects a cancellation whose key was replaced (open)](bug-earlier-gate-rejects-replaced-key.md)
+- [An earlier image rejected a cancellation whose key was replaced](bug-earlier-gate-rejects-replaced-key.md)
 - [A validator with an empty disk voted before it held the closed epochs](bug-empty-disk-votes-early.md)
 - [The images of ended loads blocked every upload for 30 days](bug-ended-loads-exhaust-upload-share.md)
 - [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
@@ -251,7 +261,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A moved mirror read as complete without a dead center's log](bug-moved-mirror-lacks-open-log.md)
 - [Moving both mirrors of a retired center lost its log](bug-moved-mirrors-lose-retired-log.md)
 - [Moved validators read as complete without the old machines' entries](bug-moved-validator-reads-complete.md)
-- [A new command overtakes an overdue one after a restart (open)](bug-new-command-overtakes-overdue-one.md)
+- [A new command overtook an overdue one after a restart](bug-new-command-overtakes-overdue-one.md)
 - [The first start on a new disk takes an empty mount point for the archive](bug-new-disk-marks-mount-point.md)
 - [Without a WAN, a replacement of the governance keys lost revocations](bug-new-governance-keys-lose-operations.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
