@@ -175,7 +175,7 @@ impl Courier {
         self.sessions.insert(peer, session);
     }
 
-    /// Lists, per target and image, the bytes that were not sent in the open or last two-way pass.
+    /// Lists, per target and image, the bytes that were not sent in the open or last two-way pass, nor in a one-way pass since.
     pub fn list_unsent_image_bytes(&self) -> Vec<(NodeId, BlobId, u32)> {
         let mut counts = self.images.unsent_chunk_counts.clone();
         counts.extend(self.sessions.keys().flat_map(|peer| self.list_unsent_chunk_counts(*peer)));
@@ -186,9 +186,16 @@ impl Courier {
     }
 
     fn list_unsent_chunk_counts(&self, peer: NodeId) -> Vec<((NodeId, BlobId), u32)> {
-        let Some(session) = self.sessions.get(&peer).filter(|session| session.kind == SessionKind::TwoWayPass) else {
+        let Some(session) = self.sessions.get(&peer).filter(|session| session.kind != SessionKind::Wan) else {
             return Vec::new();
         };
+        if session.kind == SessionKind::OneWayPass {
+            // Without an answer, every chunk that was sent may have arrived.
+            let lower_count = |&(image, count): &(BlobId, u32)| {
+                Some(((peer, image), count.min(*self.images.unsent_chunk_counts.get(&(peer, image))?)))
+            };
+            return session.blob_requests.iter().filter_map(lower_count).collect();
+        }
         // A target that has answered lists every image that it lacks, so an earlier count that it omits is now 0.
         let is_outdated = |(target, _): &&(NodeId, BlobId)| *target == peer && session.peer_inventory_time.is_some();
         let mut counts =

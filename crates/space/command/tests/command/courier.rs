@@ -409,6 +409,25 @@ fn share_no_proof_across_an_earlier_command_for_the_same_target() {
 }
 
 #[test]
+fn count_chunks_of_one_way_pass_as_sent() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_courier(&ledger, GATEWAY, ContactPlan::default());
+    let image = gateway.upload_blob(START, BOTH_OPERATORS[0], &[7; 10_000]).unwrap();
+    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) };
+    gateway.insert_bundle(START, Source::Local, ledger.finalize_order(&order)).unwrap();
+    gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
+    gateway.handle_message(START, TARGET, CourierMessage::BlobRequests(vec![(image, 2)]), true);
+    gateway.close_session(TARGET);
+    assert_ne!(gateway.list_unsent_image_bytes(), [(TARGET, image, 0)]);
+
+    gateway.open_session(START, TARGET, SessionKind::OneWayPass);
+    while gateway.poll_message(START, TARGET, Urgency::Normal).is_some() {}
+    assert_eq!(gateway.list_unsent_image_bytes(), [(TARGET, image, 0)]);
+    gateway.close_session(TARGET);
+    assert_eq!(gateway.list_unsent_image_bytes(), [(TARGET, image, 0)]);
+}
+
+#[test]
 fn report_no_unsent_bytes_of_image_that_its_target_no_longer_requests() {
     // Each pass lists the chunk counts that the target requests in turn. `None` is an empty list.
     let cases: [&[&[Option<u32>]]; 3] = [&[&[Some(2), None]], &[&[Some(2)], &[Some(1), None]], &[&[Some(2)], &[]]];
