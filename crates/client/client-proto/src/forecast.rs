@@ -66,6 +66,12 @@ impl CommandProgress {
     pub fn get_hypothetical_start(&self) -> Option<MissionTime> {
         self.hypothetical_forecast?.executed.expected
     }
+
+    /// Returns when a command that was sent can start if it is on board. A forecast assumes that it has not arrived.
+    pub fn find_on_board_start(&self, report: &CommandReport) -> Option<MissionTime> {
+        let start = report.command.order.get_start_time().max(self.evidence.earliest_prerequisite);
+        (report.has_uplink() || !report.outcomes.is_empty()).then_some(start)
+    }
 }
 
 #[derive(Clone)]

@@ -195,9 +195,10 @@ fn classify_command(
         return Some(AlertKind::CancellationAtRisk);
     }
     if let Some(cancellation) = report.find_effective_cancellation() {
+        let start = order.execute_at.or(progress.find_on_board_start(report)).or(progress.get_hypothetical_start())?;
         let is_late = match progress.cancellation_arrival {
-            Some(arrival) => arrival > order.execute_at?,
-            None => order.execute_at?.get_ms_since(now) < WARNING_PERIOD_MS,
+            Some(arrival) => arrival > start,
+            None => start.get_ms_since(now) < WARNING_PERIOD_MS,
         };
         let is_open = report.is_authorized && report.stage.is_under_way() && cancellation.stage.awaits_delivery();
         return (is_open && is_late).then_some(AlertKind::CancellationAtRisk);
@@ -378,6 +379,30 @@ mod tests {
         let refusal = outcome.sign(&fleet.context, &*fleet.create_signer(KeyOwner::Satellite(satellite)));
         let entries = vec![entry, Entry::Outcome(Box::new(refusal))];
         assert_eq!(classify_entries(&fleet, entries, command, Default::default(), time), Some(AlertKind::Missed));
+    }
+
+    #[test]
+    fn raise_alert_for_untimed_burn_that_was_sent_and_is_due_before_its_cancellation_arrives() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let satellite = NodeId(1);
+        let burn =
+            CommandOrder { not_before: MissionTime(600_000), ..TestFleet::create_order(satellite, BURN_APID, 0) };
+        let command = burn.compute_id();
+        let time = MissionTime::ZERO;
+        let operators = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+        let orders = [burn.create_cancellation([0; 16]), burn];
+        let mut entries =
+            Vec::from(orders.map(|order| Entry::Command(Box::new(fleet.sign_command(order, &operators)))));
+        entries.push(Entry::Delivery(Box::new(Delivery {
+            command,
+            event: DeliveryEvent::Uplinked { satellite },
+            time,
+        })));
+        for (arrival_ms, expected) in [(300_000, None), (900_000, Some(AlertKind::CancellationAtRisk))] {
+            let progress =
+                CommandProgress { cancellation_arrival: Some(MissionTime(arrival_ms)), ..Default::default() };
+            assert_eq!(classify_entries(&fleet, entries.clone(), command, progress, time), expected);
+        }
     }
 
     #[test]

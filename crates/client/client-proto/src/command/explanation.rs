@@ -130,10 +130,17 @@ impl Explainer<'_> {
             _ if self.status.may_have_run => return delivery.into(),
             _ if self.progress.evidence.is_cancellation_voiding_pending => "The command may still run.",
             _ if request.is_sent_to_target => "Until then, the command may still run.",
-            (Some(arrival), Some(start)) if arrival <= start => {
+            (Some(arrival), Some(start)) if arrival > start => {
+                "It is expected to arrive TOO LATE, after the command has run."
+            }
+            (Some(arrival), _)
+                if self.progress.find_on_board_start(self.report).is_some_and(|start| arrival > start) =>
+            {
+                "It is expected to arrive TOO LATE if the command is on board already."
+            }
+            (Some(_), Some(_)) => {
                 "It is expected to arrive in time. Until the satellite has signed it, the command may still run."
             }
-            (Some(_), Some(_)) => "It is expected to arrive TOO LATE, after the command has run.",
             _ => "Until it is, the command may still run.",
         };
         format!("{delivery} {prospect}")

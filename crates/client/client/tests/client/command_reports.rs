@@ -437,3 +437,30 @@ async fn say_what_only_the_new_image_adds_to_a_cancellation() {
         assert_eq!(warnings.iter().filter(|warning| warning.contains("software version 4")).count(), expected_count);
     }
 }
+
+#[tokio::test]
+async fn expect_no_timely_cancellation_of_sent_burn_that_is_due_before_the_next_pass() {
+    let fleet = MockFleet::start_fleet();
+    let burn =
+        CommandOrder { execute_at: Some(MissionTime(600_000)), ..TestFleet::create_order(NodeId(3), BURN_APID, 0) };
+    let command = burn.compute_id();
+    for (order, signers) in
+        [(burn.clone(), &[OPERATOR, APPROVER][..]), (burn.create_cancellation([0; 16]), &[OPERATOR])]
+    {
+        fleet.append_entries(LOG, 0, vec![Entry::Command(Box::new(FLEET.sign_command(order, signers)))]);
+    }
+    let cancellation_arrival = Some(MissionTime(900_000));
+    let [root_final, uplinked, executed] = [Estimate { expected: cancellation_arrival, late: None }; 3];
+    let forecast = Forecast { root_final, uplinked, executed, on_time_probability: 0.0, warning: None, awaited: None };
+    let progress =
+        CommandProgress { hypothetical_forecast: Some(forecast), cancellation_arrival, ..Default::default() };
+    let client = fleet.create_client(OPERATOR);
+    for expected in ["in time", "TOO LATE if the command is on board"] {
+        let report = client.get_command_report(CENTER, command).await.unwrap();
+        let text = client.explain_command(&report, progress, MissionTime(2)).text;
+        assert!(text.contains(expected), "{text}");
+        let delivery =
+            Delivery { command, event: DeliveryEvent::Uplinked { satellite: burn.satellite }, time: MissionTime(1) };
+        fleet.append_entries(LOG, 0, vec![Entry::Delivery(Box::new(delivery))]);
+    }
+}
