@@ -14,8 +14,9 @@ A boot that had left the 16 remembered ones also counted as having kept its disk
 
 **Rejected.** Sending the outcome with each successor: it can be in another epoch's log. Keeping 60 days of outcomes: a gateway rewrites its whole record after each pass.
 
-**Open.** An outcome under a replaced key of the satellite may be forged, so it is not adopted. Its successor needs the flight software's list, as [its status says](bug-unverifiable-predecessor-reads-on-time.md)
-(`execute_successor_of_command_whose_outcome_has_a_replaced_key`, an expected failure). These options were only read, not built:
+**A replaced key.** Such an outcome may be forged, so the gate never adopts it. Gateways send it all the same, and the gate holds the successor until operators confirm it
+(`execute_successor_of_command_whose_outcome_has_a_replaced_key_only_after_a_confirmation`). That releases one command for one boot, and records nothing about the predecessor: otherwise one operator with
+the leaked key could have a burn signed as executed. These options were only read, not built:
 
 | Option | Obstacle |
 |---|---|

@@ -1,4 +1,4 @@
-# A gateway evicts the image of a load that awaits approval (partly open)
+# A gateway evicted the image of a load that awaited approval
 
 **Found by** an independent tester (a model), from reading. A test confirmed it.
 
@@ -6,11 +6,11 @@
 
 **Cause.** [An upload becomes evictable](bug-ended-loads-exhaust-upload-share.md) when its last held load ends, and a gateway holds no unapproved load.
 
-**Fix.** An upload that follows the arrival of the last such load stays in its uploader's share.
+**First fix.** An upload that followed the arrival of the last such load stayed. But both uploads can precede that arrival, and a campaign uploads only once.
 
-**Open.** Both uploads can precede that arrival, and a campaign uploads only once. I rejected protecting every repeated upload, by reading: images for two satellites would again
-block their uploader for 30 days. A fix needs validators to announce unapproved loads, and was not tried.
+**Fix.** Before it logs a load, the client or the HTTP server announces the order to the gateways. An upload stays until every announced load has ended or passed its window.
+A separate request leaves the upload, its signature and the Python client unchanged. Counting uploads instead fails for a campaign.
 
-**Cost.** An image that `command upload` supplies after its load's arrival stays charged for 30 days.
+**Cost.** One request per issue of a load. In format 3 nothing is announced.
 
-**Tests,** in `orbital-command`: `keep_image_that_is_uploaded_again_after_the_arrival_of_its_first_load`, and the expected failure `keep_image_that_is_uploaded_again_before_the_arrival_of_its_first_load`.
+**Test.** `keep_image_of_unapproved_load_until_its_window_ends` in `orbital-command`.

@@ -16,4 +16,4 @@ A gateway reports nothing if it has dropped the start, or has dropped the outcom
 
 **Cost.** The gateway cannot see whether the old disk or the flight software has the run, so some successors that will start have no forecast.
 
-**Test.** `report_stall_of_successor_whose_lost_predecessor_has_a_replaced_key` in `orbital-byzantine`.
+**Later** [a confirmation](bug-lost-predecessor.md) replaced that status in format 4, and with it the test `report_stall_of_successor_whose_lost_predecessor_has_a_replaced_key` in `orbital-byzantine`.

@@ -122,3 +122,24 @@ fn cancel_campaign_with_one_entry_per_satellite_at_both_centers() {
     let is_cancelled = || get_counts() == json!({"cancelled": 40});
     assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), is_cancelled), "{}", get_counts());
 }
+
+#[test]
+fn refuse_campaign_that_cannot_be_on_board_between_two_uplinks() {
+    let cluster = TestCluster::create_cluster_with_plan(
+        (0..4).map(|day| format!("a contact +{} +{} 1001 1 100000\n", day * 86_400, day * 86_400 + 600)).collect(),
+    );
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    let issue_campaign = |step_count: usize, options: &str| {
+        let packet = hex::encode(orbital_protocol::create_telecommand_packet(16, &[0; 4000]).unwrap());
+        let rows = format!("1,{packet},+36h,48h\n").repeat(step_count);
+        cluster.write_file("steps.csv", format!("satellite,packet,execute_at,valid_for\n{rows}"));
+        cluster.run_client(&format!("campaign issue steps.csv{options}"))
+    };
+    for options in [" --dry-run", ""] {
+        let error = get_error(issue_campaign(400, options));
+        assert!(error.contains("cannot be on board in time"), "{error}");
+    }
+    get_stdout(issue_campaign(200, ""));
+    let exceeds_share = || !issue_campaign(200, " --dry-run").status.success();
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), exceeds_share));
+}

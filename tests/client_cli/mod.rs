@@ -51,11 +51,15 @@ struct TestCluster {
 
 impl TestCluster {
     fn create_cluster() -> Self {
-        let cluster = Self { directory: tempfile::tempdir().unwrap() };
         let format_contacts = |satellite| {
             format!("a contact +0 +900000 1001 {satellite} 2000\na contact +0 +900000 {satellite} 1001 2000\n")
         };
-        cluster.write_file("plan.ionrc", (1..=4).map(format_contacts).collect::<String>());
+        Self::create_cluster_with_plan((1..=4).map(format_contacts).collect())
+    }
+
+    fn create_cluster_with_plan(plan: String) -> Self {
+        let cluster = Self { directory: tempfile::tempdir().unwrap() };
+        cluster.write_file("plan.ionrc", plan);
         get_stdout(cluster.run_orbital(
             "cluster init --finality witness --satellite-count 4 --center-count 1 --submitter-count 4 --plan plan.ionrc --speed 60",
         ));

@@ -31,6 +31,7 @@ impl<'a> CommandView<'a> {
             session.client.check_new_order(session.center, order).await?;
         }
         let orders = Vec::from_iter(orders);
+        session.client.announce_orders(session.center, &orders, true).await?;
         let now = session.get_time()?;
         let mut views = Self::decode_orders(session, &orders).await;
         add_forecasts(session, &mut views, async |plan| {

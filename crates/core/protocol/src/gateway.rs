@@ -49,6 +49,53 @@ pub enum GatewayRequest {
     RelayBlob { uploader: crate::PrincipalId, bytes: Vec<u8> },
     /// Answered by [`GatewayResponse::LinkReport`].
     GetLinkReportWithStalls,
+    /// Precedes the issue of `orders`, and needs format 4. Unless they are drafts, the gateway keeps the uploaded image of
+    /// each until that order or its window has ended. Answered by [`GatewayResponse::ExcessOrder`].
+    AnnounceOrders { orders: Vec<OrderSummary>, is_draft: bool },
+}
+
+/// What a gateway needs to reserve space for an order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderSummary {
+    pub id: crate::CommandId,
+    pub satellite: NodeId,
+    pub owner: Option<crate::PrincipalId>,
+    pub class: crate::CommandClass,
+    pub start_time: MissionTime,
+    pub start_deadline: MissionTime,
+    pub not_after: MissionTime,
+    /// The size of the order's encoding.
+    pub size: u32,
+    pub image: Option<BlobId>,
+}
+
+impl OrderSummary {
+    pub fn new(order: &crate::CommandOrder, registry: &crate::Registry) -> Self {
+        Self {
+            id: order.compute_id(),
+            satellite: order.satellite,
+            owner: order.extensions.owner,
+            class: registry.hazard_table.classify_action(&order.action),
+            start_time: order.get_start_time(),
+            start_deadline: order.get_start_deadline(),
+            not_after: order.not_after,
+            size: crate::codec::get_encoded_size(order) as u32,
+            image: if let crate::CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None },
+        }
+    }
+}
+
+/// An order that does not fit on board, with the planned uplinks between which it is due.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[error(
+    "command {command} cannot be on board in time: satellite {satellite} cannot store all commands of its operator that are \
+     due between the uplinks at {gap_start} and {gap_end}; spread them out, extend their tolerance, or book a pass"
+)]
+pub struct ExcessOrder {
+    pub command: crate::CommandId,
+    pub satellite: NodeId,
+    pub gap_start: MissionTime,
+    pub gap_end: MissionTime,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +123,8 @@ pub enum GatewayResponse {
     Dictionary(Vec<u8>),
     /// Tag 10 is reserved: it was a report without the results of passes.
     LinkReport(LinkReport) = 11,
+    /// `None`: all of the announced orders fit on board.
+    ExcessOrder(Option<ExcessOrder>),
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.

@@ -4,6 +4,7 @@
 //! [`GatewayProcess`] drives it with a UDP modem, a TLS server, WAN connections and a ledger client.
 
 mod accounting;
+mod capacity;
 mod confirmations;
 mod log_attempts;
 mod machine;

@@ -73,6 +73,15 @@ pub trait GatewayMachine: RadioNode {
     /// Stores a software image or contact plan. It is durable once the writes of the next poll are.
     fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError>;
 
+    /// Answers [`gateway::GatewayRequest::AnnounceOrders`]. `uploader` is absent for drafts. A test double refuses nothing.
+    fn handle_announcement(
+        &mut self,
+        _uploader: Option<PrincipalId>,
+        _orders: &[gateway::OrderSummary],
+    ) -> Option<gateway::ExcessOrder> {
+        None
+    }
+
     /// Returns the newest final head.
     fn get_snapshot(&self) -> Arc<RootSnapshot>;
 

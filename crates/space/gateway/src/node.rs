@@ -223,6 +223,24 @@ impl GatewayMachine for GatewayNode {
         self.relay.get_courier_mut().upload_blob(now, uploader, bytes)
     }
 
+    fn handle_announcement(
+        &mut self,
+        uploader: Option<PrincipalId>,
+        orders: &[gateway::OrderSummary],
+    ) -> Option<gateway::ExcessOrder> {
+        let registry = &self.relay.get_root_state().registry;
+        let targets = std::collections::BTreeSet::from_iter(orders.iter().map(|order| order.satellite));
+        let bundles = targets.into_iter().flat_map(|target| self.relay.get_courier().list_bundles(target));
+        let commands = std::collections::BTreeMap::from_iter(bundles).into_values();
+        let held_orders = commands.filter_map(|bundle| bundle.leaf.entry.get_order());
+        let held = Vec::from_iter(held_orders.map(|order| gateway::OrderSummary::new(order, registry)));
+        let excess = crate::capacity::find_excess_order(self.relay.get_plans().get_current_plan(), &held, orders);
+        if let (Some(uploader), None) = (uploader, excess) {
+            self.relay.get_courier_mut().retain_images(uploader, orders);
+        }
+        excess
+    }
+
     fn get_snapshot(&self) -> Arc<RootSnapshot> {
         self.relay.get_replica().get_snapshot().clone()
     }

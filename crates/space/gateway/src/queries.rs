@@ -43,7 +43,10 @@ pub fn answer_query(
             GatewayResponse::LinkReport(report)
         }
         GatewayRequest::GetLinkReportWithStalls => GatewayResponse::LinkReport(node.get_link_report(now)),
-        GatewayRequest::GetHead { .. } | GatewayRequest::UploadBlob(_) | GatewayRequest::RelayBlob { .. } => {
+        GatewayRequest::GetHead { .. }
+        | GatewayRequest::UploadBlob(_)
+        | GatewayRequest::RelayBlob { .. }
+        | GatewayRequest::AnnounceOrders { .. } => {
             return None;
         }
     })

@@ -252,6 +252,7 @@ fn provide_gate_inputs<T>(
         list_command_copies: &|command| courier.list_command_copies(command).cloned().collect(),
         holds_bundle: &|command, bundle| courier.holds_bundle(command, bundle),
         is_cancelled: &|command, signed| courier.is_cancelled(command, signed),
+        has_unproven_success: &|command| courier.has_unproven_success(relay.get_setup().node, command),
     })
 }
 

@@ -309,17 +309,8 @@ fn execute_recovery_command_although_unproven_outcomes_of_its_operator_fill_the_
     assert!(is_executed(HOUSEKEEPING_APID), "the recovery command did not run");
 }
 
-/// See `journal/bug-lost-predecessor.md`.
 #[test]
-#[should_panic(expected = "the successor of an executed command has the outcomes [Accepted, Expired]")]
-fn execute_successor_of_command_whose_outcome_has_a_replaced_key() {
-    let mut fleet = VirtualFleet::start();
-    let (old_disk, predecessor) = execute_burn_and_replace_key(&mut fleet);
-    assert_successor_runs_from_old_disk(&mut fleet, old_disk, predecessor);
-}
-
-#[test]
-fn report_stall_of_successor_whose_lost_predecessor_has_a_replaced_key() {
+fn execute_successor_of_command_whose_outcome_has_a_replaced_key_only_after_a_confirmation() {
     for (is_disk_old, are_gateways_wiped) in [(false, false), (true, false), (true, true)] {
         let mut fleet = VirtualFleet::start();
         let (old_disk, predecessor) = execute_burn_and_replace_key(&mut fleet);
@@ -332,15 +323,16 @@ fn report_stall_of_successor_whose_lost_predecessor_has_a_replaced_key() {
         }
         fleet.start_node(TARGET);
         fleet.run_for(12 * HOUR_MS);
-        let execute_at = Some(fleet.now.add_ms(20 * HOUR_MS));
-        let order =
-            CommandOrder { predecessor: Some(predecessor), execute_at, ..fleet.create_order(TARGET, BURN_APID) };
+        let order = CommandOrder { predecessor: Some(predecessor), ..fleet.create_order(TARGET, BURN_APID) };
         let successor = fleet.submit_order(&order);
-        fleet.wait_for_outcome(TARGET, successor, Accepted);
-        let now = fleet.now;
-        let stalls = fleet.get_gateway(CENTERS[0]).get_link_report(now).stalled_commands;
-        let is_stalled = stalls.iter().any(|(command, _)| *command == successor);
-        assert_eq!(is_stalled, is_disk_old, "are_gateways_wiped {are_gateways_wiped}");
+        if is_disk_old {
+            fleet.wait_for_outcome(TARGET, successor, Held);
+            fleet.run_for(4 * HOUR_MS);
+            assert_eq!(fleet.count_executions(successor), 0);
+            let boot = fleet.get_last_boot();
+            fleet.submit_order(&order.create_confirmation([1; 16], boot, CommandClass::Hazardous));
+        }
+        fleet.wait_for_outcome(TARGET, successor, Executed);
     }
 }
 

@@ -107,6 +107,19 @@ fn uplink_while_gateway_clocks_are_before_mission_start() {
     assert_eq!(list_statuses(&run_without_violation(&scenario)), [CommandStatus::Accepted]);
 }
 
+/// Such a clock stands at zero, so no timer of the gateway expires.
+#[test]
+fn uplink_from_gateway_that_starts_with_an_empty_disk_and_a_clock_before_mission_start() {
+    let fault = create_fault(FaultKind::ClockSkew { nodes: CENTERS.into(), offset_s: -1e7 }, 0.1, None);
+    let mut scenario = create_scenario(&[(2.0, CENTERS[0], 1)], vec![fault]);
+    scenario.commands[0].kind = CommandKind::Routine;
+    scenario.duration = convert_hours(3.0);
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    simulation.run_to_hour(2.01);
+    CENTERS.into_iter().for_each(|gateway| simulation.restart_node(gateway, orbital_simulator::DiskState::Empty));
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [CommandStatus::Accepted]);
+}
+
 #[test]
 fn log_commands_of_center_once_it_is_back() {
     let report = run_with_fault(FaultKind::CenterDown { nodes: vec![CENTERS[1]] }, 2.0, Some(15.0));

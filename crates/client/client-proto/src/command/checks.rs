@@ -1,8 +1,14 @@
 //! Collects what the rules of [`SignerContext`] need.
 
 use crate::{Client, ClientError};
-use orbital_history::{SignatureEffect, SignerContext};
+use futures::future::join_all;
+use orbital_history::{CommandRefusal, SignatureEffect, SignerContext};
+use orbital_protocol::gateway::{GatewayRequest, GatewayResponse, OrderSummary};
 use orbital_protocol::*;
+use std::time::Duration;
+
+/// Bounds how long a silent gateway delays an issue.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns the context in which this client signs at `now`.
@@ -50,6 +56,37 @@ impl Client {
             predecessor.check_successor(order)?;
         }
         Ok(())
+    }
+
+    /// Fails if the gateway of `center` finds that one of the new `orders` cannot be on board in time. Unless they are
+    /// drafts, every gateway that answers keeps their uploaded images for them.
+    pub async fn announce_orders(
+        &self,
+        center: NodeId,
+        orders: &[&CommandOrder],
+        is_draft: bool,
+    ) -> Result<(), ClientError> {
+        let registry = &self.get_session().get_head().state.registry;
+        let waits_on_board =
+            |order: &CommandOrder| order.get_start_time() > order.extensions.issued_at.unwrap_or_default();
+        let summaries = orders.iter().filter(|order| !order.action.is_control()).filter_map(|order| {
+            Some(OrderSummary::new(order, registry)).filter(|summary| summary.image.is_some() || waits_on_board(order))
+        });
+        let orders = Vec::from_iter(summaries);
+        if orders.is_empty() || registry.get_format() < FleetFormat::V4 {
+            return Ok(());
+        }
+        let needs_all_gateways = !is_draft && orders.iter().any(|order| order.image.is_some());
+        let request = &GatewayRequest::AnnounceOrders { orders, is_draft };
+        let centers = self.list_centers().into_iter().filter(|other| *other == center || needs_all_gateways);
+        let find_excess = |other| async move {
+            match self.limit_time(ANNOUNCEMENT_TIMEOUT, self.query_gateway(other, request)).await {
+                Some(Ok(GatewayResponse::ExcessOrder(excess))) if other == center => excess,
+                _ => None,
+            }
+        };
+        let excess = join_all(centers.map(find_excess)).await.into_iter().flatten().next();
+        excess.map_or(Ok(()), |excess| Err(CommandRefusal::Excess(excess).into()))
     }
 
     /// Reads [`crate::SessionOptions::mission_clock`], or else the later of the times of the newest entry and of the

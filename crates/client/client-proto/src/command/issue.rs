@@ -45,6 +45,7 @@ impl Submitter {
     /// Signs `order` as its operator and logs it. A hazardous command then needs [`Self::approve_command`].
     pub async fn issue_command(&self, order: CommandOrder) -> Result<Acknowledgement, ClientError> {
         self.get_client().check_new_order(self.get_center(), &order).await?;
+        self.get_client().announce_orders(self.get_center(), &[&order], false).await?;
         self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
     }
 
@@ -125,6 +126,7 @@ impl Submitter {
 
     /// Signs and logs the orders of a campaign. If one is invalid, none is logged.
     pub async fn issue_campaign(&self, orders: Vec<CommandOrder>) -> Result<(), ClientError> {
+        self.get_client().announce_orders(self.get_center(), &Vec::from_iter(&orders), false).await?;
         let commands = orders.into_iter().map(|order| self.sign_new_order(order)).collect::<Result<_, _>>()?;
         self.submit_commands(commands).await.map(drop)
     }

@@ -54,6 +54,8 @@ pub enum CommandRefusal {
     )]
     UnknownPredecessor(CommandId),
     #[error(transparent)]
+    Excess(gateway::ExcessOrder),
+    #[error(transparent)]
     InvalidCampaign(#[from] CampaignError),
 }
 
@@ -71,7 +73,9 @@ impl CommandRefusal {
             Self::Orphaned { .. } => "orphaned",
             Self::Expired(_) => "expired",
             Self::WrongIncarnation { .. } => "wrong-incarnation",
-            Self::Invalid { .. } | Self::InvalidCampaign(_) | Self::UnknownPredecessor(_) => "invalid",
+            Self::Invalid { .. } | Self::InvalidCampaign(_) | Self::UnknownPredecessor(_) | Self::Excess(_) => {
+                "invalid"
+            }
             Self::CancellationRequested { .. } => "cancellation-requested",
             Self::Finished { .. } => "too-late",
             Self::NotHeld { .. } => "not-held",

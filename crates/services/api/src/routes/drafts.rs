@@ -88,6 +88,7 @@ pub(super) async fn forecast_orders(
     for &order in &orders {
         state.client.check_new_order(center, order).await?;
     }
+    state.client.announce_orders(center, &orders, true).await?;
     let results = state.client.forecast_orders(center, &orders, &plan, state.clock.get_time()).await?;
     let create_body = |(order, progress): (&CommandOrder, _)| DraftBody {
         class: registry.hazard_table.classify_action(&order.action),

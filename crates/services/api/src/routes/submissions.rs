@@ -81,6 +81,14 @@ impl SubmissionRequest {
     pub async fn relay_submission(&self, check: impl Future<Output = ApiResult<()>>) -> SubmissionResponse {
         let client = &self.state.client;
         let submission = &self.signed.submission;
+        let check = async {
+            check.await?;
+            let new_orders = submission.entries.iter().filter_map(|entry| match entry {
+                Entry::Command(command) if command.signatures.len() <= 1 => Some(&command.order),
+                _ => None,
+            });
+            ApiResult::Ok(client.announce_orders(self.get_center(), &new_orders.collect::<Vec<_>>(), false).await?)
+        };
         let check_time = match self.state.passed_checks.take_check_time(submission) {
             Some(time) => Ok(time),
             None => check.await.map(|()| tokio::time::Instant::now()),

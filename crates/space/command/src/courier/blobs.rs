@@ -3,12 +3,14 @@
 use super::{Limits, RETENTION_MS, Share, ShareUsage};
 use crate::{Blob, Chunk, ChunkError};
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::gateway::OrderSummary;
 use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, MissionTime, NodeId, PrincipalId, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// A small upload is charged as much as keeps their number below this.
 pub const MAX_UPLOAD_COUNT: usize = 1024;
+const MAX_ANNOUNCED_LOAD_COUNT: usize = 8192;
 /// The share of the uploads whose commands have ended. No satellite has this number, and earlier releases can decode it.
 const ENDED_SHARE: Share = Share::Satellite(NodeId(0));
 
@@ -24,8 +26,6 @@ pub struct ImageClaim {
     pub image: BlobId,
     /// The transfer cannot wait until another load has run.
     pub is_urgent: bool,
-    /// When this node received the load.
-    pub received_at: MissionTime,
 }
 
 pub struct BlobStore {
@@ -36,8 +36,8 @@ pub struct BlobStore {
     needed: Vec<BlobId>,
     /// The images of urgent claims that do not fit.
     displaced: BTreeSet<BlobId>,
-    /// The latest [`ImageClaim::received_at`] of each image.
-    claim_times: BTreeMap<BlobId, MissionTime>,
+    /// The open loads that clients have named for an upload. They may still await their approval.
+    pub announced_loads: Vec<OrderSummary>,
     /// Blobs that a client has uploaded ahead of their command, to this gateway or to another.
     uploads: BTreeMap<BlobId, Upload>,
     changed: BTreeSet<BlobId>,
@@ -47,7 +47,12 @@ pub struct BlobStore {
 
 impl BlobStore {
     /// `stored` may hold several copies of a blob. Damaged or missing ones are written again.
-    pub fn new(limits: &Limits, mut stored: Vec<Blob>, uploads: BTreeMap<BlobId, Upload>) -> Self {
+    pub fn new(
+        limits: &Limits,
+        mut stored: Vec<Blob>,
+        uploads: BTreeMap<BlobId, Upload>,
+        announced_loads: Vec<OrderSummary>,
+    ) -> Self {
         let has_backups = limits.has_blob_backups;
         let mut blobs = BTreeMap::new();
         let mut changed = BTreeSet::new();
@@ -65,7 +70,7 @@ impl BlobStore {
             blobs,
             needed: Vec::new(),
             displaced: BTreeSet::new(),
-            claim_times: BTreeMap::new(),
+            announced_loads,
             uploads,
             changed,
             revision: 0,
@@ -126,22 +131,13 @@ impl BlobStore {
     pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, claims: &[ImageClaim], images: Vec<BlobId>) {
         self.revision += 1;
         let named = BTreeSet::from_iter(registered.iter().chain(&images));
-        for id in self.needed.iter().filter(|id| !named.contains(id)) {
-            // An upload that follows the last load is for another one, which may await its approval.
-            if let Some(upload) = self.uploads.get_mut(id)
-                && self.claim_times.get(id).is_none_or(|time| upload.time <= *time)
-            {
-                upload.share = ENDED_SHARE;
-            }
-        }
+        let ended = Vec::from_iter(self.needed.iter().copied().filter(|id| !named.contains(id)));
+        ended.into_iter().for_each(|id| self.release_upload(id));
         self.needed = registered;
         let mut free_bytes = self.max_bytes;
         let mut selected = BTreeSet::new();
         self.displaced.clear();
-        self.claim_times.clear();
-        for &ImageClaim { image, is_urgent, received_at } in claims {
-            let claim_time = self.claim_times.entry(image).or_default();
-            *claim_time = received_at.max(*claim_time);
+        for &ImageClaim { image, is_urgent } in claims {
             if selected.contains(&image) || self.needed.contains(&image) {
                 continue;
             }
@@ -157,6 +153,30 @@ impl BlobStore {
             self.blobs.entry(id).or_insert_with(|| Blob::create_empty(id));
         }
         self.delete_obsolete_blobs();
+    }
+
+    /// Returns whether `load` names an upload, and is new.
+    pub fn announce_load(&mut self, uploader: PrincipalId, load: OrderSummary) -> bool {
+        let loads = &mut self.announced_loads;
+        let is_new = loads.len() < MAX_ANNOUNCED_LOAD_COUNT && !loads.contains(&load);
+        let Some(upload) = load.image.and_then(|id| self.uploads.get_mut(&id)).filter(|_| is_new) else { return false };
+        if upload.share == ENDED_SHARE {
+            upload.share = Share::Uploader(uploader);
+        }
+        loads.push(load);
+        true
+    }
+
+    pub fn remove_announced_loads(&mut self, has_ended: impl Fn(&OrderSummary) -> bool) {
+        let ended = Vec::from_iter(self.announced_loads.extract_if(.., |load| has_ended(load)));
+        ended.iter().filter_map(|load| load.image).for_each(|id| self.release_upload(id));
+    }
+
+    /// Makes an upload evictable, unless an announced load still names it.
+    fn release_upload(&mut self, id: BlobId) {
+        if self.announced_loads.iter().all(|load| load.image != Some(id)) {
+            self.uploads.entry(id).and_modify(|upload| upload.share = ENDED_SHARE);
+        }
     }
 
     fn delete_obsolete_blobs(&mut self) {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// A bundle has at most 4 KiB of packet, 2 KiB of path and a certificate over 1024 blocks.
 pub const MAX_BUNDLE_BYTES: usize = 96 * 1024;
 /// A group may take this fraction of the store.
-const GROUP_SHARE_DIVISOR: usize = 2;
+pub const GROUP_SHARE_DIVISOR: usize = 2;
 
 /// In order of transmission.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

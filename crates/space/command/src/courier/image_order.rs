@@ -72,6 +72,9 @@ impl Courier {
 
     pub(super) fn update_needed_blobs(&mut self, now: MissionTime) {
         let node = self.config.node;
+        let has_ended =
+            |load: &gateway::OrderSummary| now > load.not_after || self.outcomes.has_ended(load.satellite, load.id);
+        self.images.blobs.remove_announced_loads(has_ended);
         let mut margin_usage = self.take_margin_usage();
         let mut load_signers = std::mem::take(&mut self.images.load_signers);
         load_signers.retain(|command, _| self.bundles.find_bundle(*command).is_some());
@@ -203,7 +206,6 @@ impl Courier {
         let create_claim = |load: &RankedLoad<'_>| ImageClaim {
             image: load.image,
             is_urgent: urgent_commands.contains(&load.command),
-            received_at: load.held.received_at,
         };
         urgent.into_iter().chain(deferrable).map(create_claim).collect()
     }

@@ -48,7 +48,7 @@ pub use chain::{ChainConfig, OutcomeChainState};
 pub use deferred::Source;
 pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
-pub use session::{SessionKind, Urgency};
+pub use session::{CARRIAGE_BUDGET_BYTES, SessionKind, Urgency};
 pub use shares::{Share, ShareUsage, interleave_shares};
 pub use state::{CourierState, CourierStateV1};
 
@@ -93,6 +93,8 @@ struct Limits {
 
 const SATELLITE_LIMITS: Limits =
     Limits { bundle_bytes: 2 << 20, carried_cancellation_bytes: 1 << 20, blob_bytes: 16 << 20, has_blob_backups: true };
+/// What a satellite stores of one operator's commands of one class, besides those that its gate has accepted.
+pub const OPERATOR_SHARE_BYTES: usize = SATELLITE_LIMITS.bundle_bytes / bundles::GROUP_SHARE_DIVISOR;
 const GATEWAY_LIMITS: Limits = Limits {
     bundle_bytes: 8 << 20,
     carried_cancellation_bytes: 32 << 20,
@@ -202,7 +204,7 @@ impl Courier {
             cancellations: CancellationStore::new(config.node, limits.carried_cancellation_bytes),
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             outcomes: OutcomeStore { reports: stored.reports, has_returned_outcomes: is_gateway, ..Default::default() },
-            images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads)),
+            images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads, stored.announced_loads)),
             deferred: Deferred::default(),
             eviction: Eviction::default(),
             stalls: Stalls::default(),
@@ -287,6 +289,11 @@ impl Courier {
         self.is_dirty = true;
         self.changes.increment_revision();
         Ok(id)
+    }
+
+    /// Keeps the uploaded image of each of `orders` until that order or its window has ended.
+    pub fn retain_images(&mut self, uploader: PrincipalId, orders: &[gateway::OrderSummary]) {
+        orders.iter().for_each(|order| self.is_dirty |= self.images.blobs.announce_load(uploader, *order));
     }
 
     /// Returns whether [`Self::take_blob_changes`] has a complete upload, or a complete copy of another gateway's.
@@ -399,7 +406,7 @@ impl Courier {
                 .collect(),
             reports: self.outcomes.reports.clone(),
             uploads: self.images.blobs.get_uploads().clone(),
-            obsolete_records: Vec::new(),
+            announced_loads: self.images.blobs.announced_loads.clone(),
         })
     }
 

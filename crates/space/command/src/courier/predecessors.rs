@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub struct RequestedOutcomes {
     /// By target and predecessor. `None` until a validator has answered.
     reports: BTreeMap<(NodeId, CommandId), Option<HeldReport>>,
-    /// The answers that have a replaced key. No satellite adopts them.
+    /// The answers that have a replaced key. They count only with a confirmation.
     replaced_reports: BTreeMap<(NodeId, CommandId), HeldReport>,
     /// A command that needs a request has arrived since the last request.
     pub is_request_due: bool,
@@ -42,15 +42,32 @@ impl Courier {
                 *known = Some(held);
                 self.changes.record_change(key.0);
             }
-            Ok(KeyStatus::Replaced) => drop(self.outcomes.requested.replaced_reports.insert(key, held)),
+            Ok(KeyStatus::Replaced) => {
+                self.outcomes.requested.replaced_reports.insert(key, held);
+                self.changes.record_change(key.0);
+            }
             Ok(KeyStatus::Retired) | Err(_) => {}
         }
     }
 
-    /// Lists the held commands whose target may have lost the predecessor's record, and cannot adopt its outcome.
+    /// Returns whether `command` has a success under a replaced key, which may be forged.
+    pub fn has_unproven_success(&self, satellite: NodeId, command: CommandId) -> bool {
+        self.list_replaced_reports(satellite, command).any(is_success)
+    }
+
+    fn list_replaced_reports(&self, satellite: NodeId, command: CommandId) -> impl Iterator<Item = &HeldReport> {
+        let stored = self.outcomes.reports.get(&StoreId { satellite, is_key_replaced: true });
+        let stored = stored.into_iter().flat_map(move |store| store.list_command_reports(command));
+        stored.chain(self.outcomes.requested.replaced_reports.get(&(satellite, command)))
+    }
+
+    /// Lists the held commands whose target may have lost the predecessor's record, and may be unable to hold them for that.
     pub(super) fn list_unverifiable_successors(&self) -> impl Iterator<Item = CommandId> {
         let mut predecessors = self.list_predecessors();
-        predecessors.retain(|&(satellite, command)| self.is_outcome_unrecoverable(satellite, command));
+        predecessors.retain(|&(satellite, command)| {
+            self.is_outcome_unrecoverable(satellite, command)
+                && (self.root.registry.get_format() < FleetFormat::V4 || !self.has_unproven_success(satellite, command))
+        });
         let successors = self.bundles.list_entries().filter(|(_, held)| {
             let order = held.get_order();
             order.predecessor.is_some_and(|predecessor| predecessors.contains(&(order.satellite, predecessor)))
@@ -60,14 +77,12 @@ impl Courier {
 
     /// Returns whether `command` has ended only under a replaced key, and `satellite` has found an old disk since.
     fn is_outcome_unrecoverable(&self, satellite: NodeId, command: CommandId) -> bool {
-        let stored = self.outcomes.reports.get(&StoreId { satellite, is_key_replaced: true });
-        let stored = stored.into_iter().flat_map(|store| store.list_command_reports(command));
-        let mut reports = stored.chain(self.outcomes.requested.replaced_reports.get(&(satellite, command)));
         let may_be_lost = |held: &HeldReport| {
             held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
                 && self.outcomes.list_stores(satellite).any(|store| store.has_old_disk_start_after(held))
         };
-        !self.has_conclusive_report(satellite, command) && reports.any(may_be_lost)
+        !self.has_conclusive_report(satellite, command)
+            && self.list_replaced_reports(satellite, command).any(may_be_lost)
     }
 
     /// Requests each missing outcome again, and drops the answers that no held command needs any more.
@@ -103,8 +118,9 @@ impl Courier {
         BTreeSet::from_iter(orders.filter_map(|order| order.predecessor)).into_iter().filter_map(move |command| {
             let key = (satellite, command);
             let requested = self.outcomes.requested.reports.get(&key).into_iter().flatten();
-            let held =
-                requested.chain(self.find_terminal_report(satellite, command)).max_by_key(|held| is_success(held))?;
+            let unproven = self.list_replaced_reports(satellite, command).filter(|held| is_success(held));
+            let reports = unproven.chain(requested).chain(self.find_terminal_report(satellite, command));
+            let held = reports.max_by_key(|held| is_success(held))?;
             let is_on_disk = (held.point.zip(self.outcomes.get_store(satellite)))
                 .is_some_and(|(point, store)| store.has_kept_disk_since(point.boot));
             (!is_on_disk).then_some(held)

@@ -21,7 +21,7 @@ const INVENTORY_INTERVAL_MS: u64 = HOUR_MS;
 const BLIND_OVERLAP_CHUNK_COUNT: u32 = 2;
 const MAX_BLOB_REQUEST_COUNT: usize = 256;
 /// Per pass, for data that is neither for the peer nor from this node.
-const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
+pub const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
 /// The budget of the pass does not apply to this part of it, so that other traffic cannot stop all carriage.
 const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
 /// Carried cancellations get this much after carriage has ended, because the peer may already carry their commands.

@@ -6,9 +6,9 @@ use super::outcome_store::StoreId;
 use super::report_store::{HeldReport, ReportStore};
 use super::{FORWARDING_PERIOD_MS, Report, Share, Tag};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::*;
+use orbital_protocol::{gateway::OrderSummary, *};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 /// The record of format version 2.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,9 +17,23 @@ pub struct CourierState {
     pub(super) bundles: Vec<HeldBundle>,
     pub(super) reports: BTreeMap<StoreId, ReportStore>,
     pub(super) uploads: BTreeMap<BlobId, Upload>,
-    /// Only a gateway of release a96668e5 or earlier has written any. They are ignored.
-    #[borsh(serialize_with = "codec::serialize_suffix", deserialize_with = "codec::deserialize_suffix")]
-    pub(super) obsolete_records: Vec<(NodeId, CommandId, CommandId, PrincipalId, bool, MissionTime)>,
+    #[borsh(serialize_with = "serialize_loads", deserialize_with = "deserialize_loads")]
+    pub(super) announced_loads: Vec<OrderSummary>,
+}
+
+/// The loads follow a list of these, which a gateway of release a96668e5 or earlier has written.
+type ObsoleteRecord = (NodeId, CommandId, CommandId, PrincipalId, bool, MissionTime);
+
+fn serialize_loads(loads: &[OrderSummary], writer: &mut impl io::Write) -> io::Result<()> {
+    if loads.is_empty() { Ok(()) } else { (Vec::<ObsoleteRecord>::new(), loads).serialize(writer) }
+}
+
+fn deserialize_loads(reader: &mut impl io::Read) -> io::Result<Vec<OrderSummary>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    let mut rest = &bytes[..];
+    (!rest.is_empty()).then(|| Vec::<ObsoleteRecord>::deserialize(&mut rest)).transpose()?;
+    codec::deserialize_suffix(&mut rest)
 }
 
 /// The record of format version 1.
@@ -47,6 +61,6 @@ impl CourierStateV1 {
             store.insert_report(HeldReport::new(now, Arc::new(Report::Unchained(signed)), FORWARDING_PERIOD_MS));
         }
         let uploads = self.uploads.into_iter().map(|(id, time)| (id, Upload { time, share: Share::Superseded }));
-        CourierState { bundles: self.bundles, reports, uploads: uploads.collect(), obsolete_records: Vec::new() }
+        CourierState { bundles: self.bundles, reports, uploads: uploads.collect(), announced_loads: Vec::new() }
     }
 }

@@ -47,6 +47,8 @@ pub struct GateClock {
     reports: BTreeMap<NodeId, ClockReport>,
     /// The last result of [`Self::compute_peer_boot_time_ms`], so that no dispute ends merely because reports expire.
     peer_boot_time_ms: Option<i128>,
+    /// The latest boot time that this clock and the peers have ever shown together.
+    max_shared_boot_time: MissionTime,
     /// At the boot, the clock agreed with the last write of a current disk.
     is_plausible: bool,
     /// The last uptime without [`Self::has_valid_bounds`], or in a pause.
@@ -66,6 +68,7 @@ impl GateClock {
             margin_ms: LINK_DELAY_MS + (PROCESSING_DELAY_WALL_MS * clock_speed) as u64,
             reports: BTreeMap::new(),
             peer_boot_time_ms: None,
+            max_shared_boot_time: MissionTime::ZERO,
             resume_uptime_ms: 0,
             pause_end_uptime_ms: None,
             is_plausible: downtime_ms.is_some_and(|downtime_ms| downtime_ms <= MAX_PLAUSIBLE_DOWNTIME_MS),
@@ -134,6 +137,10 @@ impl GateClock {
 
     pub fn get_latest_boot_time(&self) -> MissionTime {
         self.get_bounds_at(0).latest
+    }
+
+    pub fn get_max_shared_boot_time(&self) -> MissionTime {
+        self.max_shared_boot_time
     }
 
     /// Returns the time until which the satellite was off or paused, or did not know the time.
@@ -215,6 +222,8 @@ impl GateClock {
 
     fn update_peer_time(&mut self) {
         self.peer_boot_time_ms = self.compute_peer_boot_time_ms(self.boot_time_ms).or(self.peer_boot_time_ms);
+        let shared_time = convert_to_time(self.peer_boot_time_ms.unwrap_or(0).min(self.boot_time_ms));
+        self.max_shared_boot_time = self.max_shared_boot_time.max(shared_time);
     }
 
     /// Returns the median of all peers, in which `own_ms` breaks a tie, so that no single peer outvotes two other clocks.

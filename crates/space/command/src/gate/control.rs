@@ -185,7 +185,8 @@ impl Gate {
         if !has_authority || awaits_rejoin || (accepted_at.is_none() && inputs.awaits_root_block(bundle)) {
             return None;
         }
-        self.holds.insert(target, Hold::Released);
+        let is_unproven = self.has_unproven_predecessor(inputs, get_order(bundle));
+        self.holds.insert(target, if is_unproven { Hold::ReleasedFromPredecessor } else { Hold::Released });
         self.report_outcome(target, OutcomeKind::Accepted);
         Some(OutcomeKind::Executed)
     }

@@ -65,7 +65,13 @@ impl Gate {
         };
         // The acceptance is stored, so the command needs no witnessed block again after a restart.
         let awaits_root_block = !self.state.is_accepted(&command) && inputs.awaits_root_block(bundle);
-        match obstacle.or_else(|| self.check_predecessor(order)) {
+        let is_unproven = !is_recovery && self.has_unproven_predecessor(inputs, order);
+        match obstacle.or_else(|| self.check_predecessor(order).filter(|_| !is_unproven)) {
+            None | Some(Decision::Wait)
+                if is_unproven && self.holds.get(&command) != Some(&Hold::ReleasedFromPredecessor) =>
+            {
+                return Decision::Hold;
+            }
             None | Some(Decision::Wait) if awaits_root_block => return Decision::Defer,
             Some(decision) => return decision,
             None if inputs.is_revocation_witnessed(bundle) => return Decision::Wait,

@@ -126,7 +126,9 @@ impl Gate {
     }
 
     /// Returns whether an earlier boot could have run a command at `time` without leaving a record on this disk.
+    /// An error that the peers have shared may also be in the times of an order, so its correction proves nothing.
     pub(super) fn may_lack_records_at(&self, time: MissionTime) -> bool {
         self.get_completeness_time().is_none_or(|complete_after| time <= complete_after)
+            || (self.disk_status == DiskStatus::Old && time <= self.clock.get_max_shared_boot_time())
     }
 }

@@ -89,6 +89,8 @@ pub struct GateInputs<'a> {
     pub holds_bundle: &'a dyn Fn(CommandId, &CommandBundle) -> bool,
     /// See [`crate::courier::Courier::is_cancelled`].
     pub is_cancelled: &'a dyn Fn(CommandId, &SignedCommand) -> bool,
+    /// See [`crate::courier::Courier::has_unproven_success`].
+    pub has_unproven_success: &'a dyn Fn(CommandId) -> bool,
 }
 
 /// What this boot has decided about a pending command's need for a confirmation.
@@ -97,6 +99,8 @@ enum Hold {
     Reported,
     /// Operators have confirmed the command, or a current disk shows it as accepted.
     Released,
+    /// Operators have confirmed the command while its predecessor had only an unproven success.
+    ReleasedFromPredecessor,
 }
 
 /// The caller must complete the result of [`Gate::take_write`], with its increment of the counter, before it sends an
@@ -336,7 +340,7 @@ impl Gate {
                         self.insert_record(command, Record { stage: Stage::Started, ..self.state.records[&command] });
                         request = Some(ExecutionRequest::Run(execution));
                     }
-                    Decision::Hold if !self.holds.contains_key(&command) => {
+                    Decision::Hold if self.holds.get(&command) != Some(&Hold::Reported) => {
                         self.holds.insert(command, Hold::Reported);
                         self.report_outcome(command, OutcomeKind::Held);
                     }

@@ -1,8 +1,8 @@
 //! Whether a command's predecessor lets it start.
 
-use super::Gate;
 use super::decision::Decision;
 use super::state::Stage;
+use super::{Gate, GateInputs};
 use crate::HOUR_MS;
 use orbital_protocol::*;
 
@@ -40,6 +40,15 @@ impl Gate {
     pub(super) fn has_inconclusive_predecessor(&self, order: &CommandOrder) -> bool {
         let stage = order.predecessor.and_then(|predecessor| self.state.get_stage(&predecessor));
         matches!(stage, Some(Stage::Finished { kind, .. }) if kind.may_conceal_outcome())
+    }
+
+    /// Returns whether this disk may have lost the run of the predecessor, and only a replaced key has signed for that run.
+    pub(super) fn has_unproven_predecessor(&self, inputs: &GateInputs, order: &CommandOrder) -> bool {
+        order.predecessor.is_some_and(|predecessor| {
+            (self.state.get_stage(&predecessor).is_none() || self.has_inconclusive_predecessor(order))
+                && self.may_lack_records_at(MissionTime(1))
+                && (inputs.has_unproven_success)(predecessor)
+        })
     }
 
     /// A gateway returns a lost outcome only once it holds the successor, so that waits for one whole ground pass.

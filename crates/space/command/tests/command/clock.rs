@@ -353,3 +353,28 @@ fn start_burn_after_a_freeze_only_inside_its_tolerance_by_both_times() {
         assert_eq!(satellite.list_outcomes(burn), [Accepted, expected]);
     }
 }
+
+#[test]
+fn deny_no_run_of_a_lost_boot_after_correction_of_an_error_that_the_ground_shared() {
+    let mut satellite = TestSatellite::new();
+    let old_disk = satellite.disk.clone();
+    let receive_shared_time = |satellite: &mut TestSatellite| {
+        let time = satellite.now.add_ms(2 * HOUR_MS as u64);
+        satellite.receive_briefing(GATEWAY, Briefing { time, ..satellite.create_briefing() }, true);
+    };
+    satellite.now = from_hours(3);
+    satellite.ledger.time = satellite.now;
+    let order = satellite.issue_order(create_routine(1));
+    satellite.now = from_hours(1);
+    satellite.clock_offset_ms = 2 * HOUR_MS;
+    receive_shared_time(&mut satellite);
+    let command = satellite.uplink_order(&order);
+    satellite.disk = old_disk;
+    satellite.restart_gate_at(from_hours(2));
+    receive_shared_time(&mut satellite);
+    satellite.clock_offset_ms = 0;
+    satellite.now = from_hours(28);
+    satellite.open_ground_pass();
+    satellite.uplink_order(&order);
+    assert_eq!(satellite.list_outcomes(command), [Executed, EffectUnknown]);
+}

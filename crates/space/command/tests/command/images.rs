@@ -191,31 +191,26 @@ fn send_image_of_timed_load_first_in_a_one_way_pass() {
     assert_eq!(fixture.find_first_image_of_one_way_pass(), Some(timed));
 }
 
-/// Returns whether an image outlasts a load and a full store, if it is uploaded for a second load at `upload_hour`.
-fn is_image_of_unapproved_load_kept(upload_hour: u64) -> bool {
+/// Returns whether an image outlasts its first load and a full store at `hour`, while a second load whose window
+/// ends after 24 hours awaits its approval.
+fn is_image_of_unapproved_load_kept(hour: u64) -> bool {
     let Fixture { mut ledger, mut gateway, .. } = Fixture::new();
     let image = gateway.upload_blob(START, OWNER, b"image").unwrap();
-    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(0) };
-    for hour in 1..=3 {
-        if hour == upload_hour {
-            gateway.upload_blob(from_hours(hour), OWNER, b"image").unwrap();
-        } else if hour == 2 {
-            gateway.insert_bundle(from_hours(hour), Source::Local, ledger.finalize_order(&order)).unwrap();
-        }
-    }
-    gateway.insert_report(from_hours(4), sign_outcome(&ledger, TARGET, TARGET, order.compute_id())).unwrap();
-    assert!((0u32..).any(|number| gateway.upload_blob(from_hours(4), THIRD_OPERATOR, &number.to_le_bytes()).is_err()));
+    let orders =
+        [0, 1].map(|nonce| CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(nonce) });
+    let registry = ledger.head.state.registry.clone();
+    gateway.retain_images(OWNER, &orders.each_ref().map(|order| gateway::OrderSummary::new(order, &registry)));
+    let state = gateway.take_state().unwrap();
+    assert_eq!(codec::decode(&codec::encode(&state)).as_ref(), Ok(&state));
+    gateway.insert_bundle(from_hours(2), Source::Local, ledger.finalize_order(&orders[0])).unwrap();
+    gateway.insert_report(from_hours(hour), sign_outcome(&ledger, TARGET, TARGET, orders[0].compute_id())).unwrap();
+    assert!(
+        (0u32..).any(|number| gateway.upload_blob(from_hours(hour), THIRD_OPERATOR, &number.to_le_bytes()).is_err())
+    );
     gateway.read_blob(image).is_some()
 }
 
 #[test]
-fn keep_image_that_is_uploaded_again_after_the_arrival_of_its_first_load() {
-    assert!(is_image_of_unapproved_load_kept(3));
-}
-
-/// See journal/bug-unapproved-load-loses-image.md.
-#[test]
-#[should_panic(expected = "the image of the unapproved load is evicted")]
-fn keep_image_that_is_uploaded_again_before_the_arrival_of_its_first_load() {
-    assert!(is_image_of_unapproved_load_kept(1), "the image of the unapproved load is evicted");
+fn keep_image_of_unapproved_load_until_its_window_ends() {
+    assert_eq!([4, 25].map(is_image_of_unapproved_load_kept), [true, false]);
 }

@@ -217,6 +217,7 @@ impl TestSatellite {
             list_command_copies: &|_| Vec::new(),
             holds_bundle: &|_, _| false,
             is_cancelled: &|_, _| false,
+            has_unproven_success: &|_| false,
         };
         call_method(&mut self.gate, &inputs)
     }

@@ -122,7 +122,11 @@ pub async fn serve_client(
     reader.set_max_frame_bytes(MAX_BLOB_BYTES + MAX_CLIENT_FRAME_BYTES);
     loop {
         let response = match timeout(CLIENT_TIMEOUT, reader.read_message()).await?? {
-            GatewayRequest::UploadBlob(_) | GatewayRequest::RelayBlob { .. } if !may_upload => {
+            GatewayRequest::UploadBlob(_)
+            | GatewayRequest::RelayBlob { .. }
+            | GatewayRequest::AnnounceOrders { is_draft: false, .. }
+                if !may_upload =>
+            {
                 GatewayResponse::Refused("an upload needs the operator, approver or relay role".into())
             }
             request => {

@@ -340,6 +340,7 @@ impl World {
                 list_command_copies: &|_| Vec::new(),
                 holds_bundle: &|_, _| false,
                 is_cancelled: &|_, _| false,
+                has_unproven_success: &|_| false,
             };
             for name in &self.inbox {
                 let _ignored = gate.handle_bundle(&inputs, &fixture.bundles[name]);

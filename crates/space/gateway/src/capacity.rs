@@ -1,0 +1,106 @@
+//! Finds an order that cannot be on board in time, because too many of its operator are due between the same two uplinks.
+
+use orbital_command::GateLimits;
+use orbital_command::courier::{CARRIAGE_BUDGET_BYTES, OPERATOR_SHARE_BYTES};
+use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_protocol::gateway::{ExcessOrder, OrderSummary};
+use orbital_protocol::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// `held` are the open commands for the targets of `new_orders`. They count, and are never refused.
+pub fn find_excess_order(
+    plan: &ContactPlan,
+    held: &[OrderSummary],
+    new_orders: &[OrderSummary],
+) -> Option<ExcessOrder> {
+    let new_ids = BTreeSet::from_iter(new_orders.iter().map(|order| order.id));
+    let held = held.iter().filter(|order| !new_ids.contains(&order.id));
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for order in held.chain(new_orders) {
+        groups.entry((order.satellite, order.owner, order.class == CommandClass::Hazardous)).or_default().push(order);
+    }
+    groups.into_iter().find_map(|((satellite, ..), orders)| {
+        let contacts = plan.get_contacts().iter().filter(|contact| contact.receiver == satellite);
+        let (uplinks, crosslinks): (Vec<&Contact>, Vec<_>) = contacts.partition(|contact| contact.sender.is_center());
+        let mut gaps = BTreeMap::<_, Vec<_>>::new();
+        for order in orders {
+            gaps.entry(find_gap(&uplinks, order)).or_default().push(order);
+        }
+        gaps.into_iter().find_map(|(gap, orders)| {
+            let (start, end) = gap?;
+            let crosslink_count = crosslinks.iter().filter(|contact| (start..end).contains(&contact.start)).count();
+            let capacity = OPERATOR_SHARE_BYTES + crosslink_count * CARRIAGE_BUDGET_BYTES;
+            let mut byte_count = 0;
+            // The commands that the gate has accepted take no space in the store.
+            let mut stored = orders.iter().skip(GateLimits::default().max_pending_count / 2);
+            let excess = stored.find(|order| {
+                byte_count += estimate_bundle_bytes(order);
+                byte_count > capacity && new_ids.contains(&order.id)
+            })?;
+            Some(ExcessOrder { command: excess.id, satellite, gap_start: start, gap_end: end })
+        })
+    })
+}
+
+/// Returns the period between two planned uplinks that holds every start time of `order`, if there is one.
+fn find_gap(uplinks: &[&Contact], order: &OrderSummary) -> Option<(MissionTime, MissionTime)> {
+    let next_index = uplinks.partition_point(|uplink| uplink.start <= order.start_deadline);
+    let previous_end = uplinks[next_index.checked_sub(1)?].end;
+    let next_start = uplinks.get(next_index)?.start;
+    (previous_end < order.start_time).then_some((previous_end, next_start))
+}
+
+/// Adds the signatures, the inclusion proof, and the receipt or root proof.
+fn estimate_bundle_bytes(order: &OrderSummary) -> usize {
+    order.size as usize + if order.class == CommandClass::Hazardous { 2048 } else { 1024 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TARGET: NodeId = NodeId(1);
+
+    fn convert_hours(hour_count: u64) -> MissionTime {
+        MissionTime::from_seconds(3600 * hour_count)
+    }
+
+    fn create_contact(sender: NodeId, hour: u64) -> Contact {
+        let start = convert_hours(hour);
+        Contact { start, end: start.add_ms(600_000), sender, receiver: TARGET, bytes_per_s: 100_000 }
+    }
+
+    fn create_orders(numbers: std::ops::Range<u32>, hour: u64) -> Vec<OrderSummary> {
+        let create_order = |number: u32| OrderSummary {
+            id: Hash::compute(&number.to_le_bytes()),
+            satellite: TARGET,
+            owner: Some(PrincipalId(1)),
+            class: CommandClass::Routine,
+            start_time: convert_hours(hour),
+            start_deadline: convert_hours(hour).add_ms(60_000),
+            not_after: convert_hours(48),
+            size: 3072,
+            image: None,
+        };
+        numbers.map(create_order).collect()
+    }
+
+    /// The gate takes 128 orders, and the store 256.
+    #[test]
+    fn refuse_only_orders_beyond_the_capacity_of_one_gap() {
+        let uplinks = [0, 6, 12].map(|hour| create_contact(NodeId::FIRST_CENTER, hour));
+        let plan = ContactPlan::new(uplinks);
+        let held = create_orders(0..384, 3);
+        let find_excess =
+            |orders: &[OrderSummary]| find_excess_order(&plan, &held, orders).map(|excess| excess.command);
+        let excess = create_orders(384..385, 4);
+        assert_eq!(find_excess(&excess), Some(excess[0].id));
+        assert_eq!(find_excess(&held), None, "a repetition counts once");
+        assert_eq!(find_excess(&[OrderSummary { owner: Some(PrincipalId(2)), ..excess[0] }]), None);
+        assert_eq!(find_excess(&[OrderSummary { start_deadline: convert_hours(7), ..excess[0] }]), None);
+        assert_eq!(find_excess(&create_orders(384..768, 9)), None, "an uplink precedes them");
+        assert_eq!(find_excess(&create_orders(384..2000, 13)), None, "the plan has ended");
+        let with_crosslink = ContactPlan::new(uplinks.into_iter().chain([create_contact(NodeId(2), 1)]));
+        assert_eq!(find_excess_order(&with_crosslink, &held, &excess), None);
+    }
+}
