@@ -125,13 +125,19 @@ fn cancel_campaign_with_one_entry_per_satellite_at_both_centers() {
 
 #[test]
 fn refuse_campaign_that_cannot_be_on_board_between_two_uplinks() {
-    let cluster = TestCluster::create_cluster_with_plan(
-        (0..4).map(|day| format!("a contact +{} +{} 1001 1 100000\n", day * 86_400, day * 86_400 + 600)).collect(),
-    );
+    let format_pass = |slot: u32| {
+        let (start_s, satellite) = (slot / 4 * 86_400 + slot % 4 * 900, slot % 4 + 1);
+        let period = format!("+{start_s} +{}", start_s + 600);
+        format!("a contact {period} 1001 {satellite} 100000\na contact {period} {satellite} 1001 100000\n")
+    };
+    let cluster = TestCluster::create_cluster_with_plan((0..40).map(format_pass).collect());
     get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
     let issue_campaign = |step_count: usize, options: &str| {
-        let packet = hex::encode(orbital_protocol::create_telecommand_packet(16, &[0; 4000]).unwrap());
-        let rows = format!("1,{packet},+36h,48h\n").repeat(step_count);
+        let format_row = |index: usize| {
+            let packet = orbital_protocol::create_telecommand_packet(16, &index.to_le_bytes().repeat(500)).unwrap();
+            format!("1,{},+36h,48h\n", hex::encode(packet))
+        };
+        let rows: String = (0..step_count).map(format_row).collect();
         cluster.write_file("steps.csv", format!("satellite,packet,execute_at,valid_for\n{rows}"));
         cluster.run_client(&format!("campaign issue steps.csv{options}"))
     };
