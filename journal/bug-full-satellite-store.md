@@ -19,6 +19,6 @@ A backlog that was due within 12 hours [still preceded an urgent command](bug-ba
 
 **Commands beyond the share** that were due before the next pass were still missed. The issue now asks the center's gateway, which has the plan and the open commands, and fails if
 those that are due between two uplinks exceed the gate's 128 and the store's 1 MiB (`refuse_campaign_that_cannot_be_on_board_between_two_uplinks`). Reading the logs instead would cost each issue the whole history.
-A gateway holds a burn only once it is root-final, so hundreds of large burns that are issued one by one within that wait still pass.
+A gateway holds a burn only once it is root-final, so it also counts what was announced to it in the last day and since its start.
 
 **Cost.** A command that two early ends of passes have cut off also awaits `capacity`, and has no forecast until its outcome.

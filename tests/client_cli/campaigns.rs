@@ -132,20 +132,17 @@ fn refuse_campaign_that_cannot_be_on_board_between_two_uplinks() {
     };
     let cluster = TestCluster::create_cluster_with_plan((0..40).map(format_pass).collect());
     get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
-    let issue_campaign = |step_count: usize, options: &str| {
-        let format_row = |index: usize| {
-            let packet = orbital_protocol::create_telecommand_packet(16, &index.to_le_bytes().repeat(500)).unwrap();
-            format!("1,{},+36h,48h\n", hex::encode(packet))
-        };
-        let rows: String = (0..step_count).map(format_row).collect();
-        cluster.write_file("steps.csv", format!("satellite,packet,execute_at,valid_for\n{rows}"));
-        cluster.run_client(&format!("campaign issue steps.csv{options}"))
+    let format_row = |index: usize| {
+        let packet = orbital_protocol::create_telecommand_packet(0x100, &index.to_le_bytes().repeat(500)).unwrap();
+        format!("1,{},+36h,48h\n", hex::encode(packet))
     };
+    let rows: String = (0..128).map(format_row).collect();
+    cluster.write_file("steps.csv", format!("satellite,packet,execute_at,valid_for\n{rows}"));
+    for options in [" --dry-run", "", " --dry-run", ""] {
+        get_stdout(cluster.run_client(&format!("campaign issue steps.csv{options}")));
+    }
     for options in [" --dry-run", ""] {
-        let error = get_error(issue_campaign(400, options));
+        let error = get_error(cluster.run_client(&format!("campaign issue steps.csv{options}")));
         assert!(error.contains("cannot be on board in time"), "{error}");
     }
-    get_stdout(issue_campaign(200, ""));
-    let exceeds_share = || !issue_campaign(200, " --dry-run").status.success();
-    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), exceeds_share));
 }

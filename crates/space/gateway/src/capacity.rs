@@ -1,11 +1,48 @@
 //! Finds an order that cannot be on board in time, because too many of its operator are due between the same two uplinks.
 
 use orbital_command::GateLimits;
-use orbital_command::courier::{CARRIAGE_BUDGET_BYTES, OPERATOR_SHARE_BYTES};
+use orbital_command::courier::{CARRIAGE_BUDGET_BYTES, Courier, OPERATOR_SHARE_BYTES};
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::gateway::{ExcessOrder, OrderSummary};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// An announced order counts for this long without its bundle, which needs its approval and the root. It may never be logged.
+const ANNOUNCEMENT_LIFETIME_MS: u64 = 24 * 3_600_000;
+const MAX_ANNOUNCEMENT_COUNT: usize = 65_536;
+
+/// The orders that clients have announced since the gateway's start, with the time of that.
+#[derive(Default)]
+pub struct Announcements(BTreeMap<CommandId, (MissionTime, OrderSummary)>);
+
+impl Announcements {
+    pub fn insert_orders(&mut self, now: MissionTime, orders: &[OrderSummary]) {
+        self.0.retain(|_, (time, _)| now.0.abs_diff(time.0) <= ANNOUNCEMENT_LIFETIME_MS);
+        let free_count = MAX_ANNOUNCEMENT_COUNT - self.0.len();
+        self.0.extend(orders.iter().take(free_count).map(|order| (order.id, (now, *order))));
+    }
+
+    /// Lists the commands for `target` that `courier` holds, and the announced ones that have not ended.
+    pub fn list_open_orders(
+        &self,
+        now: MissionTime,
+        courier: &Courier,
+        registry: &Registry,
+        target: NodeId,
+    ) -> Vec<OrderSummary> {
+        let is_current = |(time, order): &&(MissionTime, OrderSummary)| {
+            order.satellite == target && now.0.abs_diff(time.0) <= ANNOUNCEMENT_LIFETIME_MS
+        };
+        let mut orders = BTreeMap::from_iter(self.0.values().filter(is_current).map(|(_, order)| (order.id, *order)));
+        for outcome in courier.list_outcomes(target).filter(|outcome| outcome.kind.is_terminal()) {
+            orders.remove(&outcome.command);
+        }
+        let held = courier.list_bundles(target).filter_map(|(id, bundle)| Some((*id, bundle.leaf.entry.get_order()?)));
+        let commands = held.filter(|(_, order)| !order.action.is_control());
+        orders.extend(commands.map(|(id, order)| (id, OrderSummary::new(order, registry))));
+        orders.into_values().collect()
+    }
+}
 
 /// `held` are the open commands for the targets of `new_orders`. They count, and are never refused.
 pub fn find_excess_order(

@@ -76,6 +76,7 @@ pub trait GatewayMachine: RadioNode {
     /// Answers [`gateway::GatewayRequest::AnnounceOrders`]. `uploader` is absent for drafts. A test double refuses nothing.
     fn handle_announcement(
         &mut self,
+        _now: MissionTime,
         _uploader: Option<PrincipalId>,
         _orders: &[gateway::OrderSummary],
     ) -> Option<gateway::ExcessOrder> {

@@ -1,6 +1,7 @@
 //! The gateway as a state machine.
 
 use crate::accounting::{Accounting, list_receipt_messages};
+use crate::capacity::{Announcements, find_excess_order};
 use crate::confirmations::Confirmations;
 use crate::pass_log::PassLog;
 use crate::validator_feed::ValidatorFeed;
@@ -20,6 +21,7 @@ const WAN_BACKLOG_DELAY_MS: u64 = 1000;
 
 pub struct GatewayNode {
     relay: Relay,
+    announcements: Announcements,
     sequencer: Sequencer,
     accounting: Accounting,
     confirmations: Confirmations,
@@ -49,6 +51,7 @@ impl GatewayNode {
             pass_log,
             vote_monitor: VoteMonitor::default(),
             relay,
+            announcements: Announcements::default(),
             sequencer,
         }
     }
@@ -225,18 +228,18 @@ impl GatewayMachine for GatewayNode {
 
     fn handle_announcement(
         &mut self,
+        now: MissionTime,
         uploader: Option<PrincipalId>,
         orders: &[gateway::OrderSummary],
     ) -> Option<gateway::ExcessOrder> {
         let registry = &self.relay.get_root_state().registry;
         let targets = std::collections::BTreeSet::from_iter(orders.iter().map(|order| order.satellite));
-        let bundles = targets.into_iter().flat_map(|target| self.relay.get_courier().list_bundles(target));
-        let commands = std::collections::BTreeMap::from_iter(bundles).into_values();
-        let held_orders = commands.filter_map(|bundle| bundle.leaf.entry.get_order());
-        let held = Vec::from_iter(held_orders.map(|order| gateway::OrderSummary::new(order, registry)));
-        let excess = crate::capacity::find_excess_order(self.relay.get_plans().get_current_plan(), &held, orders);
+        let list_open = |target| self.announcements.list_open_orders(now, self.relay.get_courier(), registry, target);
+        let held = Vec::from_iter(targets.into_iter().flat_map(list_open));
+        let excess = find_excess_order(self.relay.get_plans().get_current_plan(), &held, orders);
         if let (Some(uploader), None) = (uploader, excess) {
             self.relay.get_courier_mut().retain_images(uploader, orders);
+            self.announcements.insert_orders(now, orders);
         }
         excess
     }

@@ -243,9 +243,9 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             GatewayRequest::GetHead { known_position, known_registry_hash } => {
                 create_head_response(&self.head.borrow(), known_position, known_registry_hash)
             }
-            GatewayRequest::AnnounceOrders { orders, is_draft } => {
-                GatewayResponse::ExcessOrder(self.node.handle_announcement((!is_draft).then_some(principal), &orders))
-            }
+            GatewayRequest::AnnounceOrders { orders, is_draft } => GatewayResponse::ExcessOrder(
+                self.node.handle_announcement(now, (!is_draft).then_some(principal), &orders),
+            ),
             GatewayRequest::UploadBlob(bytes) => self.store_blob(now, principal, &bytes),
             GatewayRequest::RelayBlob { uploader, bytes } => {
                 let registry = self.node.get_snapshot().state.registry.clone();
