@@ -16,7 +16,7 @@ No node delivers anything for a target ahead of a cancellation for it that the n
 |---|---|---|
 | What does a message carry? | The digest of a manifest, which lists the tags of all stored cancellations for the target: 10 bytes per message, and none without cancellations | A count per session. The two ends of a one-way pass share no session, so a count from an earlier pass could satisfy it. The tags in every message: 4.8 kB per chunk behind 600 orders |
 | What if the receiver cannot verify a cancellation? | It stores one with valid signatures whatever its proof, and otherwise discards what follows | A "definitive rejection" that opens the barrier. An unknown key and a revoked one look alike, so it would need the sender's registry. The sender drops a revoked one with its next head anyway |
-| The form of the entry | A new action of an order, with up to 256 targets of 58 bytes. 300 commands take 2 entries and under 24 kB with the burn behind them | A new kind of entry. Signatures, bundles, gate records, outcome links, approvals and proofs would each need a second form |
+| The form of the entry | A new action of an order, with up to 100 targets of 58 bytes. 300 commands take 3 entries and under 24 kB with the burn behind them. The first limit, 24 KiB, was wrong: an independent tester (a model) found that such an entry did not fit in the link with its outcome, which no gateway then logged | A new kind of entry. Signatures, bundles, gate records, outcome links, approvals and proofs would each need a second form |
 | Evidence in the entry | The encoded command | A nested order, whose decoder would recurse without a bound |
 | The cancelled bundle | It stays, is evicted first, and leaves only after the target has signed that a cancellation waits for it | Dropping it at once, which I built first. After an old disk, only the command shows that it cannot have run, so the target would sign `effect-unknown` instead of `cancelled` |
 | A gateway's briefing after a start | It releases the commands that the gateway holds, until every center's quorum has confirmed | Waiting for all centers, so that one dead center stops every overdue burn. Waiting for the own center alone, which releases another center's cancelled burn |

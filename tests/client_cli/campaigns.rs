@@ -100,10 +100,10 @@ fn execute_campaign_after_one_approval_unless_a_part_is_cancelled() {
 }
 
 #[test]
-fn cancel_campaign_with_one_entry_per_satellite_at_both_centers() {
+fn cancel_campaign_with_few_entries_at_both_centers() {
     let cluster = TestCluster::create_with_passes(2);
     get_stdout(cluster.run_orbital("cluster up"));
-    let steps = String::from_iter((0..20).map(|index| format!("[[step]]\npacket = \"1100c0000001c0{index:02x}\"\n")));
+    let steps = String::from_iter((0..64).map(|index| format!("[[step]]\npacket = \"1100c0000001c0{index:02x}\"\n")));
     let header = "name = \"load\"\nreason = \"test\"\nsatellites = [1, 2]\nvalid_for = \"200h\"\n";
     cluster
         .write_file("campaign.toml", format!("{header}{}", steps.replacen("]]\n", "]]\nexecute_at = \"+190h\"\n", 1)));
@@ -116,11 +116,18 @@ fn cancel_campaign_with_one_entry_per_satellite_at_both_centers() {
         let entries = log.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
         let target_counts =
             entries.filter_map(|entry| Some(entry["leaf"]["entry"]["order"]["action"]["targets"].as_array()?.len()));
-        assert_eq!(Vec::from_iter(target_counts), [20, 20], "center {center}");
+        let target_counts = Vec::from_iter(target_counts);
+        assert!(target_counts.len() <= 12 && target_counts.iter().sum::<usize>() == 128, "{center}: {target_counts:?}");
     }
     let get_counts = || cluster.run_json(&format!("campaign status {id}"))["stage_counts"].take();
-    let is_cancelled = || get_counts() == json!({"cancelled": 40});
+    let is_cancelled = || get_counts() == json!({"cancelled": 128});
     assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), is_cancelled), "{}", get_counts());
+    // The answer to each entry holds a copy of it, which must fit in a link of the outcome chain.
+    let are_answered = || {
+        let reports = cluster.run_json("command history");
+        reports.as_array().unwrap().iter().all(|report| report["is_terminal"] == true)
+    };
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), are_answered));
 }
 
 #[test]

@@ -99,20 +99,20 @@ fn refuse_cancellations_beyond_the_limit_of_one_operator_and_satellite() {
     let cluster = TestCluster::start_cluster("validator");
     let (logged_count, error) = cluster.run_operator(async |client| {
         let submitter = client.open_submitter(NodeId::FIRST_CENTER);
-        for index in 0..100 {
+        for index in 0..256 {
             let targets =
-                (256 * index..256 * (index + 1)).map(|nonce| CancellationTarget::from_order(&create_order(nonce)));
+                (100 * index..100 * (index + 1)).map(|nonce| CancellationTarget::from_order(&create_order(nonce)));
             let order = CommandOrder::create_cancellations([0; 16], NodeId(4), targets.collect()).remove(0);
             let id = order.compute_id();
             if let Err(error) = submitter.issue_command(order).await {
-                return (256 * index, error);
+                return (100 * index, error);
             }
             // Validators count an entry once they have indexed it.
             client.get_command_report(NodeId::FIRST_CENTER, id).await.unwrap();
         }
         panic!("the validators have refused none of 25,600 targets");
     });
-    assert!(logged_count >= 8_000, "logged_count is {logged_count}");
+    assert!(logged_count >= 7_500, "logged_count is {logged_count}");
     assert!(error.to_string().contains("too many cancellations"), "{error}");
 
     let cancel_command = |satellite: u16, operator: &str| {

@@ -5,9 +5,9 @@
 
 use crate::{codec::Statement, derive::*, *};
 
-pub const MAX_CANCELLATION_TARGET_COUNT: usize = 256;
-/// Of the targets of one entry. It takes 12 s at 16 kbps, and holds the largest command as evidence.
-pub const MAX_CANCELLATION_BYTES: usize = 24 * 1024;
+pub const MAX_CANCELLATION_TARGET_COUNT: usize = 100;
+/// Of the targets of one entry. It holds the largest command as evidence, and the entry's copy fits in [`MAX_LINK_BYTES`].
+pub const MAX_CANCELLATION_BYTES: usize = 6 * 1024;
 
 /// The parts of an order from which its identifier follows. They prove its owner and the end of its window.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

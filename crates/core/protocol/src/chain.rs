@@ -115,7 +115,7 @@ impl ChainLink {
     }
 }
 
-/// Holds a packet of [`MAX_COMMAND_PACKET_BYTES`] with the longest path and the largest receipt.
+/// Holds the largest order, a cancellation of [`MAX_CANCELLATION_BYTES`], with the longest path and the largest receipt.
 pub const MAX_LINK_BYTES: usize = 12 * 1024;
 
 impl SignedLink {

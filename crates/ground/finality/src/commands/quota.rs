@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 /// About what a receipt and an inclusion proof add to an order.
 const PROOF_BYTES: usize = 600;
-/// Per submitter and satellite. It holds about 9,000 commands of their owner, or 650 orders that name one each.
+/// Per submitter and satellite. It holds about 8,000 commands of their owner, or 650 orders that name one each.
 pub const MAX_OPEN_CANCELLATION_BYTES: usize = 512 << 10;
 /// Per submitter.
 const MAX_TOTAL_BYTES: usize = 5 << 20;

@@ -152,7 +152,7 @@ fn send_burn_within_a_short_crosslink_behind_a_cancelled_campaign() {
     let burn = ledger.finalize_order(&create_burn(0));
     let mut carrier = create_filled_courier(&ledger, CARRIER, &[&burn]);
     let create_step = |number| CommandOrder { not_after: from_hours(48).add_ms(number), ..create_routine(0) };
-    for orders in Vec::from_iter((0..300).map(create_step)).chunks(150) {
+    for orders in Vec::from_iter((0..300).map(create_step)).chunks(MAX_CANCELLATION_TARGET_COUNT) {
         cancel_orders(&mut ledger, &mut carrier, orders);
     }
     let messages = run_pass(&mut carrier, START, TARGET);

@@ -127,7 +127,7 @@ fn cancel_pending_burn_beyond_the_limit_of_records_and_add_none_for_unseen_comma
 fn split_targets_into_entries_within_the_limits() {
     let ledger = Ledger::new();
     let orders = Vec::from_iter((0..600).map(|nonce| create_owned_burn(nonce, None)));
-    for (signer, expected_count) in [(OWNER, 3), (APPROVER, 7)] {
+    for (signer, expected_count) in [(OWNER, 6), (APPROVER, 28)] {
         let commands = orders.iter().map(|order| ledger.keys.sign_command(order.clone(), &BOTH_OPERATORS));
         let targets = commands.map(|command| CancellationTarget::for_signer(&command, signer)).collect();
         let entries = CommandOrder::create_cancellations([0; 16], TARGET, targets);

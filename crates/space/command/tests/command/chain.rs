@@ -165,10 +165,15 @@ fn fit_the_largest_bundle_in_one_link() {
     order.extensions.dictionary = Some(Hash::default());
     let mut copy = CommandCopy::from_bundle(&ledger.log_order(&order, &BOTH_OPERATORS)).unwrap();
     copy.command.signatures.resize(MAX_COMMAND_SIGNATURE_COUNT, copy.command.signatures[0]);
+    let mut target = CancellationTarget::for_signer(&copy.command, PrincipalId(9));
+    let spare_bytes = MAX_CANCELLATION_BYTES.checked_sub(codec::get_encoded_size(&target)).expect("the evidence fits");
+    target.evidence.extend(vec![0; spare_bytes]);
     let proof = copy.ground_proof.as_mut().unwrap();
     proof.inclusion.resize(64, Hash::default());
     proof.receipt.signatures.resize(MAX_VALIDATOR_COUNT, proof.receipt.signatures[0]);
     assert!(codec::get_encoded_size(&copy) + 1024 <= MAX_LINK_BYTES);
+    copy.command.order.action = CommandAction::CancelCommands { targets: vec![target] };
+    assert!(codec::get_encoded_size(&copy) + 1024 <= MAX_LINK_BYTES, "the largest cancellation does not fit");
 }
 
 /// A changed digest means that stored records or logged links no longer open.

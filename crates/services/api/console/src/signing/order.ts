@@ -5,8 +5,8 @@ import { ByteReader, encodeInteger, encodeVector, hashValue, joinBytes } from ".
 
 export const ORDER_DOMAIN = "orbital/1/command";
 const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3, cancelCommands: 4 };
-/** An entry takes targets until it has this many bytes, which stays within the limits for any one more. */
-const CANCELLATION_GROUP_BYTES = 12 * 1024;
+const MAX_CANCELLATION_TARGET_COUNT = 100;
+const MAX_CANCELLATION_BYTES = 6 * 1024;
 const EXTENSION_TAGS = {
   issuedAt: 128,
   tolerance: 129,
@@ -138,16 +138,21 @@ export function planCancellations(format: number, signer: number, commands: Sign
       orders.push(...group.map(({ order }) => createCancellation(order, false)));
       continue;
     }
-    let targets: Bytes[] = [];
-    let last: Order | null = null;
+    const entries: { last: Order; targets: Bytes[] }[] = [];
     for (const command of group) {
-      targets.push(encodeTarget(command, signer));
-      if (!last || command.order.notAfterMs > last.notAfterMs) last = command.order;
-      if (command !== group.at(-1) && targets.reduce((size, { length }) => size + length, 0) < CANCELLATION_GROUP_BYTES)
+      const target = encodeTarget(command, signer);
+      const entry = entries.at(-1);
+      const size = entry?.targets.reduce((sum, { length }) => sum + length, target.length) ?? 0;
+      if (!entry || entry.targets.length === MAX_CANCELLATION_TARGET_COUNT || size > MAX_CANCELLATION_BYTES) {
+        entries.push({ last: command.order, targets: [target] });
         continue;
+      }
+      entry.targets.push(target);
+      if (command.order.notAfterMs > entry.last.notAfterMs) entry.last = command.order;
+    }
+    for (const { last, targets } of entries) {
       const action = joinBytes(Uint8Array.of(ACTION_TAGS.cancelCommands), encodeVector(targets));
       orders.push(createControlOrder({ ...last, owner: null }, false, action));
-      [targets, last] = [[], null];
     }
   }
   return Promise.all(orders);
