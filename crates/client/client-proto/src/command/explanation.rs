@@ -284,7 +284,8 @@ impl Explainer<'_> {
         }
         if let Some(outcome) = report.replaced_key_outcomes.last().filter(|_| !self.status.is_terminal) {
             warnings.push(format!(
-                "The outcome {} has a key that governance replaces, and counts once the satellite confirms it under its new key.",
+                "The outcome {} has a key that governance replaces, and counts once the satellite confirms it under its \
+                 new key. `orbital governance satellites` shows whether that key is on board.",
                 CommandStage::Reported(outcome.kind)
             ));
         }

@@ -170,7 +170,9 @@ impl CommandReport {
         obstacles.extend(evidence.stopped_predecessor.map(Obstacle::Predecessor));
         if self.is_authorized && stage.is_under_way() {
             obstacles.extend(evidence.is_image_missing.then_some(Obstacle::ImageMissing));
-            obstacles.extend(evidence.stall_cause.map(Obstacle::Stalled));
+            // A gateway takes an outcome under a replaced key for no answer, and so for a limit of the gate.
+            let is_credible = |cause: &StallCause| !cause.is_capacity_limit() || self.replaced_key_outcomes.is_empty();
+            obstacles.extend(evidence.stall_cause.filter(is_credible).map(Obstacle::Stalled));
         }
         obstacles
     }

@@ -693,3 +693,19 @@ fn keep_stage_when_the_pending_replacement_of_the_key_of_an_outcome_becomes_fina
         );
     }
 }
+
+#[test]
+fn name_no_limit_of_the_gate_for_burn_with_an_outcome_under_a_replaced_key() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    ledger.finalize_logs();
+    let keys = ledger.fleet.create_signer(KeyOwner::Satellite(NodeId(99))).get_node_keys();
+    ledger.apply_governance(GovernanceAction::SetSatellite { id: SATELLITE, keys });
+    let evidence = StatusEvidence { stall_cause: Some(StallCause::NotAdmitted), ..StatusEvidence::default() };
+    let list_obstacles = |ledger: &Ledger| {
+        ledger.create_report(&burn).derive_status(&ledger.head.state, &evidence, ledger.now).obstacles
+    };
+    assert_eq!(list_obstacles(&ledger), [Obstacle::Stalled(StallCause::NotAdmitted)]);
+    ledger.log_outcome(&burn, Executed);
+    assert_eq!(list_obstacles(&ledger), []);
+}
