@@ -44,7 +44,7 @@ I did not measure the two changes apart. A session's unsent items are still sort
 - A gateway that holds a command sends it even if the cancellation is unread in a socket, as after a full disk. The target then signs `cancelled-too-late`.
 - A gateway that restarts without a quorum of a center, and without another gateway, lacks that center's commands.
 - All open cancellations of a satellite precede its commands, whoever has signed them.
-- A starting satellite's own outcomes return ahead of the barrier, so that a cancellation finds the record of a command that has run. What they could start is overdue or held, and waits for a briefing.
+- A starting satellite's own outcomes follow the barrier, so the cancellation of a command that ran before an old disk can end as `effect-unknown`. I first returned them ahead of it, and an independent tester (a model) started a cancelled successor that way.
 - The source of the crate did not shrink as expected: the indexes, the entry and the rules for format 3 took the lines that the old mechanisms freed.
 
 ## Tests

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 const MAX_PROOF_REQUEST_COUNT: usize = 256;
 /// Per satellite. A carrier holds few reports, and nearly all of them are among the newest or the requested ones.
 const MAX_CARRIED_TAG_COUNT: usize = 256;
-/// Returned outcomes precede cancellations, so they get a small part of the pass.
+/// Returned outcomes precede root traffic, so they get a small part of the pass.
 const MAX_RETURNED_BYTES: usize = 32 * 1024;
 /// A report that is not flooded lives this long on carriers: the longest usual time until a ground pass.
 const SHORT_FORWARDING_PERIOD_MS: u64 = 6 * HOUR_MS;

@@ -121,6 +121,7 @@ pub enum CourierMessage {
 /// The messages that can start a command.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Payload {
+    ReturnedOutcomes(Vec<ForwardedReport>),
     Reports(Vec<ForwardedReport>),
     Bundles { finality: CommandFinality, leaves: Vec<IncludedLeaf> },
     Chunk { blob: BlobId, index: u32, chunk: Arc<Chunk> },
@@ -129,6 +130,7 @@ pub enum Payload {
 impl From<Payload> for CourierMessage {
     fn from(payload: Payload) -> Self {
         match payload {
+            Payload::ReturnedOutcomes(outcomes) => Self::ReturnedOutcomes(outcomes),
             Payload::Reports(reports) => Self::Reports(reports),
             Payload::Bundles { finality, leaves } => Self::Bundles { finality, leaves },
             Payload::Chunk { blob, index, chunk } => Self::Chunk { blob, index, chunk },

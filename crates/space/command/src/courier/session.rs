@@ -336,10 +336,15 @@ impl Courier {
         if session.peer_inventory_time.is_none() && session.kind != SessionKind::OneWayPass {
             return None;
         }
-        if std::mem::take(&mut session.is_return_due) {
+        self.update_queue(now, peer, session);
+        // A returned outcome starts the successors of its command, so it too follows the cancellations.
+        if session.is_return_due && !session.blocked_targets.contains(&peer) {
+            session.is_return_due = false;
             let returned = self.list_returned_reports(now, peer, &session.known);
             session.known.extend(returned.iter().map(|forwarded| Tag::from_report(&forwarded.report)));
-            return Some(CourierMessage::ReturnedOutcomes(returned));
+            session.stale_targets.insert(peer);
+            self.send_payload(session, [peer], Payload::ReturnedOutcomes(returned));
+            return session.outgoing.pop_front();
         }
         // The peer's inventory has arrived, so the link is up and the head's clock reading is not delayed.
         if session.is_head_due
@@ -348,7 +353,6 @@ impl Courier {
             session.is_head_due = false;
             return Some(CourierMessage::ChainHead(head));
         }
-        self.update_queue(now, peer, session);
         if urgency == Urgency::Immediate {
             let is_due = session.queue.has_urgent_cancellation()
                 && session.queue.count_sent_cancellations() < MAX_IMMEDIATE_CANCELLATION_COUNT;

@@ -206,6 +206,28 @@ fn send_image_of_a_repeated_load_behind_the_cancellation_of_the_first() {
     }
 }
 
+/// A target with an old disk adopts the returned outcome of a predecessor, and then starts its successor.
+#[test]
+fn return_outcomes_to_a_starting_target_behind_its_cancellations() {
+    for is_lost in [true, false] {
+        let mut ledger = Ledger::new();
+        let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_filled_courier(&ledger, node, &[]));
+        gateway
+            .insert_report(START, crate::courier::sign_outcome(&ledger, TARGET, TARGET, create_burn(1).compute_id()))
+            .unwrap();
+        cancel_orders(&mut ledger, &mut gateway, &[create_successor(create_burn(2), &create_burn(1))]);
+        gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
+        gateway.handle_message(START, TARGET, CourierMessage::Inventory { tags: Vec::new(), is_starting: true }, true);
+        let mut messages = poll_messages(&mut gateway, TARGET);
+        messages.retain(|message| !(is_lost && has_cancellation(message)));
+        deliver_messages(&mut target, GATEWAY, &messages);
+        assert_eq!(
+            (target.has_returned_outcomes(), target.list_own_outcomes().count()),
+            (!is_lost, usize::from(!is_lost))
+        );
+    }
+}
+
 #[test]
 fn release_no_command_by_a_briefing_that_is_ahead_of_a_cancellation() {
     for is_lost in [true, false] {
