@@ -38,6 +38,8 @@ pub enum CommandList {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BriefingVersion {
     barrier: Option<Barrier>,
+    /// The exclusive or of the tags in [`Briefing::open_commands`].
+    recovery_digest: u64,
     announcements: Option<(usize, bool)>,
     /// Unless the cancellations are complete: the number of held commands that were logged before this node's start.
     restored_count: Option<usize>,
@@ -91,7 +93,13 @@ impl Courier {
             self.bundles.list_target_entries(peer).filter(|(_, held)| held.bundle.leaf.time <= start_time).count()
         };
         let announcements = self.get_announcement_version(peer);
-        Some(BriefingVersion { barrier, announcements, restored_count: self.incomplete_since.map(count_restored) })
+        let recovery_digest = self.list_recovery_commands(peer).fold(0, |digest, (_, tag)| digest ^ tag.0);
+        Some(BriefingVersion {
+            recovery_digest,
+            barrier,
+            announcements,
+            restored_count: self.incomplete_since.map(count_restored),
+        })
     }
 
     /// The recipient must pass both results to [`Self::check_briefing`].
@@ -103,13 +111,15 @@ impl Courier {
     ) -> (Briefing, Option<Barrier>) {
         let version = self.get_briefing_version(peer);
         let commands = version.map_or(CommandList::Uncancelled(Vec::new()), |_| self.create_command_list(peer));
-        let recovery_commands = self
-            .bundles
-            .list_target_entries(peer)
-            .filter(|(_, held)| self.config.node.is_center() && self.root.registry.is_recovery_order(held.get_order()));
-        let open_commands =
-            recovery_commands.take(MAX_TAG_COUNT).map(|(_, held)| (held.get_center(), held.tag)).collect();
+        let open_commands = self.list_recovery_commands(peer).collect();
         (Briefing { time: now, head_position, commands, open_commands }, version.and_then(|version| version.barrier))
+    }
+
+    fn list_recovery_commands(&self, peer: NodeId) -> impl Iterator<Item = (NodeId, Tag)> {
+        let held = self.bundles.list_target_entries(peer).map(|(_, held)| held);
+        let held =
+            held.filter(|held| self.config.node.is_center() && self.root.registry.is_recovery_order(held.get_order()));
+        held.take(MAX_TAG_COUNT).map(|held| (held.get_center(), held.tag))
     }
 
     /// Returns `briefing` as the gate may use it. Ahead of a cancellation of `peer`, it releases no command.

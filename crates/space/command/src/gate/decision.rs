@@ -235,13 +235,14 @@ impl Gate {
         }
         // A lost boot may have cancelled it. Satellites forget that after two days, so only a gateway can exclude it.
         let peers = self.list_peers_without_cancellation(inputs, command);
-        let may_be_cancelled = is_restored || peers.len() < self.briefings.len();
+        // The command may be the only way to set a clock that makes every briefing unusable.
+        let is_unverifiable = self.has_ignored_gateway && self.briefings.is_empty() && !is_restored;
         // A gateway with a new disk has forgotten it too, so one must still hold the command, and no other may announce it.
         let tag = Tag::from_order(order);
         let mut gateways = self.briefings.iter().filter(|(peer, _)| peer.is_center());
         let mut open_commands = gateways.clone().flat_map(|(_, (briefing, _))| &briefing.open_commands);
         let is_excluded =
             open_commands.any(|(_, open_tag)| *open_tag == tag) && gateways.all(|(gateway, _)| peers.contains(gateway));
-        (may_be_cancelled && !is_excluded).then_some(Decision::Wait)
+        (!is_excluded && !is_unverifiable).then_some(Decision::Wait)
     }
 }

@@ -112,6 +112,8 @@ pub struct Gate {
     clock: GateClock,
     /// The newest briefing of each peer since the boot, and whether it is fresh.
     briefings: BTreeMap<NodeId, (Briefing, bool)>,
+    /// A gateway's briefing of a one-way pass was ignored as a recording, as each is while the clock is far ahead.
+    has_ignored_gateway: bool,
     ground_passes: GroundPasses,
     disk_status: DiskStatus,
     unmarked_rejoin: Option<UnmarkedRejoin>,
@@ -148,6 +150,7 @@ impl Gate {
             clock: GateClock::new(now, config.clock_speed, last_write_time),
             config,
             briefings: BTreeMap::new(),
+            has_ignored_gateway: false,
             ground_passes: GroundPasses::default(),
             disk_status,
             unmarked_rejoin: UnmarkedRejoin::from_state(&state, counter),
@@ -225,6 +228,8 @@ impl Gate {
             if peer.is_center() {
                 self.ground_passes.record_briefing(self.clock.get_time());
             }
+        } else {
+            self.has_ignored_gateway |= peer.is_center();
         }
         self.poll_time = MissionTime::ZERO;
     }

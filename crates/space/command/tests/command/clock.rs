@@ -378,3 +378,17 @@ fn deny_no_run_of_a_lost_boot_after_correction_of_an_error_that_the_ground_share
     satellite.uplink_order(&order);
     assert_eq!(satellite.list_outcomes(command), [Executed, EffectUnknown]);
 }
+
+#[test]
+fn run_no_cancelled_recovery_command_that_a_carrier_brings_to_an_old_disk() {
+    let mut satellite = TestSatellite::new();
+    declare_recovery_commands(&mut satellite);
+    let old_disk = satellite.disk.clone();
+    let order = create_routine(1);
+    satellite.uplink_order(&order.create_cancellation([0; 16]));
+    satellite.disk = old_disk;
+    satellite.restart_gate_at(from_hours(1));
+    satellite.receive_briefing(NodeId(2), satellite.create_briefing(), true);
+    satellite.uplink_order(&order);
+    assert_eq!(satellite.executed, [], "it ran after {:?}", satellite.list_outcomes(order.compute_id()));
+}
