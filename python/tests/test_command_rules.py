@@ -101,3 +101,18 @@ def test_leave_timed_command_time_to_start(operator: Client) -> None:
 def test_refuse_order_that_has_ended_or_starts_at_unix_time(operator: Client, options, expected: str) -> None:
     with pytest.raises(ValueError, match=expected):
         operator.issue_command(3, BURN, **options)
+
+
+def test_cancel_burn_that_the_operator_has_issued_for_another_owner(private_deployment: Deployment) -> None:
+    deployment = private_deployment
+    public_key_path = deployment.directory / "auditor.pub"
+    public_key_path.write_text(deployment.run_orbital("key", "show", "cluster/clients/auditor/secret.key").stdout)
+    deployment.apply_operation("set-principal", 3, public_key_path, "--name", "auditor", "--roles", "operator")
+    with deployment.create_client("auditor") as issuer:
+        wait_until(lambda: "operator" in deployment.open_http("auditor").get("/v1/identity").text)
+        command_id = issuer._issue_order(issuer.preview_command(3, BURN).order | {"owner": 1})
+        action = issuer.get_command(command_id).actions["cancel"]
+        assert (action["effect"], action["format"]) == ("cancel", 3)
+        issuer.cancel_command(command_id)
+    with deployment.create_client("operator-2") as approver:
+        assert approver.get_command(command_id).actions["approve"]["reason"] == "cancellation-requested"
