@@ -227,7 +227,7 @@ class Client:
     def approve_command(self, command_id: str) -> VerifiedEntry:
         """Add this principal's signature. Read the order with get_command first."""
         command = _extract_command(self.get_command(command_id).command)
-        return self._submit_command(f"commands/{command_id}/approvals", command["order"], command["signatures"])
+        return self._submit_approval(command_id, command)
 
     def cancel_command(self, command_id: str) -> str:
         """Log a cancellation and return its identifier. It holds only once the outcome is "cancelled".
@@ -356,8 +356,16 @@ class Client:
         free_fields = {name: request["order"].get(name) for name in ("nonce", "issued_at")}
         expected_id = compute_command_id(order | free_fields | {"needs_approver": True})
         require(expected_id == request_id, f"request {request_id} is another order")
-        self._submit_command(f"commands/{request_id}/approvals", request["order"], request["signatures"])
+        self._submit_approval(request_id, request)
         return request_id
+
+    def _submit_approval(self, command_id: str, command: Json) -> VerifiedEntry:
+        order, signatures = command["order"], command["signatures"]
+        entry = self._submit_command(f"commands/{command_id}/approvals", order, signatures)
+        with contextlib.suppress(httpx.TransportError, ApiError):
+            targets = [self._fetch_report(target_id) for target_id in _native.list_cancelled_ids(json.dumps(order))]
+            self._copy_cancellations(targets, [{"order": order, "signatures": signatures}])
+        return entry
 
     def _fetch_report(self, command_id: str) -> Json:
         return self._transport.send_request("GET", f"{self._reader.path}/commands/{command_id}")

@@ -109,7 +109,7 @@ def test_cancel_burn_that_the_operator_has_issued_for_another_owner(private_depl
     public_key_path.write_text(deployment.run_orbital("key", "show", "cluster/clients/auditor/secret.key").stdout)
     deployment.apply_operation("set-principal", 3, public_key_path, "--name", "auditor", "--roles", "operator")
     with deployment.create_client("auditor") as issuer:
-        wait_until(lambda: "operator" in deployment.open_http("auditor").get("/v1/identity").text)
+        wait_until(lambda: "operator" in deployment.open_http("auditor").get("/v1/session").json()["roles"])
         command_id = issuer._issue_order(issuer.preview_command(3, BURN).order | {"owner": 1})
         action = issuer.get_command(command_id).actions["cancel"]
         assert (action["effect"], action["format"]) == ("cancel", 3)

@@ -128,6 +128,21 @@ fn cancel_campaign_with_few_entries_at_both_centers() {
         reports.as_array().unwrap().iter().all(|report| report["is_terminal"] == true)
     };
     assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), are_answered));
+
+    // A history lists the entries, which the gate has executed, and none of their commands.
+    let log = get_stdout(cluster.run_client("log --center 1001 --from 0"));
+    let mut cancelled_count = 0;
+    let has_proof = || {
+        let output = cluster.run_client("command history --satellite 1 --proof history.json --json");
+        let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let records = summary["commands"].as_array().into_iter().flatten().map(|command| &command["record"]);
+        let count_targets = |record: &serde_json::Value| Some(record["order"]["action"]["targets"].as_array()?.len());
+        cancelled_count = records.map(count_targets).sum::<Option<usize>>().unwrap_or_default();
+        output.status.success() && cancelled_count == 64
+    };
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), has_proof), "{cancelled_count}");
+    get_stdout(cluster.run_orbital("verify history.json --genesis cluster/genesis.json"));
+    assert!(log.lines().any(|line| line.contains("cancel ") && line.contains(&id)), "{log}");
 }
 
 #[test]

@@ -1,9 +1,14 @@
 """Approvals, cancellations and confirmations that the browser signs, as real satellites judge them."""
 
 import hashlib
+import json
 import signal
+from collections.abc import Callable
 
 from conftest import BURN, Deployment, wait_until
+from selenium.webdriver.support.select import Select
+
+from orbital_ledger.entries import compute_command_id
 
 from .browser import Page, format_row_selector
 
@@ -198,3 +203,46 @@ def test_confirm_held_burn_with_two_signers(private_deployment, page):
     page.expect_text("#target .status", "held")
     sign_draft(page, deployment, "operator-2")
     wait_until(lambda: operator.get_command(command_id).outcome == "executed")
+
+
+def test_log_cancellation_at_center_of_its_command_in_every_client(
+    two_center_deployment: Deployment, page: Page
+) -> None:
+    deployment = two_center_deployment
+    public_key_path = deployment.directory / "auditor.pub"
+    public_key_path.write_text(deployment.run_orbital("key", "show", get_key_path(deployment, "auditor")).stdout)
+    deployment.apply_operation("set-principal", 3, public_key_path, "--name", "auditor", "--roles", "approver")
+    owner = deployment.create_client("operator-1", center=1002)
+    requester, approver = (deployment.create_client(name) for name in ("operator-2", "auditor"))
+    wait_until(lambda: "approver" in deployment.open_http("auditor").get("/v1/session").json()["roles"])
+    # Without satellites, no outcome ends a cancellation before its copy is logged.
+    deployment.kill_nodes("satellite-*")
+
+    def sign_in_console(name: str, command_id: str, label: str) -> None:
+        start_review(page, deployment, name, command_id, label)
+        Select(page.find_element("#review select")).select_by_visible_text("1001")
+        sign_draft(page, deployment, name)
+
+    def list_signature_counts(center: int, cancellation_id: str) -> list[int]:
+        lines = deployment.run_orbital("log", "--center", center, "--from", 0, "--json").stdout.splitlines()
+        entries = [json.loads(line)["leaf"]["entry"] for line in lines]
+        commands = [entry for entry in entries if entry["kind"] == "command"]
+        return [len(item["signatures"]) for item in commands if compute_command_id(item["order"]) == cancellation_id]
+
+    approvals: dict[str, Callable[[str, str], object]] = {
+        "CLI approve": lambda _, request: deployment.run_orbital("command", "approve", request, "--as", "auditor"),
+        "Python approve": lambda _, request: approver.approve_command(request),
+        "Python cancel": lambda burn, _: approver.cancel_command(burn),
+        "console approve": lambda _, request: sign_in_console("auditor", request, "Approve cancellation"),
+        "console cancel": lambda burn, _: sign_in_console("auditor", burn, "Cancel command"),
+    }
+    for name, approve_request in approvals.items():
+        burn_id = owner.issue_command(1, BURN)
+        request_id = requester.cancel_command(burn_id)
+        approve_request(burn_id, request_id)
+        assert [list_signature_counts(center, request_id) for center in (1001, 1002)] == [[1, 2], [2]], name
+
+    burn_id = owner.issue_command(1, BURN)
+    sign_in_console("operator-1", burn_id, "Cancel command")
+    cancellation_id = owner.get_command(burn_id).cancellation_request["id"]
+    assert [list_signature_counts(center, cancellation_id) for center in (1001, 1002)] == [[1], [1]]

@@ -20,8 +20,8 @@ mod _native {
         durable::DurableSubmitter,
         orders::{OrderCodec, split_submissions, verify_campaign},
         signing::{
-            SigningKey, compute_command_id, create_cancellation, create_confirmation, normalize_entries,
-            plan_cancellations,
+            SigningKey, compute_command_id, create_cancellation, create_confirmation, list_cancelled_ids,
+            normalize_entries, plan_cancellations,
         },
         verifier::{Genesis, Verifier},
     };

@@ -86,6 +86,11 @@ pub fn compute_command_id(order_json: &str) -> PyResult<String> {
     Ok(parse_json::<CommandOrder>("order", order_json)?.compute_id().to_string())
 }
 
+#[pyfunction]
+pub fn list_cancelled_ids(order_json: &str) -> PyResult<Vec<String>> {
+    Ok(parse_json::<CommandOrder>("order", order_json)?.list_cancelled_ids().iter().map(Hash::to_string).collect())
+}
+
 /// Returns the orders with which `principal` alone cancels the signed commands in `commands_json`.
 #[pyfunction]
 pub fn plan_cancellations(fleet_format: u8, principal: u32, commands_json: &str) -> PyResult<String> {

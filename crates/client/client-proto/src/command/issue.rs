@@ -66,14 +66,19 @@ impl Submitter {
     }
 
     /// Adds this client's signature to a command that another operator or a mission gate has logged, and logs it again.
-    /// Fails unless [`Client::check_approval`] passes.
+    /// Fails unless [`Client::check_approval`] passes. A cancellation is logged at its command's center too.
     pub async fn approve_command(&self, command: SignedCommand) -> Result<Acknowledgement, ClientError> {
         let now = self.get_client().read_mission_time(self.get_center()).await?;
         let signer = self.fetch_signer_context(now).await?;
         let effect = self.get_client().check_approval(self.get_center(), &signer, command.order.compute_id()).await?;
         let command =
             if effect.needs_approver() { self.sign_new_order(command.order)? } else { self.sign_approval(command)? };
-        self.submit_entries(vec![Entry::Command(Box::new(command))]).await
+        let copy_to_centers = async {
+            let read_report = |id| self.get_client().get_command_report(self.get_center(), id);
+            let reports = join_all(command.order.list_cancelled_ids().into_iter().map(read_report)).await;
+            self.copy_cancellations(&Vec::from_iter(reports.iter().flatten()), std::slice::from_ref(&command)).await;
+        };
+        join(self.submit_entries(vec![Entry::Command(Box::new(command.clone()))]), copy_to_centers).await.0
     }
 
     /// Logs a cancellation of the command in `report` here and at the command's center, and returns its own identifier.

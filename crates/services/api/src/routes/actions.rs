@@ -181,8 +181,13 @@ async fn check_command(
 ) -> ApiResult<()> {
     if let [_, .., (approver, _)] = &command.signatures[..] {
         let approver = SignerContext { principal: *approver, ..signer.clone() };
-        state.client.check_approval(center, &approver, command.order.compute_id()).await?;
-        return Ok(());
+        let id = command.order.compute_id();
+        let Err(error) = state.client.check_approval(center, &approver, id).await else { return Ok(()) };
+        // Clients log an approved cancellation at its command's center too.
+        let is_copy = command.order.action.is_cancellation()
+            && matches!(error, ClientError::CommandRefused(CommandRefusal::AlreadyApproved { .. }))
+            && state.client.get_command_report(center, id).await?.command == *command;
+        return if is_copy { Ok(()) } else { Err(error.into()) };
     }
     state.client.check_new_order(center, &command.order).await?;
     let context = state.client.get_session().get_context();

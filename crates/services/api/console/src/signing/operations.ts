@@ -72,6 +72,11 @@ function draftBatch(orders: SignedOrder[], path: string): Draft {
   return { ...last, earlier: orders.slice(0, -1), path };
 }
 
+function draftCancellations(orders: Order[], path: string, targets: Command[]): Draft {
+  const signedOrders = orders.map((order) => ({ order, signatures: [] }));
+  return { ...draftBatch(signedOrders, path), targets };
+}
+
 export function listCampaignOperations(
   { principal }: Session,
   id: string,
@@ -97,9 +102,10 @@ export function listCampaignOperations(
       commands: cancelledRows.map(({ command }) => command),
       createDraft: async () => {
         const orders = await planCancellations(cancel.format ?? 3, principal, cancelledRows.map(copySignatures));
-        return draftBatch(
-          orders.map((order) => ({ order, signatures: [] })),
+        return draftCancellations(
+          orders,
           `campaigns/${id}/cancellations`,
+          cancelledRows.map(({ command }) => command),
         );
       },
     }),
@@ -115,7 +121,11 @@ export function listOperations({ token, principal }: Session, command: CommandDe
       label: noun === "approval" ? "Approve" : `Approve ${noun}`,
       noun,
       commands,
-      createDraft: () => Promise.resolve(draftApproval({ command, order })),
+      createDraft: async () => {
+        const targetIds = noun === "cancellation" && order.targetId ? [order.targetId] : [];
+        const targets = await Promise.all(targetIds.map((id) => fetchJson<CommandDetail>(token, `commands/${id}`)));
+        return { ...draftApproval({ command, order }), targets };
+      },
     }),
     ...offerOperation(confirm, {
       label: "Confirm",
@@ -136,15 +146,13 @@ export function listOperations({ token, principal }: Session, command: CommandDe
       noun: "cancellation",
       commands,
       createDraft: async () => {
-        if (cancel.request) return draftRequestApproval(token, cancel.request, "cancel", order);
+        if (cancel.request)
+          return { ...(await draftRequestApproval(token, cancel.request, "cancel", order)), targets: commands };
         const orders =
           cancel.effect === "request-cancellation"
             ? [await createCancellation(order, true)]
             : await planCancellations(cancel.format ?? 3, principal, [copySignatures({ command, order })]);
-        return draftBatch(
-          orders.map((item) => ({ order: item, signatures: [] })),
-          `commands/${order.id}/cancellations`,
-        );
+        return draftCancellations(orders, `commands/${order.id}/cancellations`, commands);
       },
     }),
   ];

@@ -3,7 +3,7 @@
 import { fetchJson, hasErrorCode } from "../api";
 import { encodeHex, type Bytes } from "../hex";
 import type { Session } from "../session";
-import type { LoggedEntry } from "../types";
+import type { Command, LoggedEntry } from "../types";
 import { encodeInteger, encodeVector, joinBytes } from "./codec";
 import { signStatement } from "./key";
 import { encodeCommand, ORDER_DOMAIN, type SignedOrder } from "./order";
@@ -11,12 +11,16 @@ import { encodeCommand, ORDER_DOMAIN, type SignedOrder } from "./order";
 const COMMAND_ENTRY_TAG = 3;
 const MAX_SUBMISSION_BYTES = 256 * 1024;
 const MAX_ATTEMPT_COUNT = 5;
+/** Bounds how long another center delays the result of a cancellation. */
+const COPY_TIMEOUT_MS = 3000;
 
 export interface Draft extends SignedOrder {
   /** In a campaign, the commands that are signed and logged before `order`. */
   earlier?: SignedOrder[];
   /** The endpoint, relative to a center. */
   path: string;
+  /** The commands that the orders cancel. Their centers get a copy. */
+  targets?: Command[];
 }
 
 /** A repeat is safe: all copies of `draft.order` have one identifier, and the satellite acts on it once. */
@@ -27,16 +31,33 @@ export async function submitDraft(
   draft: Draft,
 ): Promise<LoggedEntry> {
   const entries = await Promise.all([...(draft.earlier ?? []), draft].map((item) => signEntry(session, key, item)));
+  const entry = await submitBatches(session, key, center, draft.path, entries);
+  const otherCenters = (draft.targets ?? []).flatMap(({ location: { log }, unread_centers }) =>
+    log.center === center || unread_centers.includes(log.center) ? [] : [log.center],
+  );
+  // A failure leaves the delivery to `center`.
+  const copies = [...new Set(otherCenters)].map((other) => submitBatches(session, key, other, "commands", entries));
+  await Promise.race([Promise.allSettled(copies), new Promise((resolve) => setTimeout(resolve, COPY_TIMEOUT_MS))]);
+  return entry;
+}
+
+async function submitBatches(
+  session: Session,
+  key: CryptoKey,
+  center: number,
+  path: string,
+  entries: Bytes[],
+): Promise<LoggedEntry> {
   let [batch, batchBytes] = [[] as Bytes[], 0];
   for (const entry of entries) {
     if (batchBytes + entry.length > MAX_SUBMISSION_BYTES) {
-      await submitEntries(session, key, center, draft.path, batch);
+      await submitEntries(session, key, center, path, batch);
       [batch, batchBytes] = [[], 0];
     }
     batch.push(entry);
     batchBytes += entry.length;
   }
-  return submitEntries(session, key, center, draft.path, batch);
+  return submitEntries(session, key, center, path, batch);
 }
 
 async function submitEntries(
