@@ -60,7 +60,8 @@ fn count_commands_that_never_arrive_as_infinite_waits() {
 #[test]
 fn keep_promises_in_random_launches() {
     let results = Vec::from_iter(
-        [4_000_006, 4_000_009, 4_000_018, 4_000_022].map(|seed| (seed, check_seed(seed, FinalityMode::TwoPhase))),
+        [4_000_006, 4_000_007, 4_000_009, 4_000_018, 4_000_022]
+            .map(|seed| (seed, check_seed(seed, FinalityMode::TwoPhase))),
     );
     for (seed, result) in &results {
         assert_eq!(result.verdict, SeedVerdict::Passed, "seed {seed}");

@@ -41,7 +41,7 @@ pub struct BriefingVersion {
     /// The exclusive or of the tags in [`Briefing::open_commands`].
     recovery_digest: u64,
     announcements: Option<(usize, bool)>,
-    /// Unless the cancellations are complete: the number of held commands that were logged before this node's start.
+    /// Unless the cancellations are complete: the number of held commands. The gate may wait for the tag of each.
     restored_count: Option<usize>,
 }
 
@@ -89,9 +89,7 @@ impl Courier {
         } else {
             None
         };
-        let count_restored = |start_time| {
-            self.bundles.list_target_entries(peer).filter(|(_, held)| held.bundle.leaf.time <= start_time).count()
-        };
+        let count_restored = |_| self.bundles.list_target_entries(peer).count();
         let announcements = self.get_announcement_version(peer);
         let recovery_digest = self.list_recovery_commands(peer).fold(0, |digest, (_, tag)| digest ^ tag.0);
         Some(BriefingVersion {
