@@ -188,6 +188,29 @@ fn send_cancellation_while_waiting_for_another_center() {
     assert!(fleet.ground.list_outcomes(TARGET, order.compute_id()).contains(&Cancelled));
 }
 
+/// As after a pause of the gateway, it sends and releases commands whose cancellations it has not read yet.
+#[test]
+fn report_cancellations_as_too_late_that_a_running_gateway_has_not_read() {
+    let (mut fleet, burn) = start_with_overdue_burn(false);
+    fleet.stop_node(TARGET);
+    fleet.stopped_ledgers.clear();
+    let routine = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    fleet.submit_order(&routine);
+    fleet.run_for(40_000);
+    fleet.start_node(TARGET);
+    fleet.run_for(29_000);
+    let orders = [burn, routine];
+    orders.iter().for_each(|order| release_cancellation(&mut fleet, order));
+    fleet.run_for(2 * HOUR_MS);
+    for order in orders {
+        assert_eq!(fleet.count_executions(order.compute_id()), 1);
+        assert_eq!(
+            fleet.ground.list_outcomes(TARGET, order.create_cancellation([0; 16]).compute_id()),
+            [CancelledTooLate]
+        );
+    }
+}
+
 /// The backlog of the other center has a command and its cancellation. A lagging validator sends the command alone.
 #[test]
 fn send_no_command_of_a_backlog_before_its_cancellation_when_the_wan_returns() {

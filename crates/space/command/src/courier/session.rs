@@ -353,14 +353,14 @@ impl Courier {
             session.is_head_due = false;
             return Some(CourierMessage::ChainHead(head));
         }
+        if self.is_briefing_manifest_due(peer, session) {
+            self.send_manifest(session, peer);
+            return session.outgoing.pop_front();
+        }
         if urgency == Urgency::Immediate {
             let is_due = session.queue.has_urgent_cancellation()
                 && session.queue.count_sent_cancellations() < MAX_IMMEDIATE_CANCELLATION_COUNT;
             return is_due.then(|| self.pop_queued_message(now, peer, session))?;
-        }
-        if self.is_briefing_manifest_due(peer, session) {
-            self.send_manifest(session, peer);
-            return session.outgoing.pop_front();
         }
         if self.is_remaining_pass_reserved(peer, session) {
             session.charge_budget(usize::MAX);

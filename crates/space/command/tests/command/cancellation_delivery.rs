@@ -250,6 +250,27 @@ fn release_no_command_by_a_briefing_that_is_ahead_of_a_cancellation() {
 }
 
 #[test]
+fn bound_the_lists_of_a_received_briefing() {
+    let mut target = create_filled_courier(&Ledger::new(), TARGET, &[]);
+    let commands = CommandList::Cancelled(vec![Tag(0); 600]);
+    let oversized =
+        Briefing { time: START, head_position: (0, 0), commands, open_commands: vec![(GATEWAY, Tag(0)); 600] };
+    let briefing = target.check_briefing(START, GATEWAY, oversized, None);
+    assert_eq!((briefing.commands, briefing.open_commands.len()), (CommandList::Uncancelled(Vec::new()), 512));
+}
+
+#[test]
+fn send_one_round_of_a_flood_of_cancellations_before_root_traffic() {
+    let mut ledger = Ledger::new();
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[]);
+    for nonce in 0..100 {
+        cancel_orders(&mut ledger, &mut gateway, &[create_burn(nonce)]);
+    }
+    gateway.open_session(START, TARGET, SessionKind::OneWayPass);
+    assert_eq!(std::iter::from_fn(|| gateway.poll_message(START, TARGET, Urgency::Immediate)).count(), 8);
+}
+
+#[test]
 fn release_only_held_commands_by_the_briefing_of_a_gateway_that_a_center_has_not_confirmed() {
     let mut ledger = Ledger::new();
     let burn = ledger.finalize_order(&create_burn(1));

@@ -118,6 +118,10 @@ impl Network {
         let (now, gateway) = (self.satellite.now, GATEWAYS[self.draw_number(2)]);
         self.get_courier(gateway).insert_bundle(now, Source::Local, cancellation).unwrap();
         self.write_disk(gateway, false);
+        let stored = self.list_open_cancellations(gateway);
+        for command in orders.iter().map(CommandOrder::compute_id).filter(|id| !self.outcomes.contains_key(id)) {
+            assert!(stored.contains(&command), "seed {}: {gateway} ignores the cancellation of {command}", self.seed);
+        }
     }
 
     /// Writes what a driver must before it sends, and with `is_complete` everything.
