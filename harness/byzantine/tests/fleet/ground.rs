@@ -77,6 +77,11 @@ impl Ground {
         for center in self.logs.keys().copied().collect::<Vec<_>>() {
             let log = LogId { center, epoch: 0 };
             self.release_final_entries(log, previous.state.chain.logs[&log].get_size());
+            // A full pool merges anchors, and drops one that the head ends within. Validators send it again from there.
+            let (view, final_size) = (&self.logs[&center], self.head.state.get_log_size(log));
+            if (previous.state.get_log_size(log) + 1..view.get_size()).contains(&final_size) {
+                self.messages.push((log, ToGateway::Anchor(self.keys.sign_anchor(view, log, final_size, 1..=5))));
+            }
         }
     }
 

@@ -67,7 +67,7 @@ pub fn create_current_boot() -> BootId {
 /// Cancels commands of `satellite` that `courier` lacks, until it has no space for even the smallest cancellation of `OWNER`.
 pub fn fill_cancellation_store(ledger: &mut Ledger, courier: &mut Courier, satellite: NodeId) {
     let mut nonces = 1_000_000..;
-    for order_count in [200, 10, 1] {
+    for order_count in [80, 10, 1] {
         loop {
             let orders =
                 nonces.by_ref().take(order_count).map(|nonce| CommandOrder { satellite, ..create_burn(nonce) });
