@@ -27,6 +27,10 @@ struct Network {
     seed: u64,
     draw_count: u64,
     has_faults: bool,
+    /// Without barriers, there are only orders, and a command that no gateway has sent before its cancellation must not run.
+    has_barriers: bool,
+    gateway_cancellations: BTreeSet<(NodeId, CommandId)>,
+    released: BTreeSet<CommandId>,
     /// Each command with the gateway whose validators have it, and the commands with a logged cancellation.
     commands: Vec<(NodeId, Arc<CommandBundle>)>,
     cancelled: BTreeSet<CommandId>,
@@ -38,8 +42,9 @@ struct Network {
 }
 
 impl Network {
-    fn new(seed: u64) -> Self {
-        let mut satellite = TestSatellite::new();
+    fn new(seed: u64, format: FleetFormat) -> Self {
+        let ledger = Ledger::from_spec(&FleetSpec { format, ..FleetSpec::new(4, 2).with_witness_votes() });
+        let mut satellite = TestSatellite::from_ledger(ledger, Some(0));
         let mut couriers =
             BTreeMap::from(NODES.map(|node| (node, create_filled_courier(&satellite.ledger, node, &[]))));
         let config = satellite.gate.create_chain_config();
@@ -54,6 +59,9 @@ impl Network {
             seed,
             draw_count: 0,
             has_faults: true,
+            has_barriers: format == FleetFormat::V4,
+            gateway_cancellations: BTreeSet::new(),
+            released: BTreeSet::new(),
             commands: Vec::new(),
             cancelled: BTreeSet::new(),
             approver_orders: BTreeSet::new(),
@@ -103,7 +111,7 @@ impl Network {
         orders.drain(..orders.len().saturating_sub(1 + self.draw_number(3)));
         let Some(first) = orders.first().cloned() else { return };
         let signer = BOTH_OPERATORS[self.draw_number(2)];
-        let cancellation = if self.draw_number(4) == 0 {
+        let cancellation = if self.draw_number(4) == 0 || !self.has_barriers {
             orders.truncate(1);
             self.approver_orders.extend((signer == BOTH_OPERATORS[1]).then(|| first.compute_id()));
             let nonce = u128::from(self.draw_count).to_le_bytes();
@@ -118,6 +126,7 @@ impl Network {
         let (now, gateway) = (self.satellite.now, GATEWAYS[self.draw_number(2)]);
         self.get_courier(gateway).insert_bundle(now, Source::Local, cancellation).unwrap();
         self.write_disk(gateway, false);
+        self.gateway_cancellations.extend(orders.iter().map(|order| (gateway, order.compute_id())));
         let stored = self.list_open_cancellations(gateway);
         for command in orders.iter().map(CommandOrder::compute_id).filter(|id| !self.outcomes.contains_key(id)) {
             assert!(stored.contains(&command), "seed {}: {gateway} ignores the cancellation of {command}", self.seed);
@@ -204,6 +213,11 @@ impl Network {
         };
         let previous_commands = list_commands(&self.couriers[&receiver]);
         self.get_courier(receiver).handle_message(now, sender, message, true);
+        if sender.is_center() {
+            let new_commands = &list_commands(&self.couriers[&receiver]) - &previous_commands;
+            self.released
+                .extend(new_commands.into_iter().filter(|id| !self.gateway_cancellations.contains(&(sender, *id))));
+        }
         if list_commands(&self.couriers[&receiver]).is_subset(&previous_commands) {
             self.discarded_count += usize::from(is_guarded_command);
         } else if sender != TARGET {
@@ -224,7 +238,11 @@ impl Network {
                 || has_command(TARGET, id)
         });
         let is_causal = expected.is_subset(&self.list_open_cancellations(receiver));
-        assert!(is_causal, "seed {}: a message of {sender} overtook a cancellation at {receiver}", self.seed);
+        assert!(
+            is_causal || !self.has_barriers,
+            "seed {}: a message of {sender} overtook a cancellation at {receiver}",
+            self.seed
+        );
     }
 
     fn run_gate_until(&mut self, end: MissionTime) {
@@ -234,7 +252,9 @@ impl Network {
         self.satellite.run_gate_until(end);
         for outcome in std::mem::take(&mut self.satellite.outcomes) {
             let has_run = self.satellite.executed.contains(&outcome.command);
-            let is_cancelled = outcome.kind == OutcomeKind::Cancelled || cancelled_on_board.contains(&outcome.command);
+            let is_cancelled = outcome.kind == OutcomeKind::Cancelled
+                || cancelled_on_board.contains(&outcome.command)
+                || !self.released.contains(&outcome.command);
             assert!(!(has_run && is_cancelled), "seed {}: the cancelled command {} ran", self.seed, outcome.command);
             if outcome.kind.is_terminal() {
                 self.outcomes.insert(outcome.command, outcome.kind);
@@ -252,11 +272,11 @@ impl Network {
 }
 
 /// After the last fault, only the `final_sessions` occur, once per hour.
-fn check_delivery(seeds: std::ops::Range<u64>, final_sessions: &[(NodeId, NodeId)]) {
+fn check_delivery(format: FleetFormat, seeds: std::ops::Range<u64>, final_sessions: &[(NodeId, NodeId)]) {
     let mut counts = BTreeMap::<OutcomeKind, usize>::new();
     let mut discarded_count = 0;
     for seed in seeds {
-        let mut network = Network::new(seed);
+        let mut network = Network::new(seed, format);
         for step in 0..60 {
             network.advance_time(from_minutes(10));
             let node = NODES[network.draw_number(4)];
@@ -296,8 +316,11 @@ fn check_delivery(seeds: std::ops::Range<u64>, final_sessions: &[(NodeId, NodeId
         discarded_count += network.discarded_count;
     }
     println!("{counts:?}; {discarded_count} messages were discarded or redundant");
-    let min_count = counts[&OutcomeKind::Executed].min(counts[&OutcomeKind::Cancelled]).min(discarded_count);
-    assert!(min_count > 50, "the seeds rarely exercise the barrier");
+    let min_count = counts[&OutcomeKind::Executed].min(counts[&OutcomeKind::Cancelled]);
+    assert!(
+        min_count > 50 && (discarded_count > 50 || format == FleetFormat::V3),
+        "the seeds rarely exercise the barrier"
+    );
 }
 
 const DIRECT_SESSIONS: &[(NodeId, NodeId)] = &[(GATEWAY, OTHER_GATEWAY), (GATEWAY, TARGET)];
@@ -305,17 +328,23 @@ const CARRIED_SESSIONS: &[(NodeId, NodeId)] = &[(GATEWAY, OTHER_GATEWAY), (GATEW
 
 #[test]
 fn deliver_causally_and_end_every_command_through_ground_passes() {
-    check_delivery(0..100, DIRECT_SESSIONS);
+    check_delivery(FleetFormat::V4, 0..100, DIRECT_SESSIONS);
 }
 
 #[test]
 fn deliver_causally_and_end_every_command_through_a_carrier() {
-    check_delivery(100..200, CARRIED_SESSIONS);
+    check_delivery(FleetFormat::V4, 100..200, CARRIED_SESSIONS);
+}
+
+#[test]
+fn end_every_command_without_barriers_and_run_none_that_was_cancelled_before_its_release() {
+    check_delivery(FleetFormat::V3, 200..260, DIRECT_SESSIONS);
+    check_delivery(FleetFormat::V3, 260..320, CARRIED_SESSIONS);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn deliver_causally_in_many_seeds() {
-    check_delivery(1000..4000, DIRECT_SESSIONS);
-    check_delivery(4000..7000, CARRIED_SESSIONS);
+    check_delivery(FleetFormat::V4, 1000..4000, DIRECT_SESSIONS);
+    check_delivery(FleetFormat::V4, 4000..7000, CARRIED_SESSIONS);
 }
