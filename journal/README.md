@@ -405,7 +405,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Blocked timed commands filled the gate's reserve for ready ones](bug-timed-successors-fill-gate-reserve.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
 - [Without a WAN, two retirements left one open log](bug-two-closings-leave-one-center.md)
-- [A gateway evicts the image of a load that awaits approval (partly open)](bug-unapproved-load-loses-image.md)
+- [A gateway evicted the image of a load that awaited approval](bug-unapproved-load-loses-image.md)
 - [An approval in an uncommitted block reopened a terminal `window-ended`](bug-uncommitted-approval-reopens-stage.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
 - [Two commands that could not start had no alert](bug-undeliverable-command-has-no-alert.md)
