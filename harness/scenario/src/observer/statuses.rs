@@ -11,8 +11,6 @@ use std::collections::BTreeMap;
 const PROPAGATION_MS: u64 = 600_000;
 /// A forecast does not model the time within a pass, nor the queue of a gateway.
 const FORECAST_TOLERANCE_MS: u64 = 900_000;
-/// A forecast assumes that an image gets 85% of the planned capacity, which a link with more frame loss does not carry.
-const MAX_IMAGE_LOSS: f64 = 0.05;
 /// A fault or an operation affects the root for at most this long after its end.
 const RECOVERY_MS: u64 = 12 * 3_600_000;
 
@@ -144,17 +142,8 @@ impl Observer {
         let mut chain = std::iter::successors(Some(command), get_predecessor);
         let mut planned =
             self.scenario.plan.get_contacts().iter().filter(|contact| contact.end > start && contact.start < end);
-        let has_image = |record: &OrderRecord| {
-            record
-                .command
-                .as_ref()
-                .is_some_and(|command| matches!(command.order.action, CommandAction::SoftwareLoad { .. }))
-        };
-        let is_modelled = |record: &OrderRecord| {
-            record.cancellations.is_empty() && (!has_image(record) || self.scenario.link.loss <= MAX_IMAGE_LOSS)
-        };
         end <= self.statuses.last_time
-            && chain.all(|id| self.orders.get(&id).is_some_and(is_modelled))
+            && chain.all(|id| self.orders.get(&id).is_some_and(|record| record.cancellations.is_empty()))
             && !self
                 .scenario
                 .faults
