@@ -301,7 +301,12 @@ fn retire_center_without_wan_and_rotate_key_afterwards() {
 
 #[test]
 fn refuse_a_new_key_for_the_number_of_a_retired_satellite() {
-    let cluster = TestCluster::start_with_passes(3, "validator,gateway");
+    // No satellite runs. With passes, they would soon count as down, and a retirement would be refused for that reason.
+    let links = (1..=4).flat_map(|satellite| [format!("1001 {satellite}"), format!("{satellite} 1001")]);
+    let cluster = TestCluster::create_cluster_with_plan(
+        links.map(|link| format!("a contact +80000 +900000 {link} 2000\n")).collect(),
+    );
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
     for name in ["added", "replacement"] {
         get_stdout(cluster.run_orbital(&format!("key generate {name}.key")));
     }

@@ -122,7 +122,12 @@ impl CommandReport {
             || matches!(self.status, EntryStatus::Contested | EntryStatus::Orphaned);
         let has_event = self.has_uplink() || !self.outcomes.is_empty() || !self.replaced_key_outcomes.is_empty();
         let arrival_time = if has_event || may_hide_uplink { MissionTime::ZERO } else { evidence.earliest_arrival };
-        Some(self.release.earliest_run_time.max(release_time).max(arrival_time).max(evidence.earliest_prerequisite))
+        // A target that has lost its disk also requests an image that it had received before.
+        let may_have_lost_image = matches!(self.command.order.action, CommandAction::SoftwareLoad { .. })
+            && (self.is_for_earlier_incarnation(state)
+                || self.outcomes.iter().any(|outcome| outcome.kind == OutcomeKind::Held));
+        let prerequisite_time = if may_have_lost_image { MissionTime::ZERO } else { evidence.earliest_prerequisite };
+        Some(self.release.earliest_run_time.max(release_time).max(arrival_time).max(prerequisite_time))
     }
 
     /// Returns whether a log that is unread or lost can have the approval or the root proof that the reader lacks.

@@ -709,3 +709,19 @@ fn name_no_limit_of_the_gate_for_burn_with_an_outcome_under_a_replaced_key() {
     ledger.log_outcome(&burn, Executed);
     assert_eq!(list_obstacles(&ledger), []);
 }
+
+#[test]
+fn count_possible_run_of_held_load_although_its_target_requests_the_image() {
+    let mut ledger = Ledger::new();
+    let action = CommandAction::SoftwareLoad { image: BlobId::from_bytes(b"image").unwrap() };
+    let load = CommandOrder { action, ..ledger.create_order(BURN_APID) };
+    ledger.log_order(HOME, &load, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+    ledger.finalize_logs();
+    let state = ledger.fleet.genesis.create_snapshot().state;
+    let evidence = StatusEvidence { earliest_prerequisite: MissionTime::MAX, ..StatusEvidence::default() };
+    for (kind, expected) in [(Accepted, false), (Held, true)] {
+        ledger.log_outcome(&load, kind);
+        let status = ledger.create_report(&load).derive_status(&state, &evidence, load.get_start_deadline());
+        assert_eq!(status.may_have_run, expected, "{kind:?}");
+    }
+}
