@@ -193,7 +193,19 @@ impl Observer {
             && (self.find_old_disk_start(satellite, time))
                 .map(|start| self.find_last_unconfirmed_start(satellite, start, time))
                 .is_none_or(|start| start < self.find_creation_time(index, record) || is_confirmed_since(start))
-            && self.can_know_time(satellite, time)
+            && self.do_peers_agree_on_time(satellite, time)
+            && !(self.may_suspect_freeze(satellite, boot_time, time)
+                && self.is_late_by_own_clock(record, satellite, time))
+    }
+
+    fn is_late_by_own_clock(&self, record: &OrderRecord, satellite: NodeId, time: MissionTime) -> bool {
+        let offset_ms = self.scenario.compute_conditions(time).get_clock_offset_ms(satellite);
+        let get_deadline = |command: &SignedCommand| *compute_start_window(&command.order).end();
+        record
+            .command
+            .as_ref()
+            .map(get_deadline)
+            .is_some_and(|deadline| time.0.saturating_add_signed(offset_ms) > deadline.0)
     }
 
     /// Tests whether a gateway could tell the target between `start` and `end` that the command with `index` is not cancelled.
@@ -250,13 +262,15 @@ impl Observer {
                 || self.has_plausible_clock(satellite, previous_boot_time))
     }
 
+    pub(super) fn can_know_time(&self, satellite: NodeId, time: MissionTime) -> bool {
+        !self.may_suspect_freeze(satellite, self.find_boot_time(satellite, time), time)
+            && self.do_peers_agree_on_time(satellite, time)
+    }
+
     /// Tests whether the peers that `satellite` remembers agree with its correct clock: at least half of them, and of the
     /// gateways among several. Once it has believed a wrong clock, that takes a gateway and more than half.
-    pub(super) fn can_know_time(&self, satellite: NodeId, time: MissionTime) -> bool {
+    fn do_peers_agree_on_time(&self, satellite: NodeId, time: MissionTime) -> bool {
         let boot_time = self.find_boot_time(satellite, time);
-        if self.may_suspect_freeze(satellite, boot_time, time) {
-            return false;
-        }
         // By peer, the end of its last contact and whether it told the correct time.
         let mut reports = BTreeMap::new();
         for contact in self.list_contacts(satellite, boot_time, time) {

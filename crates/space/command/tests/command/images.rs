@@ -214,3 +214,17 @@ fn is_image_of_unapproved_load_kept(hour: u64) -> bool {
 fn keep_image_of_unapproved_load_until_its_window_ends() {
     assert_eq!([4, 25].map(is_image_of_unapproved_load_kept), [true, false]);
 }
+
+/// A known bug: in format 3 an upload cannot name its order. See journal/bug-unapproved-load-loses-image.md.
+#[test]
+#[should_panic(expected = "the image of the unapproved load is evicted")]
+fn keep_image_that_is_uploaded_again_without_its_order() {
+    let Fixture { mut ledger, mut gateway, .. } = Fixture::new();
+    let image = gateway.upload_blob(START, OWNER, b"image").unwrap();
+    let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(0) };
+    gateway.insert_bundle(from_hours(2), Source::Local, ledger.finalize_order(&order)).unwrap();
+    gateway.upload_blob(from_hours(3), OWNER, b"image").unwrap();
+    gateway.insert_report(from_hours(4), sign_outcome(&ledger, TARGET, TARGET, order.compute_id())).unwrap();
+    assert!((0u32..).any(|number| gateway.upload_blob(from_hours(4), THIRD_OPERATOR, &number.to_le_bytes()).is_err()));
+    assert!(gateway.read_blob(image).is_some(), "the image of the unapproved load is evicted");
+}
