@@ -3,7 +3,7 @@
 use crate::{forge::*, network::*};
 use orbital_protocol::*;
 use orbital_root::*;
-use std::ops::RangeInclusive;
+use std::{cell::RefCell, collections::BTreeSet, ops::RangeInclusive, rc::Rc};
 
 /// Starts the fleet of genesis on a plan for `satellite_count` satellites.
 fn start_network(spec: &FleetSpec, satellite_count: u16) -> Network {
@@ -63,6 +63,34 @@ fn keep_finalizing_after_launch_of_silent_satellites() {
     }
 }
 
+/// Open bug: `journal/bug-admission-of-dead-candidates.md`.
+#[test]
+#[should_panic(expected = "the root has halted with member_count 7")]
+fn keep_finalizing_after_candidates_fail_before_their_admission() {
+    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 8);
+    let delivered_signers = Rc::new(RefCell::new(BTreeSet::new()));
+    let signers = Rc::clone(&delivered_signers);
+    network.filter = Box::new(move |_, _, receiver, message| {
+        if let (Message::Readiness(batch), true) = (message, receiver.is_center()) {
+            signers.borrow_mut().extend(batch.signatures.iter().map(|(signer, _)| *signer));
+        }
+        true
+    });
+    // Satellite 8 never signs, so the admission waits for the batch timeout.
+    network.start_nodes(&list_satellites(5..=7));
+    submit_launch(&mut network, 5..=8);
+    network.wait_until(48, |_| delivered_signers.borrow().len() == 3);
+    network.stop_nodes(&list_satellites(5..=7));
+    network.run_for_hours(3);
+    assert_eq!(get_committee(&network).members.len(), 4, "the admission must follow the failures by hours");
+
+    network.run_for_hours(48);
+    let block_count = network.final_hashes.len();
+    network.run_for_hours(48);
+    let member_count = get_committee(&network).members.len();
+    assert!(network.final_hashes.len() > block_count, "the root has halted with member_count {member_count}");
+}
+
 #[test]
 fn admit_launch_of_36_in_at_most_two_committee_changes() {
     let mut network = start_network(&create_spec(7, 4, LockRule::Unlock).with_witness_votes(), 43);
@@ -97,6 +125,25 @@ fn postpone_retirement_of_working_voter_until_dead_ones_are_retired() {
     submit_retirement(&mut network, 6..=7);
     network.wait_until(96, |network| get_committee(network).members.len() == 4);
     assert_progress(&mut network);
+}
+
+/// Open bug: `journal/bug-retirement-delays-revocation.md`.
+#[test]
+#[should_panic(expected = "the revocation waits for the retirement")]
+fn apply_revocation_while_retirement_in_same_operation_is_postponed() {
+    let mut network = start_network(&create_spec(7, 2, LockRule::Unlock), 7);
+    network.stop_nodes(&list_satellites(6..=7));
+    let retirement = GovernanceAction::RetireSatellite { id: NodeId(1) };
+    submit_operation(
+        &mut network,
+        vec![retirement, GovernanceAction::RevokePrincipal { id: FleetSpec::FIRST_OPERATOR }],
+    );
+    submit_operation(&mut network, vec![GovernanceAction::RevokePrincipal { id: FleetSpec::AUDITOR }]);
+    network.run_for_hours(72);
+    assert_progress(&mut network);
+    let principals = &network.get_replica(2).get_final_state().registry.principals;
+    assert!(!principals.contains_key(&FleetSpec::AUDITOR), "a revocation in its own operation must apply");
+    assert!(!principals.contains_key(&FleetSpec::FIRST_OPERATOR), "the revocation waits for the retirement");
 }
 
 #[test]
