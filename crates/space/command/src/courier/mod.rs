@@ -204,7 +204,7 @@ impl Courier {
             cancellations: CancellationStore::new(config.node, limits.carried_cancellation_bytes),
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
             outcomes: OutcomeStore { reports: stored.reports, has_returned_outcomes: is_gateway, ..Default::default() },
-            images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads, stored.announced_loads)),
+            images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads, stored.suffix.announced_loads)),
             deferred: Deferred::default(),
             eviction: Eviction::default(),
             stalls: Stalls::default(),
@@ -406,7 +406,7 @@ impl Courier {
                 .collect(),
             reports: self.outcomes.reports.clone(),
             uploads: self.images.blobs.get_uploads().clone(),
-            announced_loads: self.images.blobs.announced_loads.clone(),
+            suffix: self.images.blobs.announced_loads.clone().into(),
         })
     }
 

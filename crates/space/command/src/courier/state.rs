@@ -17,23 +17,44 @@ pub struct CourierState {
     pub(super) bundles: Vec<HeldBundle>,
     pub(super) reports: BTreeMap<StoreId, ReportStore>,
     pub(super) uploads: BTreeMap<BlobId, Upload>,
-    #[borsh(serialize_with = "serialize_loads", deserialize_with = "deserialize_loads")]
-    pub(super) announced_loads: Vec<OrderSummary>,
+    pub(super) suffix: StateSuffix,
 }
 
-/// The loads follow a list of these, which a gateway of release a96668e5 or earlier has written.
-type ObsoleteRecord = (NodeId, CommandId, CommandId, PrincipalId, bool, MissionTime);
-
-fn serialize_loads(loads: &[OrderSummary], writer: &mut impl io::Write) -> io::Result<()> {
-    if loads.is_empty() { Ok(()) } else { (Vec::<ObsoleteRecord>::new(), loads).serialize(writer) }
+/// Omitted if both lists are empty.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct StateSuffix {
+    /// Written by a gateway of release a96668e5 or earlier. A courier ignores them and writes none.
+    obsolete_records: Vec<(NodeId, CommandId, CommandId, PrincipalId, bool, MissionTime)>,
+    pub announced_loads: Vec<OrderSummary>,
 }
 
-fn deserialize_loads(reader: &mut impl io::Read) -> io::Result<Vec<OrderSummary>> {
-    let mut bytes = Vec::new();
-    reader.read_to_end(&mut bytes)?;
-    let mut rest = &bytes[..];
-    (!rest.is_empty()).then(|| Vec::<ObsoleteRecord>::deserialize(&mut rest)).transpose()?;
-    codec::deserialize_suffix(&mut rest)
+impl From<Vec<OrderSummary>> for StateSuffix {
+    fn from(announced_loads: Vec<OrderSummary>) -> Self {
+        Self { obsolete_records: Vec::new(), announced_loads }
+    }
+}
+
+impl BorshSerialize for StateSuffix {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if *self != Self::default() {
+            self.obsolete_records.serialize(writer)?;
+        }
+        codec::serialize_suffix(&self.announced_loads, writer)
+    }
+}
+
+impl BorshDeserialize for StateSuffix {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        if reader.read_to_end(&mut bytes)? == 0 {
+            return Ok(Self::default());
+        }
+        let mut rest = &bytes[..];
+        let obsolete_records = BorshDeserialize::deserialize(&mut rest)?;
+        Some(Self { obsolete_records, announced_loads: codec::deserialize_suffix(&mut rest)? })
+            .filter(|suffix| *suffix != Self::default())
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a suffix of 0 items must be omitted"))
+    }
 }
 
 /// The record of format version 1.
@@ -61,6 +82,6 @@ impl CourierStateV1 {
             store.insert_report(HeldReport::new(now, Arc::new(Report::Unchained(signed)), FORWARDING_PERIOD_MS));
         }
         let uploads = self.uploads.into_iter().map(|(id, time)| (id, Upload { time, share: Share::Superseded }));
-        CourierState { bundles: self.bundles, reports, uploads: uploads.collect(), announced_loads: Vec::new() }
+        CourierState { bundles: self.bundles, reports, uploads: uploads.collect(), suffix: StateSuffix::default() }
     }
 }
