@@ -18,7 +18,9 @@ def test_show_unknown_without_center_or_gateways(offline_deployment, page):
     assert page.list_texts("#satellites [data-label='Outcome chain']") == ["unknown"] * 4
     page.expect_text("#commands", "Incomplete: center 1002")
     page.expect_text("#commands", "1 of at least 1 matching")
-    page.expect_text(f"{format_row_selector(command_id)} [data-label='Forecast: execution']", "unknown")
+    # The unread log can hold an approval, and a command that may have run has no forecast.
+    page.expect_text(f"{format_row_selector(command_id)} [data-label=Stage]", "may have run")
+    page.expect_text(f"{format_row_selector(command_id)} [data-label='Forecast: execution']", "none")
     page.expect_text("#commands", "held: unknown")
     page.select_option("Satellite", "2")
     page.expect_text("#commands", "It is unknown whether a command matches")
@@ -27,7 +29,7 @@ def test_show_unknown_without_center_or_gateways(offline_deployment, page):
     page.expect_text("#lookup-1001", "No entry has this packet digest")
     page.expect_text("#lookup-1002", "Incomplete")
     page.open_command(command_id)
-    page.wait_until(lambda: re.search(r"Forecast: uplink\s+unknown", page.get_text("#command")), "an unknown uplink")
+    page.wait_until(lambda: re.search(r"Forecast: uplink\s+none", page.get_text("#command")), "no uplink forecast")
 
 
 def test_mark_data_as_stale_while_server_is_paused(offline_deployment, page):

@@ -1,7 +1,6 @@
 //! Compares each status and forecast that an operator reads with the execution log, also during faults.
 
 use super::Observer;
-use super::commands::OrderRecord;
 use crate::Promise;
 use orbital_history::{CommandReport, CommandStage, CommandStatus, Obstacle};
 use orbital_protocol::*;
