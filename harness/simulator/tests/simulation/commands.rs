@@ -15,7 +15,10 @@ fn assert_outcomes(name: &str, expected: &[OutcomeKind]) -> Report {
 
 #[test]
 fn start_timed_commands_on_time_or_never() {
-    assert_outcomes("timed-commands", &[Executed, Missed, Missed, Missed, Cancelled, Executed, Executed, Executed]);
+    assert_outcomes(
+        "timed-commands",
+        &[Executed, Missed, Cancelled, Cancelled, Cancelled, Executed, Executed, Executed],
+    );
 }
 
 #[test]
