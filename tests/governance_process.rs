@@ -242,7 +242,7 @@ fn readmit_more_wiped_satellites_than_the_quorum_can_spare() {
 }
 
 #[test]
-fn refuse_to_discard_an_uncertified_block_and_keep_it_with_overridden_locks() {
+fn keep_an_uncertified_block_with_overridden_locks() {
     let mut fixture = Fixture::new();
     fixture.start_processes(|_| true);
     wait_until("every satellite has reported its version", || {
@@ -253,6 +253,13 @@ fn refuse_to_discard_an_uncertified_block_and_keep_it_with_overridden_locks() {
     // Its block precedes the rejoin requests, and cannot be certified.
     fixture.draft_action("first", "revoke-principal 2").unwrap();
     fixture.submit_operation("first", "--as operator-1").unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let profile = ClientProfile::read_file(&fixture.cluster.get_profile_path("operator-1")).unwrap();
+    let client = Client::from_profile(&profile).unwrap();
+    wait_until("a gateway has a vote for the block", || {
+        runtime.block_on(client.get_gateway_status(CENTERS[0])).is_ok_and(|status| !status.blocks_in_flight.is_empty())
+    });
     wiped.into_iter().for_each(|id| fixture.wipe_process(id));
 
     let mut draft_count = 0;
