@@ -13,7 +13,9 @@ __all__ = [
     "compute_command_id",
     "create_cancellation",
     "create_confirmation",
+    "list_cancelled_ids",
     "normalize_entries",
+    "plan_cancellations",
     "split_submissions",
     "verify_campaign",
 ]
