@@ -58,6 +58,8 @@ pub enum FinalityMode {
     /// A witness certificate, which halves the wait. It is off by default, because a forked center and one faulty proposer
     /// can then leave entries contested for good. Enable it only if the wait matters more (`journal/bug-undecided-tail.md`).
     Witness,
+    /// A witness certificate, for the checkpoints that [`Committee::endorsers`] have endorsed. It needs format 4.
+    Endorsed,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -81,6 +83,7 @@ impl std::fmt::Display for FinalityMode {
         formatter.write_str(match self {
             Self::TwoPhase | Self::Fast(_) => "two-phase",
             Self::Witness => "witness",
+            Self::Endorsed => "endorsed",
         })
     }
 }
@@ -94,11 +97,12 @@ impl From<FastQuorum> for FinalityMode {
 impl FinalityMode {
     /// The other modes encode as their [`FastQuorum`].
     const WITNESS_TAG: u8 = 4;
+    const ENDORSED_TAG: u8 = 5;
 
     pub fn get_fast_quorum(self) -> FastQuorum {
         match self {
             Self::Fast(quorum) => quorum,
-            Self::TwoPhase | Self::Witness => FastQuorum::Off,
+            Self::TwoPhase | Self::Witness | Self::Endorsed => FastQuorum::Off,
         }
     }
 }
@@ -107,6 +111,7 @@ impl BorshSerialize for FinalityMode {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Witness => writer.write_all(&[Self::WITNESS_TAG]),
+            Self::Endorsed => writer.write_all(&[Self::ENDORSED_TAG]),
             Self::TwoPhase | Self::Fast(_) => BorshSerialize::serialize(&self.get_fast_quorum(), writer),
         }
     }
@@ -116,6 +121,7 @@ impl BorshDeserialize for FinalityMode {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
             Self::WITNESS_TAG => Ok(Self::Witness),
+            Self::ENDORSED_TAG => Ok(Self::Endorsed),
             tag => FastQuorum::try_from_slice(&[tag]).map(Self::from),
         }
     }
@@ -128,6 +134,7 @@ pub struct Committee {
     pub epoch: u32,
     /// It is part of the committee, so that the chain of committees in a proof determines it.
     pub finality: FinalityMode,
+    pub endorsers: Endorsers,
     /// The voters with their voting keys, in strictly ascending order of `id`. The bitmaps of certificates index it.
     pub members: Vec<Satellite>,
     /// The registered keys that do not vote yet, in the same order: those of a new satellite, or the next ones of a member.
@@ -142,7 +149,14 @@ impl Statement for Committee {
 
 impl Committee {
     pub fn new(epoch: u32, finality: FinalityMode, members: Vec<Satellite>) -> Self {
-        Self { epoch, finality, members, candidates: Vec::new(), excess_fault_count: 0 }
+        Self {
+            epoch,
+            finality,
+            endorsers: Endorsers::default(),
+            members,
+            candidates: Vec::new(),
+            excess_fault_count: 0,
+        }
     }
 
     /// Returns more than two thirds of the members, and enough for two quorums to share an honest one.
@@ -171,7 +185,16 @@ impl Committee {
     }
 
     pub fn has_witness_votes(&self) -> bool {
-        self.finality == FinalityMode::Witness
+        matches!(self.finality, FinalityMode::Witness | FinalityMode::Endorsed)
+    }
+
+    pub fn has_endorsers(&self) -> bool {
+        self.finality == FinalityMode::Endorsed
+    }
+
+    /// Returns whether this committee's witness votes prove the anchor of an undisputed log with the flag `is_endorsed`.
+    pub fn can_witness_anchor(&self, is_endorsed: bool) -> bool {
+        is_endorsed || !self.has_endorsers()
     }
 
     pub(crate) fn allows_emergency_release(&self) -> bool {
@@ -210,6 +233,8 @@ struct CommitteeJson {
     fast_quorum: FastQuorum,
     #[serde(default, skip_serializing_if = "extension::is_default")]
     has_witness_votes: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    endorsers: Option<Endorsers>,
     members: Vec<Satellite>,
     #[serde(default, skip_serializing_if = "extension::is_default")]
     candidates: Vec<Satellite>,
@@ -223,6 +248,7 @@ impl From<Committee> for CommitteeJson {
             epoch: committee.epoch,
             fast_quorum: committee.finality.get_fast_quorum(),
             has_witness_votes: committee.has_witness_votes(),
+            endorsers: committee.has_endorsers().then_some(committee.endorsers),
             members: committee.members,
             candidates: committee.candidates,
             excess_fault_count: committee.excess_fault_count,
@@ -234,18 +260,21 @@ impl TryFrom<CommitteeJson> for Committee {
     type Error = &'static str;
 
     fn try_from(json: CommitteeJson) -> Result<Self, Self::Error> {
-        let finality = match (json.has_witness_votes, json.fast_quorum) {
-            (false, quorum) => quorum.into(),
-            (true, FastQuorum::Off) => FinalityMode::Witness,
-            (true, _) => return Err("a committee with has_witness_votes must have no fast_quorum"),
+        let finality = match (json.has_witness_votes, json.fast_quorum, &json.endorsers) {
+            (false, quorum, None) => quorum.into(),
+            (false, _, Some(_)) => return Err("a committee with endorsers must have has_witness_votes"),
+            (true, FastQuorum::Off, None) => FinalityMode::Witness,
+            (true, FastQuorum::Off, Some(_)) => FinalityMode::Endorsed,
+            (true, ..) => return Err("a committee with has_witness_votes must have no fast_quorum"),
         };
-        let CommitteeJson { epoch, members, candidates, excess_fault_count, .. } = json;
-        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
+        let CommitteeJson { epoch, endorsers, members, candidates, excess_fault_count, .. } = json;
+        Ok(Self { epoch, finality, endorsers: endorsers.unwrap_or_default(), members, candidates, excess_fault_count })
     }
 }
 
 /// With two phases and no candidate the encoding is that of the first format. Another mode precedes the member count,
-/// and the candidates precede the epoch, each after [`EXTENSION_MARKER`], which neither of those ever equals.
+/// and the candidates precede the epoch, each after [`EXTENSION_MARKER`], which neither of those ever equals. Endorsers
+/// follow the members.
 impl BorshSerialize for Committee {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         if !self.candidates.is_empty() || self.excess_fault_count != 0 {
@@ -255,7 +284,11 @@ impl BorshSerialize for Committee {
         if self.finality != FinalityMode::TwoPhase {
             BorshSerialize::serialize(&(EXTENSION_MARKER, self.finality), writer)?;
         }
-        BorshSerialize::serialize(&self.members, writer)
+        BorshSerialize::serialize(&self.members, writer)?;
+        if self.has_endorsers() {
+            BorshSerialize::serialize(&self.endorsers, writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -265,6 +298,10 @@ impl BorshDeserialize for Committee {
         let epoch = u32::deserialize_reader(&mut reader)?;
         let (finality, mut reader) = extension::read_extension(&mut reader, "committee")?;
         let members = BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
+        let endorsers = match finality {
+            FinalityMode::Endorsed => Endorsers::deserialize_reader(&mut reader)?,
+            _ => Endorsers::default(),
+        };
+        Ok(Self { epoch, finality, endorsers, members, candidates, excess_fault_count })
     }
 }

@@ -165,7 +165,7 @@ impl RootState {
         }
         certificates.iter().try_for_each(|certificate| certificate.verify(context, validators))?;
         let dispute = Dispute::Disputed { committee_hash: committee.get_hash(), claims: certificates.clone() };
-        self.chain.logs.insert(*log, LogState { dispute, ..state.clone() });
+        self.chain.logs.insert(*log, LogState { dispute, is_endorsed: false, ..state.clone() });
         Ok(())
     }
 

@@ -97,7 +97,7 @@ impl FleetSpec {
         }
         let governance_keys =
             (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
-        let registry = Registry {
+        let mut registry = Registry {
             extensions: RegistryExtensions {
                 dictionaries: Vec::from_iter(self.dictionary),
                 format: self.format,
@@ -116,6 +116,10 @@ impl FleetSpec {
             governance_sequence: 0,
             parameters: self.parameters.clone(),
         };
+        if registry.committee.has_endorsers() {
+            let endorsers = Endorsers::select_for_genesis(&registry);
+            registry.committee = Hashed::new(Committee { endorsers, ..Committee::clone(&registry.committee) });
+        }
         Ok(Genesis {
             format_version: GENESIS_FORMAT_VERSION,
             mission_start_unix_ms: self.mission_start_unix_ms,

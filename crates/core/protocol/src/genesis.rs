@@ -33,6 +33,8 @@ pub enum GenesisError {
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
+    Endorsers(#[from] EndorsersError),
+    #[error(transparent)]
     Registry(#[from] RegistryError),
 }
 
@@ -50,7 +52,8 @@ impl Genesis {
 
     pub fn validate(&self, scheme: &dyn SignatureScheme) -> Result<(), GenesisError> {
         let committee = &self.registry.committee;
-        if **committee != Committee::new(0, committee.finality, committee.members.clone())
+        let first_committee = Committee::new(0, committee.finality, committee.members.clone());
+        if **committee != (Committee { endorsers: committee.endorsers.clone(), ..first_committee })
             || self.registry.centers.values().any(|center| center.epochs.len() != 1)
         {
             return Err(GenesisError::InvalidEpoch);
@@ -58,6 +61,7 @@ impl Genesis {
         if self.registry.extensions.governance != GovernanceHistory::default() {
             return Err(GenesisError::UnexpectedHistory);
         }
+        Endorsers::check_genesis(&self.registry)?;
         // Only after a failure is each key verified again, to name the invalid one.
         Ok(self.registry.validate(scheme, self.are_keys_valid(scheme).then_some(&*self.registry))?)
     }

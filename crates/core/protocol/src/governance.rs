@@ -81,7 +81,7 @@ pub enum GovernanceAction {
     ReleaseFastLock {
         block: BlockId,
     },
-    /// Starts a committee epoch with [`FinalityMode::Witness`], for good. Release 10e8ad4 cannot decode it.
+    /// Starts a committee epoch with [`FinalityMode::Witness`]. Release 10e8ad4 cannot decode it.
     EnableWitnessVotes {},
     /// The satellites that the same operation readmits lock on these anchors. In a block it is only recorded.
     AdoptLocks {
@@ -91,6 +91,13 @@ pub enum GovernanceAction {
     EnableFormat {
         format: FleetFormat,
     },
+    /// Starts a committee epoch with [`FinalityMode::Endorsed`], in which `threshold` of `centers` endorse a checkpoint.
+    SetEndorsers {
+        centers: Vec<NodeId>,
+        threshold: u8,
+    },
+    /// Starts a committee epoch with [`FinalityMode::TwoPhase`]. It needs format 4.
+    DisableWitnessVotes {},
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -149,6 +156,8 @@ pub enum GovernanceError {
     FastPathUnsupported,
     #[error("a fleet with fast quorum `{0}` has no emergency release")]
     EmergencyReleaseUnsupported(FastQuorum),
+    #[error(transparent)]
+    Endorsers(#[from] EndorsersError),
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error(transparent)]
@@ -338,6 +347,16 @@ impl Draft {
             }
             GovernanceAction::EnableWitnessVotes {} => self.set_finality(FinalityMode::Witness)?,
             GovernanceAction::EnableFormat { format } => self.registry.raise_format(format)?,
+            GovernanceAction::SetEndorsers { centers, threshold } => {
+                self.committee.endorsers =
+                    Endorsers::new(&self.registry, self.committee.epoch + 1, &centers, threshold)?;
+                self.committee.finality = FinalityMode::Endorsed;
+            }
+            GovernanceAction::DisableWitnessVotes {} => {
+                self.registry.get_format().require_format(FleetFormat::V4, "disabling witness votes")?;
+                self.committee.endorsers = Endorsers::default();
+                self.committee.finality = FinalityMode::TwoPhase;
+            }
             GovernanceAction::Queue { .. }
             | GovernanceAction::AdoptLocks { .. }
             | GovernanceAction::ReleaseFastLock { .. }
@@ -358,7 +377,7 @@ impl Draft {
     }
 
     fn set_finality(&mut self, finality: FinalityMode) -> Result<(), GovernanceError> {
-        if self.committee.finality == FinalityMode::Witness {
+        if self.committee.has_witness_votes() {
             return Err(GovernanceError::WitnessVotesEnabled);
         }
         self.committee.finality = finality;

@@ -92,6 +92,8 @@ enum Subject {
     Validators(NodeId),
     /// A fleet-wide setting, named by the borsh tag of the action that sets it.
     Setting(u8),
+    /// The finality mode and the endorsers.
+    Finality,
 }
 
 /// Which actions of an operation are applied.
@@ -227,6 +229,7 @@ impl GovernanceAction {
             | Self::SetParameters { .. }
             | Self::SetDictionary { .. }
             | Self::SetRecoveryRules { .. } => Some(Subject::Setting(codec::encode(self)[0])),
+            Self::SetEndorsers { .. } | Self::DisableWitnessVotes {} => Some(Subject::Finality),
             Self::AddCenter { .. }
             | Self::CloseEpoch { .. }
             | Self::Queue { .. }

@@ -202,13 +202,13 @@ impl Registry {
         self.committee.list_satellites().into_iter().map(|satellite| satellite.id).collect()
     }
 
-    /// Returns whether the registries differ only by admissions, which no governance operation makes.
+    /// Returns whether the registries differ only by admissions and endorsers, which also change without an operation.
     pub fn is_equal_except_admissions(&self, other: &Self) -> bool {
         self.governance_sequence == other.governance_sequence && self.erase_admissions() == other.erase_admissions()
     }
 
     /// Returns the registry as it follows from the governance operations alone. In format 4, every satellite is then a
-    /// member, and the committee epoch is 0.
+    /// member, the committee epoch is 0, and the endorsers have their default value.
     pub(crate) fn erase_admissions(&self) -> Self {
         if self.get_format() == FleetFormat::V3 {
             return self.clone();

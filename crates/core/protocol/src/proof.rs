@@ -64,11 +64,21 @@ impl RecordProof {
         Ok(verifier.verify_head(&self.head)?)
     }
 
-    pub(crate) fn verify_record_inclusion(&self) -> Result<(), MerkleError> {
+    pub(crate) fn verify_record_inclusion(&self) -> Result<(), ProofError> {
+        // The leaf hash covers the flag only if the record is undisputed.
+        if self.record.is_endorsed && self.record.dispute != DisputeStatus::Undisputed {
+            return Err(CertificateError::Malformed("only an undisputed record can have is_endorsed").into());
+        }
         let StateDigest { records_root, record_count, .. } = self.head.header.state;
         let leaf_hash = self.record.compute_leaf_hash();
         let index = self.record_index.into();
-        orbital_merkle::verify_inclusion(leaf_hash, index, record_count.into(), &self.record_inclusion, records_root)
+        Ok(orbital_merkle::verify_inclusion(
+            leaf_hash,
+            index,
+            record_count.into(),
+            &self.record_inclusion,
+            records_root,
+        )?)
     }
 }
 

@@ -21,13 +21,13 @@ pub struct Readmission {
     pub requests: Vec<ReadmittedRequest>,
     /// Only release 10e8ad4 sets it and acts on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub endorsement: Option<Box<Endorsement>>,
+    pub endorsement: Option<Box<FastPathEndorsement>>,
 }
 
 /// The gateways' signature on a block in the fast path of release 10e8ad4.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Endorsement {
+pub struct FastPathEndorsement {
     pub block: BlockId,
     pub signature: BlsSignature,
 }

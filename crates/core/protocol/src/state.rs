@@ -40,6 +40,8 @@ pub struct LogState {
     /// The last anchor's certificate, from which a validator on another branch builds evidence.
     pub certificate: Option<AnchorCertificate>,
     pub dispute: Dispute,
+    /// A block has held an [`Endorsement`] of the last anchor, and no claims since.
+    pub is_endorsed: bool,
 }
 
 impl LogState {
@@ -54,12 +56,17 @@ impl LogState {
         }
     }
 
-    /// Returns the anchor that a witness vote for a block with this state cosigns.
-    pub fn get_witnessed_certificate(&self) -> Option<&AnchorCertificate> {
+    /// Returns the anchor that a witness vote for a block with this state cosigns and locks, endorsed or not.
+    pub fn get_cosigned_certificate(&self) -> Option<&AnchorCertificate> {
         match self.dispute {
             Dispute::Undisputed => self.certificate.as_ref(),
             Dispute::Disputed { .. } | Dispute::Ruled => None,
         }
+    }
+
+    /// Returns the anchor that a witness certificate of `committee` for a block with this state makes root-final.
+    pub fn get_witnessed_certificate(&self, committee: &Committee) -> Option<&AnchorCertificate> {
+        self.get_cosigned_certificate().filter(|_| committee.can_witness_anchor(self.is_endorsed))
     }
 
     pub fn is_disputed(&self) -> bool {
@@ -95,26 +102,55 @@ impl LogState {
             frontier: anchor.extend_frontier(&self.frontier)?,
             certificate: Some(anchor.certificate.clone()),
             dispute: Dispute::Undisputed,
+            is_endorsed: false,
         })
     }
 }
 
-/// An undisputed log has the encoding of the first format. Otherwise, [`EXTENSION_MARKER`] and the dispute precede it.
+/// What follows [`EXTENSION_MARKER`] before an endorsed log or record, in place of the tag of a dispute.
+const ENDORSED_TAG: u8 = 0x80;
+
+/// The dispute of a log or record, and its flag `is_endorsed`. Only an undisputed one has the flag.
+#[derive(Default, PartialEq)]
+struct LogExtension<T>(T, bool);
+
+fn write_log_extension<T: BorshSerialize + Default + PartialEq>(
+    dispute: &T,
+    is_endorsed: bool,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    if !extension::is_default(dispute) {
+        return BorshSerialize::serialize(&(EXTENSION_MARKER, dispute), writer);
+    }
+    if is_endorsed {
+        return BorshSerialize::serialize(&(EXTENSION_MARKER, ENDORSED_TAG), writer);
+    }
+    Ok(())
+}
+
+impl<T: BorshDeserialize + Default> BorshDeserialize for LogExtension<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            ENDORSED_TAG => Ok(Self(T::default(), true)),
+            tag => Ok(Self(T::deserialize_reader(&mut io::Read::chain(&[tag][..], reader))?, false)),
+        }
+    }
+}
+
+/// A log without a dispute or an endorsement has the encoding of the first format. Otherwise, a [`LogExtension`] precedes it.
 impl BorshSerialize for LogState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { status, frontier, certificate, dispute } = self;
-        if *dispute != Dispute::Undisputed {
-            BorshSerialize::serialize(&(EXTENSION_MARKER, dispute), writer)?;
-        }
+        let Self { status, frontier, certificate, dispute, is_endorsed } = self;
+        write_log_extension(dispute, *is_endorsed, writer)?;
         BorshSerialize::serialize(&(status, frontier, certificate), writer)
     }
 }
 
 impl BorshDeserialize for LogState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (dispute, mut reader) = extension::read_extension(reader, "log state")?;
+        let (LogExtension(dispute, is_endorsed), mut reader) = extension::read_extension(reader, "log state")?;
         let (status, frontier, certificate) = BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self { status, frontier, certificate, dispute })
+        Ok(Self { status, frontier, certificate, dispute, is_endorsed })
     }
 }
 
@@ -128,6 +164,9 @@ pub struct EpochRecord {
     pub validators_hash: Hash,
     #[serde(default, skip_serializing_if = "extension::is_default")]
     pub dispute: DisputeStatus,
+    /// See [`LogState::is_endorsed`].
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    pub is_endorsed: bool,
 }
 
 impl EpochRecord {
@@ -153,19 +192,17 @@ impl EpochRecord {
 /// It is extended in the same way as [`LogState`].
 impl BorshSerialize for EpochRecord {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { checkpoint, status, validators_hash, dispute } = self;
-        if *dispute != DisputeStatus::Undisputed {
-            BorshSerialize::serialize(&(EXTENSION_MARKER, dispute), writer)?;
-        }
+        let Self { checkpoint, status, validators_hash, dispute, is_endorsed } = self;
+        write_log_extension(dispute, *is_endorsed, writer)?;
         BorshSerialize::serialize(&(checkpoint, status, validators_hash), writer)
     }
 }
 
 impl BorshDeserialize for EpochRecord {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (dispute, mut reader) = extension::read_extension(reader, "epoch record")?;
+        let (LogExtension(dispute, is_endorsed), mut reader) = extension::read_extension(reader, "epoch record")?;
         let (checkpoint, status, validators_hash) = BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self { checkpoint, status, validators_hash, dispute })
+        Ok(Self { checkpoint, status, validators_hash, dispute, is_endorsed })
     }
 }
 
@@ -247,6 +284,8 @@ pub enum StateError {
     #[error(transparent)]
     Dispute(#[from] DisputeError),
     #[error(transparent)]
+    Endorsement(#[from] EndorsementError),
+    #[error(transparent)]
     Unconfirmed(#[from] UnconfirmedOperation),
 }
 
@@ -274,6 +313,7 @@ impl RootState {
             status: state.status.clone(),
             validators_hash,
             dispute: state.dispute.get_status(),
+            is_endorsed: state.is_endorsed,
         })
     }
 
@@ -364,8 +404,8 @@ impl RootState {
     pub fn apply_rejoin(&mut self, context: &CryptoContext, rejoin: &SignedRejoin) -> Result<(), StateError> {
         let RejoinRequest { satellite, previous_incarnation: incarnation, .. } = rejoin.request;
         let keys = match self.registry.committee.finality {
-            FinalityMode::TwoPhase | FinalityMode::Witness => self.registry.get_satellite_keys(satellite),
             FinalityMode::Fast(_) => self.registry.get_node_keys(satellite),
+            _ => self.registry.get_satellite_keys(satellite),
         };
         let keys = keys.ok_or(StateError::UnknownSatellite(satellite))?;
         let expected_incarnation = self.get_incarnation(satellite);

@@ -1,7 +1,8 @@
 //! Checkpoints that a quorum of witness votes has made root-final before, or without, their block.
 //!
 //! A witnessed header is never a head or a handover: its block may be abandoned. It proves only the checkpoints of the
-//! logs whose [`DisputeStatus`] is `Undisputed`, and nothing about their status or the registry.
+//! logs whose [`DisputeStatus`] is `Undisputed`, and nothing about their status or the registry. If its committee has
+//! endorsers, the checkpoint must also be endorsed.
 
 use crate::{derive::*, *};
 use orbital_merkle::check_root;
@@ -27,7 +28,8 @@ impl WitnessedBlock {
     }
 
     fn get_log_state(&self, log: LogId) -> Option<&LogState> {
-        self.state.chain.logs.get(&log).filter(|state| state.get_witnessed_certificate().is_some())
+        let committee = &self.state.registry.committee;
+        self.state.chain.logs.get(&log).filter(|state| state.get_witnessed_certificate(committee).is_some())
     }
 }
 
@@ -50,13 +52,14 @@ impl RootAnchor {
 
     /// `verifier` must have verified the head of `registry`.
     pub fn verify(&self, verifier: &RootVerifier, registry: &Registry) -> Result<(), ProofError> {
-        let EpochRecord { checkpoint, status, dispute, .. } = &self.proof.record;
+        let EpochRecord { checkpoint, status, dispute, is_endorsed, .. } = &self.proof.record;
         let validators = registry.get_validators(checkpoint.log);
         let validators = validators.ok_or(CertificateError::Malformed("the final head lacks the anchor's log"))?;
         if self.state.get_checkpoint(checkpoint.log) != *checkpoint
             || self.state.get_size() != checkpoint.size
             || self.state.status != *status
             || self.state.dispute.get_status() != *dispute
+            || self.state.is_endorsed != *is_endorsed
         {
             return Err(CertificateError::Malformed("the anchor's state does not match its record").into());
         }
@@ -96,6 +99,7 @@ impl WitnessedAnchors {
         if let Some(anchor) = self.0.get(&log).filter(|anchor| anchor.get_size() > state.get_size()) {
             state.frontier = anchor.state.frontier.clone();
             state.certificate = anchor.state.certificate.clone();
+            state.is_endorsed = anchor.state.is_endorsed && state.dispute == Dispute::Undisputed;
         }
         Some(state)
     }
@@ -172,6 +176,11 @@ impl RecordProof {
         }
         if self.record.dispute != DisputeStatus::Undisputed || self.record.checkpoint.size == 0 {
             return Err(CertificateError::Malformed("witness votes cover only the anchors of undisputed logs").into());
+        }
+        if !verifier.get_committee(self.head.header.committee_epoch)?.can_witness_anchor(self.record.is_endorsed) {
+            return Err(
+                CertificateError::Malformed("this committee's witness votes cover only endorsed anchors").into()
+            );
         }
         self.verify_record_inclusion()?;
         Ok(verifier.verify_witnessed_header(&self.head)?)

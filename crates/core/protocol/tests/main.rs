@@ -2,6 +2,7 @@
 
 mod batch_proofs;
 mod captures;
+mod endorsements;
 mod extensions;
 mod fast_quorum;
 mod governance_queue;

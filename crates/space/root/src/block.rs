@@ -155,7 +155,11 @@ impl<'a> Parent<'a> {
         state
     }
 
-    fn create_child_header(&self, view: View, items: &[Item], state: &RootState) -> BlockHeader {
+    /// Completes the `state` of a child after its `items`, and returns its header.
+    fn finish_child(&self, view: View, items: &[Item], state: &mut RootState) -> BlockHeader {
+        if !self.changes_committee() {
+            state.finish_block(self.id.committee_epoch);
+        }
         BlockHeader {
             committee_epoch: self.id.committee_epoch,
             view,
@@ -191,7 +195,7 @@ impl Block {
                 items.push(item);
             }
         }
-        let header = parent.create_child_header(view, &items, &state);
+        let header = parent.finish_child(view, &items, &mut state);
         Self {
             committee_epoch: header.committee_epoch,
             view,
@@ -242,7 +246,7 @@ impl Block {
             }
             item.apply(context, &mut state, &is_verified)?;
         }
-        let header = parent.create_child_header(self.view, &self.items, &state);
+        let header = parent.finish_child(self.view, &self.items, &mut state);
         if header.compute_content_hash() != self.content_hash {
             return Err(BlockError::WrongContentHash);
         }

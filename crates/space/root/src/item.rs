@@ -18,6 +18,8 @@ pub enum Item {
     Admission(Arc<ReadinessCertificate>),
     /// An operation that retires or rekeys voters.
     ConfirmedGovernance(Arc<SignedGovernance>, Arc<OperationReadiness>),
+    /// It applies while its checkpoint is the log's last anchor.
+    Endorsement(Arc<Endorsement>),
 }
 
 /// Identifies a pending item other than an anchor. Of two items with one key, either makes the other obsolete.
@@ -56,7 +58,7 @@ impl Item {
 
     pub(crate) fn compute_key(&self) -> Option<ItemKey> {
         match self {
-            Self::Anchor(_) | Self::Claims(_) | Self::Admission(_) => None,
+            Self::Anchor(_) | Self::Claims(_) | Self::Admission(_) | Self::Endorsement(_) => None,
             Self::Resolution(resolution) => {
                 let claims = Vec::from_iter(resolution.anchors.iter().map(|anchor| &anchor.certificate));
                 Some(ItemKey::Resolution {
@@ -94,6 +96,7 @@ impl Item {
             }
             Self::Admission(certificate) => state.apply_admission(context, certificate),
             Self::Rejoin(rejoin) => state.apply_rejoin(context, rejoin),
+            Self::Endorsement(endorsement) => state.apply_endorsement(context, endorsement),
             Self::Claims(claims) => state.apply_claims(context, claims),
             Self::Resolution(resolution) => state.apply_resolution(resolution),
             Self::Ruling(ruling) => state.apply_ruling(context, ruling),

@@ -19,7 +19,7 @@ pub enum CheckpointLock {
 impl CheckpointLock {
     /// Lists the locks that a witness vote for `block` sets.
     pub(crate) fn list_witnessed(block: Parent<'_>) -> impl Iterator<Item = Self> {
-        let certificates = block.state.chain.logs.values().filter_map(LogState::get_witnessed_certificate);
+        let certificates = block.state.chain.logs.values().filter_map(LogState::get_cosigned_certificate);
         certificates.map(move |certificate| Self::Anchor { block: block.id, certificate: certificate.clone() })
     }
 

@@ -441,9 +441,10 @@ impl Network {
         let Some(replica) = self.replicas.get_mut(&address) else { return };
         if let Some(state) = replica.take_durable_state() {
             let head = Parent::from_snapshot(state.get_snapshot());
+            let committee = &head.state.registry.committee;
             let witnessed_logs =
                 replica.get_witnessed_block().into_iter().flat_map(|block| block.state.chain.logs.values());
-            let certificates = (witnessed_logs.filter_map(LogState::get_witnessed_certificate))
+            let certificates = (witnessed_logs.filter_map(|state| state.get_witnessed_certificate(committee)))
                 .chain(head.state.chain.logs.values().flat_map(|log| &log.certificate));
             self.root_final_checkpoints.extend(certificates.map(|certificate| certificate.statement.checkpoint));
             let id = head.id;

@@ -1,0 +1,315 @@
+//! Endorsements: the validators of several centers cosign a checkpoint of any log.
+//!
+//! An honest validator endorses only one branch of a log, and keeps the ranges between the checkpoints that it has
+//! endorsed. Witness votes prove only endorsed checkpoints, so a [`Ruling`] can always link those that may be root-final.
+//! No safety rule trusts an endorser.
+
+use crate::{codec::Statement, derive::*, *};
+use std::collections::BTreeMap;
+
+/// The most endorsing centers. Each further one adds a center whose outage costs the two-phase wait.
+pub const MAX_ENDORSER_COUNT: usize = 6;
+/// A single center would endorse its own fork.
+pub const MIN_ENDORSER_COUNT: usize = 2;
+
+/// The validators of one log. The committee repeats their keys, so an endorsement verifies from the committee alone.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorser {
+    pub log: LogId,
+    /// In order of [`ValidatorId`].
+    pub keys: Vec<BlsPublicKey>,
+}
+
+impl Endorser {
+    pub fn get_quorum_size(&self) -> usize {
+        compute_quorum_size(self.keys.len())
+    }
+}
+
+/// The endorsing centers of a committee. It has the default value unless the mode is [`FinalityMode::Endorsed`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsers {
+    /// The first committee epoch with these endorsers.
+    pub epoch: u32,
+    /// In strictly ascending order of center.
+    pub members: Vec<Endorser>,
+    /// How many members must endorse a checkpoint: more than half.
+    pub threshold: u8,
+    /// The logs whose validators governance has left out although there was room. They do not join by themselves.
+    pub excluded_logs: Vec<LogId>,
+}
+
+/// What each endorsing validator signs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EndorsementStatement {
+    /// See [`Endorsers::epoch`].
+    pub endorsers_epoch: u32,
+    pub checkpoint: Checkpoint,
+}
+
+impl Statement for EndorsementStatement {
+    const DOMAIN: &'static str = "orbital/1/endorsement";
+}
+
+/// One validator's signature of an [`EndorsementStatement`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EndorsementShare {
+    /// The signer's own log.
+    pub endorser: LogId,
+    pub validator: ValidatorId,
+    pub signature: BlsSignature,
+}
+
+/// The aggregate of a quorum of shares from each of [`Endorsers::threshold`] members.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsement {
+    pub statement: EndorsementStatement,
+    /// Indexes the concatenated keys of [`Endorsers::members`].
+    pub signers: Bitmap,
+    pub signature: BlsSignature,
+}
+
+impl Endorsement {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.statement.checkpoint
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EndorsementError {
+    #[error("the committee has no endorsers")]
+    NoEndorsers,
+    #[error("endorsement has endorsers_epoch {epoch}, expected {expected_epoch}")]
+    WrongEpoch { epoch: u32, expected_epoch: u32 },
+    #[error("{center_count} centers have a quorum of signers, expected at least threshold {threshold}")]
+    TooFewCenters { center_count: usize, threshold: u8 },
+    #[error("the endorsed checkpoint is not the last anchor of {0}, or that is disputed or already endorsed")]
+    WrongCheckpoint(LogId),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+}
+
+/// Why a set of endorsers is refused.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EndorsersError {
+    #[error("endorser_count is {0}, expected {MIN_ENDORSER_COUNT}..={MAX_ENDORSER_COUNT} centers")]
+    InvalidCount(usize),
+    #[error("threshold is {threshold}, expected more than half of endorser_count {endorser_count}, and at most all")]
+    InvalidThreshold { threshold: u8, endorser_count: usize },
+    #[error("endorsing center {0} is unknown, retired or repeated")]
+    InvalidCenter(NodeId),
+    #[error("the endorsers of genesis do not match its finality mode and its centers")]
+    InvalidGenesis,
+    #[error(transparent)]
+    Format(#[from] FormatError),
+}
+
+impl Endorsers {
+    /// Returns the current validators of `centers` as the endorsers from committee `epoch` on.
+    pub fn new(registry: &Registry, epoch: u32, centers: &[NodeId], threshold: u8) -> Result<Self, EndorsersError> {
+        registry.get_format().require_format(FleetFormat::V4, "endorsing")?;
+        let endorser_count = centers.len();
+        if !(MIN_ENDORSER_COUNT..=MAX_ENDORSER_COUNT).contains(&endorser_count) {
+            return Err(EndorsersError::InvalidCount(endorser_count));
+        }
+        if !(endorser_count / 2 + 1..=endorser_count).contains(&threshold.into()) {
+            return Err(EndorsersError::InvalidThreshold { threshold, endorser_count });
+        }
+        let is_invalid = |(index, center): &(usize, &NodeId)| {
+            !registry.is_center_active(**center) || centers[..*index].contains(center)
+        };
+        if let Some((_, center)) = centers.iter().enumerate().find(is_invalid) {
+            return Err(EndorsersError::InvalidCenter(*center));
+        }
+        let (logs, mut excluded_logs): (Vec<_>, Vec<_>) =
+            list_current_logs(registry).partition(|log| centers.contains(&log.center));
+        if endorser_count == MAX_ENDORSER_COUNT {
+            excluded_logs.clear();
+        }
+        Ok(Self { epoch, members: create_members(registry, logs), threshold, excluded_logs })
+    }
+
+    /// Returns the endorsers of a new fleet: its first centers, all of which must endorse.
+    pub(crate) fn select_for_genesis(registry: &Registry) -> Self {
+        let members = create_members(registry, list_current_logs(registry).take(MAX_ENDORSER_COUNT));
+        Self { epoch: 0, threshold: convert_count(members.len()), members, excluded_logs: Vec::new() }
+    }
+
+    pub fn get_member(&self, log: LogId) -> Option<&Endorser> {
+        self.members.iter().find(|member| member.log == log)
+    }
+
+    pub fn list_centers(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().map(|member| member.log.center)
+    }
+
+    pub fn create_statement(&self, checkpoint: Checkpoint) -> EndorsementStatement {
+        EndorsementStatement { endorsers_epoch: self.epoch, checkpoint }
+    }
+
+    #[must_use]
+    pub fn verify_share(&self, context: &CryptoContext, checkpoint: Checkpoint, share: &EndorsementShare) -> bool {
+        let key = self.get_member(share.endorser).and_then(|member| member.keys.get(share.validator.get_index()));
+        key.is_some_and(|key| context.verify_bls(key, &self.create_statement(checkpoint), &share.signature))
+    }
+
+    /// Lists the members of which `shares` hold no quorum.
+    pub fn list_incomplete(&self, shares: &[EndorsementShare]) -> Vec<LogId> {
+        let incomplete = self.members.iter().filter(|member| select_quorum(member, shares).is_none());
+        incomplete.map(|member| member.log).collect()
+    }
+
+    /// Aggregates `shares` without verifying them. Returns `None` unless they hold a quorum of `threshold` members.
+    pub fn aggregate_shares(
+        &self,
+        context: &CryptoContext,
+        checkpoint: Checkpoint,
+        shares: &[EndorsementShare],
+    ) -> Option<Endorsement> {
+        let mut signers = Bitmap::create_empty(self.list_keys().count());
+        let mut signatures = Vec::new();
+        for (offset, member) in self.list_offsets() {
+            for (index, signature) in select_quorum(member, shares).unwrap_or_default() {
+                signers.insert_index(offset + index);
+                signatures.push(signature);
+            }
+        }
+        self.check_threshold(&signers).ok()?;
+        let signature = context.scheme.aggregate_bls(&signatures)?;
+        Some(Endorsement { statement: self.create_statement(checkpoint), signers, signature })
+    }
+
+    pub fn verify_endorsement(
+        &self,
+        context: &CryptoContext,
+        endorsement: &Endorsement,
+    ) -> Result<(), EndorsementError> {
+        let Endorsement { statement, signers, signature } = endorsement;
+        if self.members.is_empty() {
+            return Err(EndorsementError::NoEndorsers);
+        }
+        if statement.endorsers_epoch != self.epoch {
+            return Err(EndorsementError::WrongEpoch { epoch: statement.endorsers_epoch, expected_epoch: self.epoch });
+        }
+        let keys = signers.select_members(&Vec::from_iter(self.list_keys()))?.into_iter().copied().collect();
+        self.check_threshold(signers)?;
+        let group = BlsGroup { keys, message: context.compute_message(statement) };
+        if !context.scheme.verify_bls_aggregate(&[group], signature) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+        Ok(())
+    }
+
+    /// Checks the endorsers of a genesis with `registry`.
+    pub(crate) fn check_genesis(registry: &Registry) -> Result<(), EndorsersError> {
+        let endorsers = &registry.committee.endorsers;
+        let mut expected = Self::default();
+        if registry.committee.has_endorsers() {
+            expected = Self::new(registry, 0, &Vec::from_iter(endorsers.list_centers()), endorsers.threshold)?;
+        }
+        (*endorsers == expected).then_some(()).ok_or(EndorsersError::InvalidGenesis)
+    }
+
+    fn check_threshold(&self, signers: &Bitmap) -> Result<(), EndorsementError> {
+        let has_quorum = |(offset, member): &(usize, &Endorser)| {
+            let indexes = *offset..offset + member.keys.len();
+            indexes.filter(|index| signers.contains_index(*index)).count() >= member.get_quorum_size()
+        };
+        let center_count = self.list_offsets().filter(has_quorum).count();
+        if center_count < self.threshold.into() {
+            return Err(EndorsementError::TooFewCenters { center_count, threshold: self.threshold });
+        }
+        Ok(())
+    }
+
+    fn list_keys(&self) -> impl Iterator<Item = &BlsPublicKey> {
+        self.members.iter().flat_map(|member| &member.keys)
+    }
+
+    /// Lists each member with the index of its first key in [`Endorsement::signers`].
+    fn list_offsets(&self) -> impl Iterator<Item = (usize, &Endorser)> {
+        self.members.iter().scan(0, |end, member| Some((std::mem::replace(end, *end + member.keys.len()), member)))
+    }
+
+    /// Returns the endorsers that follow these in `state`, unless they are the same. A center keeps its seat until its
+    /// current log closes, also if evidence has closed it: a fork must not cost the other centers a committee change.
+    fn compute_successor(&self, state: &RootState, epoch: u32) -> Option<Self> {
+        let get_status = |log: &LogId| state.chain.logs.get(log).map(|state| &state.status);
+        let (mut logs, other_logs): (Vec<_>, Vec<_>) = list_current_logs(&state.registry)
+            .filter(|log| get_status(log).is_some_and(|status| *status != EpochStatus::Closed))
+            .partition(|log| self.list_centers().any(|center| center == log.center));
+        let is_eligible =
+            |log: &LogId| get_status(log) == Some(&EpochStatus::Open) && !self.excluded_logs.contains(log);
+        logs.extend(other_logs.into_iter().filter(is_eligible));
+        logs.truncate(MAX_ENDORSER_COUNT);
+        logs.sort_unstable();
+        if logs.len() < MIN_ENDORSER_COUNT || logs.iter().eq(self.members.iter().map(|member| &member.log)) {
+            return None;
+        }
+        let absent_count = self.members.len() - usize::from(self.threshold);
+        Some(Self {
+            epoch,
+            threshold: convert_count(logs.len().saturating_sub(absent_count).max(logs.len() / 2 + 1)),
+            members: create_members(&state.registry, logs),
+            excluded_logs: self.excluded_logs.clone(),
+        })
+    }
+}
+
+fn convert_count(count: usize) -> u8 {
+    count.try_into().expect("a count of endorsers is at most MAX_ENDORSER_COUNT")
+}
+
+/// Lists the newest log of each center that is not retired, in ascending order.
+fn list_current_logs(registry: &Registry) -> impl Iterator<Item = LogId> {
+    registry.list_active_centers().filter_map(|center| registry.get_current_log(center))
+}
+
+fn create_members(registry: &Registry, logs: impl IntoIterator<Item = LogId>) -> Vec<Endorser> {
+    let create_member = |log| {
+        let validators = registry.get_validators(log).expect("the registry has the validators of a current log");
+        Endorser { log, keys: validators.members.iter().map(|keys| keys.bls).collect() }
+    };
+    logs.into_iter().map(create_member).collect()
+}
+
+/// Returns the signatures of `member` by validator index, if they are a quorum.
+fn select_quorum(member: &Endorser, shares: &[EndorsementShare]) -> Option<BTreeMap<usize, BlsSignature>> {
+    let shares = shares.iter().filter(|share| share.endorser == member.log);
+    let signatures = shares.map(|share| (share.validator.get_index(), share.signature));
+    let signatures = BTreeMap::from_iter(signatures.filter(|(index, _)| *index < member.keys.len()));
+    (signatures.len() >= member.get_quorum_size()).then_some(signatures)
+}
+
+impl RootState {
+    /// Marks the last anchor of an undisputed log as endorsed.
+    pub fn apply_endorsement(&mut self, context: &CryptoContext, endorsement: &Endorsement) -> Result<(), StateError> {
+        let checkpoint = endorsement.get_checkpoint();
+        let (state, _) = self.get_log(checkpoint.log)?;
+        let anchor = state.get_cosigned_certificate().map(|certificate| &certificate.statement.checkpoint);
+        if state.is_endorsed || anchor != Some(checkpoint) {
+            return Err(EndorsementError::WrongCheckpoint(checkpoint.log).into());
+        }
+        self.registry.committee.endorsers.verify_endorsement(context, endorsement)?;
+        self.chain.logs.insert(checkpoint.log, LogState { is_endorsed: true, ..state.clone() });
+        Ok(())
+    }
+
+    /// Ends the state of a block of `committee_epoch`: the endorsers follow the centers that governance has added,
+    /// replaced, closed or retired.
+    ///
+    /// That is a committee change, so it waits until no active log is disputed. The operation itself must not wait, since
+    /// it may be the one that ends a dispute.
+    pub fn finish_block(&mut self, committee_epoch: u32) {
+        let committee = &self.registry.committee;
+        if !committee.has_endorsers() || self.list_active_disputes().next().is_some() {
+            return;
+        }
+        let epoch = committee_epoch + 1;
+        let Some(endorsers) = committee.endorsers.compute_successor(self, epoch) else { return };
+        let committee = Committee { epoch, endorsers, ..Committee::clone(committee) };
+        self.registry = Hashed::new(Registry { committee: Hashed::new(committee), ..Registry::clone(&self.registry) });
+    }
+}
