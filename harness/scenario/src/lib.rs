@@ -20,8 +20,8 @@ pub use fault::{CenterStrategy, Fault, FaultKind};
 pub use observer::{EntryKey, ForecastReading, Observer, StatusCounts, StatusReading};
 pub use operators::Operators;
 pub use report::{
-    BookingKind, BookingReport, CommandReport, CommandStatus, Distribution, ForkReport, Promise, Report,
-    SatelliteReport, Violation, Waits,
+    BookingKind, BookingReport, CommandReport, CommandStatus, Distribution, ForkReport, PassByteTotals, Promise,
+    Punctuality, Report, SatelliteReport, Violation, Waits,
 };
 pub use scenario::{FleetSize, GroundNetwork, PlannerSetup, Scenario, VALIDATOR_COUNT};
 pub use submissions::{COLLUDING_OPERATOR, ScheduledSubmission, Subject};

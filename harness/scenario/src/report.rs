@@ -15,6 +15,12 @@ pub struct Report {
     /// From submission to `accepted_s`. It omits a command that was cancelled before its acceptance.
     #[serde(default)]
     pub command_acceptance_wait_s: Waits,
+    /// The timed burns that were due within the run and not cancelled.
+    #[serde(default)]
+    pub timed_burns: Punctuality,
+    /// The same for routine commands.
+    #[serde(default)]
+    pub timed_routine_commands: Punctuality,
     /// The commands that ran on a private receipt, and that the target's outcome chain brought into a root-final log.
     #[serde(default)]
     pub recovered_command_count: usize,
@@ -27,6 +33,9 @@ pub struct Report {
     pub view_change_count: usize,
     /// Bytes that an honest node sent in one direction of one pass, with framing and retransmissions.
     pub pass_bytes: Distribution,
+    /// The sums of those bytes, by sender.
+    #[serde(default)]
+    pub total_pass_bytes: PassByteTotals,
     pub forks: Vec<ForkReport>,
     /// The satellites that the scenario launches or retires.
     #[serde(default)]
@@ -63,6 +72,33 @@ pub struct CommandReport {
     pub outcome: Option<OutcomeKind>,
     /// When a center first held a final head that covers `outcome`.
     pub outcome_logged_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Punctuality {
+    pub due_count: usize,
+    /// Those that ran. A start outside the tolerance is a violation.
+    pub on_time_count: usize,
+    /// `None` if no command was due.
+    pub on_time_share: Option<f64>,
+}
+
+impl FromIterator<bool> for Punctuality {
+    fn from_iter<I: IntoIterator<Item = bool>>(results: I) -> Self {
+        let results = Vec::from_iter(results);
+        let [due_count, on_time_count] = [results.len(), results.iter().filter(|has_run| **has_run).count()];
+        Self {
+            due_count,
+            on_time_count,
+            on_time_share: (due_count > 0).then(|| on_time_count as f64 / due_count as f64),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PassByteTotals {
+    pub gateways: u64,
+    pub satellites: u64,
 }
 
 /// Each time is when an honest node first held a final head that says so. It is 0 for what genesis says.
@@ -226,12 +262,20 @@ impl fmt::Display for Report {
         writeln!(formatter, "commands executed    {executed_count} of {}", self.commands.len())?;
         writeln!(formatter, "wait for root proof  {}", self.command_root_wait_s)?;
         writeln!(formatter, "wait for acceptance  {}", self.command_acceptance_wait_s)?;
+        for (label, punctuality) in [("burns", self.timed_burns), ("routine", self.timed_routine_commands)] {
+            if let Punctuality { due_count, on_time_count, on_time_share: Some(share) } = punctuality {
+                let label = format!("{label} on time");
+                writeln!(formatter, "{label:<21}{on_time_count} of {due_count} ({:.2}%)", 100.0 * share)?;
+            }
+        }
         let Distribution { p50, p99, sample_count, .. } = self.telemetry_root_wait_s;
         let never_count = self.telemetry_never_final_count;
         let telemetry_waits = Waits { p50: Some(p50), p99: Some(p99), sample_count, never_count };
         writeln!(formatter, "telemetry root wait  {telemetry_waits}")?;
         let Distribution { p50, p99, max, .. } = self.pass_bytes;
         writeln!(formatter, "bytes per pass       p50 {p50}, p99 {p99}, max {max}")?;
+        let PassByteTotals { gateways, satellites } = self.total_pass_bytes;
+        writeln!(formatter, "bytes in all passes  {gateways} from gateways, {satellites} from satellites")?;
         writeln!(formatter, "root height          {}", self.root_height)?;
         writeln!(formatter, "witnessed headers    {}", self.witnessed_header_count)?;
         writeln!(formatter, "view changes         {}", self.view_change_count)?;

@@ -31,6 +31,8 @@ pub struct FleetSize {
 }
 
 impl FleetSize {
+    pub const MAX_SATELLITE_COUNT: u16 = FIRST_CENTER - 1;
+
     pub fn get_satellites(self) -> impl Iterator<Item = NodeId> + Clone {
         self.get_satellite_range().map(NodeId)
     }
@@ -132,7 +134,7 @@ struct ScenarioFile {
 
 impl ScenarioFile {
     fn validate_fields(&self) -> Result<FleetSize, String> {
-        check_range("satellite_count", self.satellite_count, 1..=FIRST_CENTER - 1)?;
+        check_range("satellite_count", self.satellite_count, 1..=FleetSize::MAX_SATELLITE_COUNT)?;
         check_range("center_count", self.center_count, 1..=MAX_CENTER_COUNT as u16)?;
         validate_seconds("duration_s", self.duration_s)?;
         validate_seconds("link.delay_ms / 1000", self.link.delay_ms as f64 / 1e3)?;

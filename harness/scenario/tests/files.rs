@@ -21,8 +21,10 @@ fn read_scenario(text: &str) -> Result<Scenario, String> {
 
 #[test]
 fn read_and_write_back_every_bundled_scenario() {
-    let directories: Vec<_> =
+    let mut directories: Vec<_> =
         fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap().collect();
+    // This one holds options of the generator.
+    directories.retain(|directory| directory.as_ref().unwrap().file_name() != "constellation");
     assert!(directories.len() >= 11);
     for directory in directories {
         let scenario = Scenario::read_file(&directory.unwrap().path().join("scenario.toml")).unwrap();

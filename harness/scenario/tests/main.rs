@@ -2,5 +2,6 @@
 
 mod command_rules;
 mod files;
+mod missions;
 mod observer;
 mod operators;

@@ -38,6 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         inclination_deg,
         altitude_km,
         station_count: centers,
+        ..DEFAULTS
     };
     let tles = fleet.format_tles(epoch).map_err(anyhow::Error::msg)?;
     std::fs::create_dir_all(&output_directory)

@@ -6,8 +6,7 @@ use jiff::Timestamp;
 use orbital_config::{format_duration, read_text, write_text};
 use orbital_contact_plan::{NodeNames, PlanContext, parse_timestamp};
 use orbital_orbits::{
-    GroundPasses, OpportunityOptions, Orbit, Predictor, Satellite, Station, convert_passes, parse_satellites,
-    parse_stations,
+    GroundPasses, OpportunityOptions, Orbit, Predictor, Satellite, Station, parse_satellites, parse_stations,
 };
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -95,7 +94,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         if arguments.keep_cut_passes {
             passes.append(&mut cut_passes);
         }
-        loader.write_plan(path, &convert_passes(&passes, bytes_per_s))?;
+        loader.write_plan(path, &predictor.convert_passes(&passes, bytes_per_s))?;
         println!("{}: {} ground passes", path.display(), passes.len());
         if !cut_passes.is_empty() {
             println!("{} more are in progress at the start or the end; --keep-cut-passes adds them", cut_passes.len());

@@ -5,7 +5,7 @@ mod random;
 use anyhow::ensure;
 use orbital_cluster::{Cluster, derive_insecure_key_seed};
 use orbital_protocol::MAX_CENTER_COUNT;
-use orbital_scenario::generator::{GeneratorOptions, PlanShape, generate_scenario};
+use orbital_scenario::generator::{GeneratorOptions, MissionOptions, PlanShape, generate_mission};
 use orbital_scenario::{FleetSize, Report, Scenario};
 use orbital_simulator::SimulationOptions;
 use orbital_testbed::Testbed;
@@ -71,6 +71,7 @@ struct RunArguments {
 }
 
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 struct GenerateArguments {
     #[arg(long, value_enum, default_value_t = PlanShape::Random)]
     shape: PlanShape,
@@ -78,8 +79,9 @@ struct GenerateArguments {
     satellite_count: u16,
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..=MAX_CENTER_COUNT as i64))]
     center_count: u16,
-    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..=3650))]
-    days: u16,
+    #[arg(long, default_value_t = 7.0)]
+    days: f64,
+    /// Untimed hazardous commands on uniform targets.
     #[arg(long, default_value_t = 300)]
     command_count: u16,
     /// Let centers reach each other only through satellites.
@@ -89,6 +91,8 @@ struct GenerateArguments {
     seed: u32,
     #[arg(long)]
     output_directory: PathBuf,
+    #[command(flatten)]
+    mission: MissionOptions,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -151,17 +155,18 @@ fn run_on_cluster(scenario: &Scenario, arguments: &RunArguments) -> anyhow::Resu
 }
 
 fn write_generated_scenario(arguments: &GenerateArguments) -> anyhow::Result<()> {
+    ensure!((0.01..=3650.0).contains(&arguments.days), "--days is {}; expected 0.01 to 3650", arguments.days);
     let options = GeneratorOptions {
         shape: arguments.shape,
         fleet: FleetSize { satellite_count: arguments.satellite_count, center_count: arguments.center_count },
-        duration_s: f64::from(arguments.days) * 86_400.0,
+        duration_s: (arguments.days * 86_400.0).round(),
         command_count: arguments.command_count.into(),
         has_wan: !arguments.no_wan,
         seed: arguments.seed.into(),
     };
     println!(
         "{}",
-        generate_scenario(&options)
+        generate_mission(&options, &arguments.mission)
             .map_err(anyhow::Error::msg)?
             .write_directory(&arguments.output_directory)?
             .display()

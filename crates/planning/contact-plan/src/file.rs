@@ -1,6 +1,6 @@
 //! A plan file as written, before it is restricted to a fleet's node numbers.
 
-use crate::{MissionTime, NodeNames, UtcScale, hdtn, ionrc, pass_list};
+use crate::{MissionTime, NodeNames, Site, UtcScale, hdtn, ionrc, pass_list};
 use jiff::Timestamp;
 use std::collections::BTreeSet;
 
@@ -40,6 +40,8 @@ pub struct ScheduledContact {
     pub receiver: u64,
     /// Infinite for an HDTN contact without a rate limit.
     pub bytes_per_s: f64,
+    /// An index into [`PlanFile::sites`].
+    pub site_index: Option<u16>,
 }
 
 /// The scheduled contacts of a file, in file order. Registrations and hypothetical contacts are left out.
@@ -55,6 +57,7 @@ pub struct PlanFile {
     pub epoch: Option<Timestamp>,
     /// The names that a pass list gives beside node numbers.
     pub names: NodeNames,
+    pub sites: Vec<Site>,
     /// The file has absolute times and no epoch was given, so they were read as time since the Unix epoch.
     pub has_unpinned_times: bool,
     /// One message for each line or contact that was left out as invalid.
@@ -91,6 +94,7 @@ impl PlanFile {
             cancelled_contacts: Vec::new(),
             epoch,
             names: NodeNames::default(),
+            sites: Vec::new(),
             has_unpinned_times: false,
             warnings: Vec::new(),
         }
@@ -182,6 +186,7 @@ impl PlanBuilder {
         [start_ms, end_ms]: [i64; 2],
         [sender, receiver]: [u64; 2],
         bytes_per_s: f64,
+        site_index: Option<u16>,
         booking: Booking,
     ) -> Result<(), String> {
         check_interval(start_ms, end_ms)?;
@@ -190,7 +195,8 @@ impl PlanBuilder {
             return Ok(());
         }
         let [start_ms, end_ms] = [start_ms, end_ms].map(|time_ms| time_ms.max(0).cast_unsigned());
-        let contact = ScheduledContact { start_ms, end_ms, sender, receiver, bytes_per_s }.validate_rate()?;
+        let contact =
+            ScheduledContact { start_ms, end_ms, sender, receiver, bytes_per_s, site_index }.validate_rate()?;
         match booking {
             Booking::Scheduled => self.file.contacts.push(contact),
             Booking::Fixed => {

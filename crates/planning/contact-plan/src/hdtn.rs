@@ -51,6 +51,7 @@ fn convert_contact(contact: &JsonContact) -> Result<ScheduledContact, String> {
     let bits_per_s = (contact.rate_bits_per_sec.or(contact.rate.map(|megabits_per_s| megabits_per_s * 1e6)))
         .ok_or("missing field `rateBitsPerSec` (or the older `rate`, in Mbit/s)")?;
     ScheduledContact {
+        site_index: None,
         start_ms: convert_to_milliseconds(contact.start_time)?,
         end_ms: convert_to_milliseconds(contact.end_time)?,
         sender: contact.source,

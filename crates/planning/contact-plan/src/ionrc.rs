@@ -6,12 +6,14 @@ use crate::file::{
     Booking, FileTime, MAX_TIME_MS, ParseError, PlanBuilder, PlanContext, PlanFile, PlanFormat, check_interval,
     convert_to_milliseconds,
 };
-use crate::{NodeNames, StatedZone, parse_timestamp};
+use crate::{NodeId, NodeNames, Site, StatedZone, parse_timestamp};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// Starts the comment that declares the UTC time of `+0`. An `@` command would do so too, but few tools read one.
 pub(crate) const EPOCH_COMMENT: &str = "# orbital-epoch";
+/// Starts the comment `CENTER ANTENNA_COUNT NAME`, which declares the site of the center's contacts below it.
+pub(crate) const SITE_COMMENT: &str = "# orbital-site";
 
 /// The sender, the receiver, the start in milliseconds and the line number.
 type ContactKey = (u64, u64, i64, usize);
@@ -28,6 +30,7 @@ pub(crate) fn parse(text: &str, context: &PlanContext) -> Result<PlanFile, Parse
         stated_zones,
         reference_ms,
         contacts: BTreeMap::new(),
+        site_indexes: BTreeMap::new(),
         line_number: 0,
     };
     for (line, line_number) in text.lines().zip(1..) {
@@ -36,6 +39,10 @@ pub(crate) fn parse(text: &str, context: &PlanContext) -> Result<PlanFile, Parse
         if let Some(epoch) = parse_epoch_comment(line) {
             parser.builder.declared_epoch = Some(epoch.map_err(create_error)?);
             parser.reset_reference_time();
+            parser.site_indexes.clear();
+        }
+        if let Some(fields) = line.trim_start().strip_prefix(SITE_COMMENT).filter(|rest| rest.starts_with(' ')) {
+            parser.declare_site(fields).map_err(create_error)?;
         }
         let command = line.split_once('#').map_or(line, |(command, _comment)| command);
         let tokens: Vec<&str> = command.split_whitespace().collect();
@@ -48,9 +55,15 @@ pub(crate) fn parse(text: &str, context: &PlanContext) -> Result<PlanFile, Parse
     }
     let mut contacts = Vec::from_iter(parser.contacts);
     contacts.sort_unstable_by_key(|((.., line_number), _)| *line_number);
-    for ((sender, receiver, start_ms, line_number), (end_ms, bytes_per_s)) in contacts {
-        (parser.builder.add_contact([start_ms, end_ms], [sender, receiver], bytes_per_s, Booking::Scheduled))
-            .map_err(|reason| ParseError::Line { line_number, reason })?;
+    for ((sender, receiver, start_ms, line_number), (end_ms, bytes_per_s, site_index)) in contacts {
+        (parser.builder.add_contact(
+            [start_ms, end_ms],
+            [sender, receiver],
+            bytes_per_s,
+            site_index,
+            Booking::Scheduled,
+        ))
+        .map_err(|reason| ParseError::Line { line_number, reason })?;
     }
     Ok(parser.builder.finish_file())
 }
@@ -65,14 +78,28 @@ struct Parser<'a> {
     stated_zones: Vec<StatedZone>,
     /// The time that `+0` stands for. `@` commands move it.
     reference_ms: i64,
-    /// The end in milliseconds and the rate of each contact.
-    contacts: BTreeMap<ContactKey, (i64, f64)>,
+    /// The end in milliseconds, the rate and the site index of each contact.
+    contacts: BTreeMap<ContactKey, (i64, f64, Option<u16>)>,
+    /// The last declared site of each center.
+    site_indexes: BTreeMap<u64, u16>,
     line_number: usize,
 }
 
 impl Parser<'_> {
     fn reset_reference_time(&mut self) {
         self.reference_ms = self.builder.convert_time(FileTime::Relative(0));
+    }
+
+    fn declare_site(&mut self, fields: &str) -> Result<(), String> {
+        let fields = Vec::from_iter(fields.trim().splitn(3, ' '));
+        let [center, antenna_count, name] = fields[..] else {
+            return Err(format!("expected `{SITE_COMMENT} CENTER ANTENNA_COUNT NAME`"));
+        };
+        let number = self.parse_node(center)?;
+        let center = u16::try_from(number).map_err(|_| format!("center {number} is out of range"))?;
+        let site = Site::parse_fields(NodeId(center), name.trim(), antenna_count)?;
+        self.site_indexes.insert(number, site.insert_into(&mut self.builder.file.sites)?);
+        Ok(())
     }
 
     fn apply_command(&mut self, tokens: &[&str]) -> Result<(), String> {
@@ -82,7 +109,7 @@ impl Parser<'_> {
                 check_confidence(confidence)?;
                 let keys = self.parse_selector(start, sender, receiver)?;
                 let rate = parse_decimal("rate", rate)?;
-                for (_, (_, bytes_per_s)) in self.contacts.range_mut(keys) {
+                for (_, (_, bytes_per_s, _)) in self.contacts.range_mut(keys) {
                     *bytes_per_s = rate;
                 }
             }
@@ -126,7 +153,9 @@ impl Parser<'_> {
                 let end_ms = self.parse_time(end)?;
                 check_interval(start_ms, end_ms)?;
                 let key = (self.parse_node(sender)?, self.parse_node(receiver)?, start_ms, self.line_number);
-                self.contacts.insert(key, (end_ms, parse_decimal("rate", rate)?));
+                let has_satellite = [key.0, key.1].iter().any(|node| NodeId(*node as u16).is_satellite());
+                let site_index = [key.0, key.1].iter().find_map(|node| self.site_indexes.get(node).copied());
+                self.contacts.insert(key, (end_ms, parse_decimal("rate", rate)?, site_index.filter(|_| has_satellite)));
                 Ok(())
             }
             _ => {

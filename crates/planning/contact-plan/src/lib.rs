@@ -4,8 +4,10 @@
 //! - [`ContactPlan`] is a fleet's plan in canonical form. Genesis names the digest of its encoding.
 //! - [`FleetPlan`] is that plan with the planners' changes, each of which holds a [`PlanDifference`].
 //! - [`Notice`] is a change that holds an outage, an operator's booking or a heartbeat of the planner service instead.
+//! - [`Antennas`] says how many passes each of a center's [`Sites`] serves at a time.
 //! - [`Topology`] computes when news can arrive, and when a quorum of votes can return, at the earliest.
 
+mod antennas;
 mod booking;
 mod difference;
 mod draft;
@@ -26,6 +28,7 @@ mod pass_list;
 mod pass_list_writer;
 mod plan;
 mod repetition;
+mod sites;
 pub mod table;
 mod time_zone;
 mod timestamp;
@@ -33,6 +36,7 @@ mod topology;
 mod usability;
 mod utc;
 
+pub use antennas::Antennas;
 pub use booking::{
     MAX_SCHEDULE_BYTES, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
 };
@@ -52,6 +56,7 @@ pub use pass::{Pass, Radio, list_two_way_passes};
 pub use pass_list::DEFAULT_BYTES_PER_S;
 pub use plan::{Contact, ContactPlan, PlanError, UNLIMITED_RATE};
 pub use repetition::Repetition;
+pub use sites::{Site, Sites};
 pub use time_zone::{StatedZone, TableZones};
 pub use timestamp::{parse_timestamp, parse_utc_timestamp};
 pub use topology::{NodeTimes, Topology};

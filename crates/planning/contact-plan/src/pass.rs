@@ -21,11 +21,20 @@ pub struct Pass {
     pub peer: NodeId,
 }
 
-/// A center's antenna, or one of a satellite's two radios. It serves one pass at a time.
+/// The antennas of a site, or one of a satellite's two radios. [`crate::Antennas`] has its capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Radio {
     pub node: NodeId,
     pub is_crosslink: bool,
+    /// `None` for a satellite, and for the passes of a center that have no known site.
+    pub site_index: Option<u16>,
+}
+
+impl Radio {
+    /// Returns a radio without a site.
+    pub const fn new(node: NodeId, is_crosslink: bool) -> Self {
+        Self { node, is_crosslink, site_index: None }
+    }
 }
 
 impl From<&Contact> for Pass {
@@ -58,7 +67,7 @@ impl Pass {
     }
 
     pub fn get_radios(&self) -> [Radio; 2] {
-        self.get_nodes().map(|node| Radio { node, is_crosslink: self.is_crosslink() })
+        self.get_nodes().map(|node| Radio::new(node, self.is_crosslink()))
     }
 
     /// Returns whether fewer than `slew_ms` lie between the two passes, whatever their radios.

@@ -2,7 +2,7 @@
 
 use crate::file::{Booking, FileTime, PlanBuilder, PlanContext, PlanFile, PlanFormat, convert_to_milliseconds};
 use crate::table::{Column, Qualifier, Row, Table, normalize_name, parse_flag};
-use crate::{NodeId, NodeNames, TableZones, parse_timestamp};
+use crate::{NodeId, NodeNames, Site, TableZones, parse_timestamp};
 use jiff::{SignedDuration, Timestamp};
 
 /// The rate of a pass whose row names none: 16 kbit/s.
@@ -92,6 +92,8 @@ struct Columns {
     direction: Column,
     fixed: Column,
     status: Column,
+    site: Column,
+    antenna_count: Column,
     time_zones: TableZones,
 }
 
@@ -104,6 +106,7 @@ struct Pass {
     /// Whether the satellite sends, and whether it receives.
     directions: [bool; 2],
     booking: Booking,
+    site: Option<Site>,
 }
 
 pub(crate) fn find_table(text: &str) -> Result<Option<Table>, String> {
@@ -127,9 +130,10 @@ fn add_pass(builder: &mut PlanBuilder, pass: &Pass, row: &Row) -> Result<(), Str
         builder.file.names.add_name(node, row.get_field(name_column));
     }
     let [satellite, peer] = pass.nodes.map(|(node, _)| u64::from(node.0));
+    let site_index = pass.site.clone().map(|site| site.insert_into(&mut builder.file.sites)).transpose()?;
     for (nodes, is_open) in [[satellite, peer], [peer, satellite]].into_iter().zip(pass.directions) {
         if is_open {
-            builder.add_contact(interval_ms, nodes, pass.bytes_per_s, pass.booking)?;
+            builder.add_contact(interval_ms, nodes, pass.bytes_per_s, site_index, pass.booking)?;
         }
     }
     Ok(())
@@ -167,7 +171,8 @@ impl Columns {
         let status = table.find_column(&STATUS)?;
         table.reject_qualifiers(&[bytes_per_s, bits_per_s, status], &QUALIFIERS)?;
         let time_zones = TableZones::find_in_table(table)?;
-        Ok(Self { times, nodes, bytes_per_s, bits_per_s, direction, fixed, status, time_zones })
+        let (site, antenna_count) = find_pair(&["site"], &["antenna_count"])?;
+        Ok(Self { times, nodes, bytes_per_s, bits_per_s, direction, fixed, status, site, antenna_count, time_zones })
     }
 
     fn check_time_zone(&self, row: &Row) -> Result<(), String> {
@@ -227,7 +232,16 @@ impl Columns {
             other => return Err(format!("link_direction `{other:.40}` is not both, send or receive")),
         };
         let booking = self.parse_booking(row)?;
-        Ok(Pass { times: [start, end], epoch: start_epoch.or(end_epoch), nodes, bytes_per_s, directions, booking })
+        let site = self.parse_site(row, nodes.map(|(node, _)| node))?;
+        let epoch = start_epoch.or(end_epoch);
+        Ok(Pass { times: [start, end], epoch, nodes, bytes_per_s, directions, booking, site })
+    }
+
+    /// A row declares a site only with both of its fields, since other tools write a column `site` alone.
+    fn parse_site(&self, row: &Row, [satellite, peer]: [NodeId; 2]) -> Result<Option<Site>, String> {
+        let [name, antenna_count] = [self.site, self.antenna_count].map(|column| row.get_field(column));
+        let is_declared = !name.is_empty() && !antenna_count.is_empty() && satellite.is_satellite();
+        is_declared.then(|| Site::parse_fields(peer, name.trim_start_matches('\''), antenna_count)).transpose()
     }
 }
 

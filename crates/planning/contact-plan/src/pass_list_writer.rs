@@ -21,6 +21,8 @@ impl ContactPlan {
         let get_name = |node: Option<NodeId>| context.names.get_name(node?);
         let format_name = |node| escape_formula(get_name(node).unwrap_or_default().to_owned());
         let has_names = |index: usize| self.list_pass_rows().any(|row| get_name(row.nodes[index]).is_some());
+        let find_site = |row: &PassRow| self.get_sites().find_site(&(&row.contact).into());
+        let has_sites = !self.get_sites().list_sites().is_empty();
         type FormatField<'a> = &'a dyn Fn(&PassRow) -> String;
         let columns: [(&str, bool, FormatField); _] = [
             ("start_s", true, &|row| format_seconds(row.contact.start)),
@@ -33,6 +35,12 @@ impl ContactPlan {
             ("satellite_name", has_names(0), &|row| format_name(row.nodes[0])),
             ("center_name", has_names(1), &|row| format_name(row.nodes[1])),
             ("peer_name", has_names(2), &|row| format_name(row.nodes[2])),
+            ("site", has_sites, &|row| {
+                find_site(row).map(|site| escape_formula(site.name.clone())).unwrap_or_default()
+            }),
+            ("antenna_count", has_sites, &|row| {
+                find_site(row).map(|site| site.antenna_count.to_string()).unwrap_or_default()
+            }),
             ("bytes_per_s", true, &|row| row.contact.bytes_per_s.to_string()),
             ("link_direction", self.list_pass_rows().any(|row| !row.direction.is_empty()), &|row| {
                 row.direction.to_owned()

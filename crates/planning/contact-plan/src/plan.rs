@@ -1,7 +1,7 @@
 //! A fleet's contact plan and its canonical encoding.
 
 use crate::file::{MAX_TIME_MS, ParseError, PlanContext, PlanFile, ScheduledContact};
-use crate::{MissionTime, NodeId};
+use crate::{MissionTime, NodeId, Pass, Site, Sites};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::Hash;
 use orbital_protocol::codec::{self, DecodeError};
@@ -30,11 +30,20 @@ pub struct Contact {
 
 /// Contacts that can carry data, sorted by start and without duplicates. Contacts of one pair may overlap.
 ///
-/// A clone shares the contacts.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// A clone shares the contacts. Equality and the binary encodings ignore the sites.
+#[derive(Clone, Debug, Default)]
 pub struct ContactPlan {
     contacts: Arc<Vec<Contact>>,
+    sites: Arc<Sites>,
 }
+
+impl PartialEq for ContactPlan {
+    fn eq(&self, other: &Self) -> bool {
+        self.contacts == other.contacts
+    }
+}
+
+impl Eq for ContactPlan {}
 
 #[derive(Debug, thiserror::Error)]
 pub enum PlanError {
@@ -89,7 +98,16 @@ impl ContactPlan {
         contacts.retain(Contact::can_carry_data);
         contacts.sort_unstable();
         contacts.dedup();
-        Self { contacts: Arc::new(contacts) }
+        Self { contacts: Arc::new(contacts), sites: Arc::default() }
+    }
+
+    /// Declares the sites that serve the passes. A plan that is selected from this one keeps them.
+    pub fn with_sites(self, sites: Sites) -> Self {
+        Self { sites: Arc::new(sites), ..self }
+    }
+
+    pub fn get_sites(&self) -> &Sites {
+        &self.sites
     }
 
     /// Parses a plan file whose times are relative to the mission start.
@@ -112,12 +130,16 @@ impl ContactPlan {
     }
 
     pub fn from_file(file: &PlanFile) -> Result<Self, PlanError> {
-        Ok(Self::new(file.contacts.iter().map(Contact::try_from).collect::<Result<Vec<_>, _>>()?))
+        let contacts = file.contacts.iter().map(Contact::try_from).collect::<Result<Vec<_>, _>>()?;
+        let site_indexes = file.contacts.iter().map(|contact| contact.site_index);
+        let passes = contacts.iter().zip(site_indexes).filter_map(|(contact, index)| Some((contact.into(), index?)));
+        let sites = Sites::new(file.sites.clone(), passes);
+        Ok(Self::new(contacts).with_sites(sites))
     }
 
     /// Formats the plan as `ionrc` text that [`Self::parse`] reads back to an equal plan.
     pub fn format_ionrc(&self) -> String {
-        self.contacts.iter().map(Contact::format_ionrc_line).collect()
+        self.list_ionrc_lines().collect()
     }
 
     /// Writes the text of [`Self::format_ionrc`], and declares the epoch of `context`, if any, in a comment.
@@ -125,7 +147,23 @@ impl ContactPlan {
         if let Some(epoch) = context.epoch {
             writeln!(output, "{} {epoch}", crate::ionrc::EPOCH_COMMENT)?;
         }
-        self.contacts.iter().try_for_each(|contact| output.write_all(contact.format_ionrc_line().as_bytes()))
+        self.list_ionrc_lines().try_for_each(|line| output.write_all(line.as_bytes()))
+    }
+
+    /// Lists the contacts without a site, and then those of each site below its declaration.
+    fn list_ionrc_lines(&self) -> impl Iterator<Item = String> {
+        let site_count = self.sites.list_sites().len() as u16;
+        let mut groups = BTreeMap::from_iter((0..site_count).map(|index| (Some(index), Vec::new())));
+        for contact in self.contacts.iter() {
+            groups.entry(self.sites.find_site_index(&Pass::from(contact))).or_default().push(contact);
+        }
+        groups.into_iter().flat_map(|(site_index, contacts)| {
+            let declaration = site_index.map(|index| {
+                let Site { center, name, antenna_count } = &self.sites.list_sites()[usize::from(index)];
+                format!("{} {} {antenna_count} {name}\n", crate::ionrc::SITE_COMMENT, center.0)
+            });
+            declaration.into_iter().chain(contacts.into_iter().map(Contact::format_ionrc_line))
+        })
     }
 
     /// Returns the canonical encoding: a version byte and the borsh list of contacts.
@@ -167,7 +205,9 @@ impl ContactPlan {
         }
         let contacts: Vec<Contact> = codec::decode_versioned(FORMAT_VERSION, bytes)?;
         let is_canonical = contacts.is_sorted_by(|a, b| a < b) && contacts.iter().all(Contact::can_carry_data);
-        if is_canonical { Ok(Self { contacts: Arc::new(contacts) }) } else { Err(PlanError::NotCanonical) }
+        is_canonical
+            .then(|| Self { contacts: Arc::new(contacts), sites: Arc::default() })
+            .ok_or(PlanError::NotCanonical)
     }
 
     /// Returns the SHA-256 digest of the canonical encoding.
@@ -201,7 +241,8 @@ impl ContactPlan {
     }
 
     pub fn filter_contacts(&self, is_kept: impl Fn(&Contact) -> bool) -> Self {
-        Self { contacts: Arc::new(self.contacts.iter().copied().filter(is_kept).collect()) }
+        let contacts = Arc::new(self.contacts.iter().copied().filter(is_kept).collect());
+        Self { contacts, sites: Arc::clone(&self.sites) }
     }
 
     /// Returns the contacts that `other` lacks.
@@ -227,7 +268,17 @@ impl ContactPlan {
 
     /// Returns the contacts of both plans.
     pub fn merge_plan(&self, other: &Self) -> Self {
-        Self::new(self.contacts.iter().chain(other.get_contacts()).copied())
+        Self { sites: self.merge_sites(other), ..Self::new(self.contacts.iter().chain(other.get_contacts()).copied()) }
+    }
+
+    pub(crate) fn merge_sites(&self, other: &Self) -> Arc<Sites> {
+        if other.sites.list_sites().is_empty() || Arc::ptr_eq(&self.sites, &other.sites) {
+            Arc::clone(&self.sites)
+        } else if self.sites.list_sites().is_empty() {
+            Arc::clone(&other.sites)
+        } else {
+            Arc::new(self.sites.merge_sites(&other.sites))
+        }
     }
 
     pub fn get_last_end(&self) -> Option<MissionTime> {

@@ -3,4 +3,5 @@
 mod formats;
 mod pass_list;
 mod plan_changes;
+mod sites;
 mod topology;

@@ -24,7 +24,7 @@ mod walker;
 pub use bulletin::describe_skipped_header;
 pub use elements::{ElementSet, number_satellites, parse_elements, parse_selected_elements};
 pub use oem::Segment;
-pub use predictor::{GroundPasses, OpportunityOptions, Pass, PredictionError, Predictor, convert_passes};
+pub use predictor::{GroundPasses, OpportunityOptions, Pass, PredictionError, Predictor};
 pub use satellite::{Orbit, Satellite, parse_satellites};
 pub use station::{Station, parse_stations};
 pub use walker::WalkerFleet;

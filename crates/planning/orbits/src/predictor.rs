@@ -6,7 +6,7 @@ use crate::station::EARTH_RADIUS_KM;
 use crate::{Satellite, Station};
 use glam::DVec3;
 use jiff::Timestamp;
-use orbital_contact_plan::{Contact, ContactPlan, DEFAULT_BYTES_PER_S, MissionTime, NodeId};
+use orbital_contact_plan::{Contact, ContactPlan, DEFAULT_BYTES_PER_S, MissionTime, NodeId, Sites};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -42,6 +42,8 @@ pub struct Pass {
     pub end_s: u32,
     pub satellite: NodeId,
     pub peer: NodeId,
+    /// The index of the station, for a ground pass.
+    pub station_index: Option<u16>,
 }
 
 /// Both lists are sorted.
@@ -168,18 +170,33 @@ impl Predictor {
             let peers = if options.crosslink_range_km > 0.0 { &self.satellites[index + 1..] } else { &[] };
             let crosslink_windows = peers.iter().flat_map(move |(peer, peer_ephemeris)| {
                 let intervals = find_crosslink_intervals([ephemeris, peer_ephemeris], options).into_iter();
-                intervals.filter_map(|interval| Pass::from_interval(interval, *satellite, *peer))
+                intervals.filter_map(|interval| Pass::from_interval(interval, *satellite, *peer, None))
             });
             ground_windows.chain(crosslink_windows).flat_map(|window| options.list_slots(window))
         })?;
-        Ok(convert_passes(&slots, options.bytes_per_s))
+        Ok(self.convert_passes(&slots, options.bytes_per_s))
+    }
+
+    /// Returns the plan that has each of the predicted `passes` in both directions, with their sites.
+    pub fn convert_passes(&self, passes: &[Pass], bytes_per_s: u32) -> ContactPlan {
+        let mut sites = Vec::new();
+        let site_indexes = Vec::from_iter(self.stations.iter().map(|station| {
+            sites.push(station.site.clone()?);
+            Some(sites.len() as u16 - 1)
+        }));
+        let site_passes = passes.iter().filter_map(|pass| {
+            Some(((&pass.to_contact(bytes_per_s)).into(), site_indexes[usize::from(pass.station_index?)]?))
+        });
+        let contacts = passes.iter().map(|pass| pass.to_contact(bytes_per_s));
+        ContactPlan::new(contacts.flat_map(|contact| [contact, contact.reverse_direction()]))
+            .with_sites(Sites::new(sites, site_passes))
     }
 
     fn list_station_passes(&self, satellite_index: usize) -> impl Iterator<Item = Pass> {
         let (satellite, ephemeris) = &self.satellites[satellite_index];
-        self.stations.iter().flat_map(move |station| {
+        self.stations.iter().zip(0..).flat_map(move |(station, index)| {
             let intervals = find_station_intervals(ephemeris, station).into_iter();
-            intervals.filter_map(|interval| Pass::from_interval(interval, *satellite, station.center))
+            intervals.filter_map(move |interval| Pass::from_interval(interval, *satellite, station.center, Some(index)))
         })
     }
 
@@ -201,25 +218,16 @@ impl Predictor {
     }
 }
 
-/// Returns the plan that has each pass in both directions.
-pub fn convert_passes(passes: &[Pass], bytes_per_s: u32) -> ContactPlan {
-    ContactPlan::new(passes.iter().flat_map(|&Pass { start_s, end_s, satellite, peer }| {
-        let [start, end] = [start_s, end_s].map(|time_s| MissionTime::from_seconds(time_s.into()));
-        [(satellite, peer), (peer, satellite)].map(|(sender, receiver)| Contact {
-            start,
-            end,
-            sender,
-            receiver,
-            bytes_per_s,
-        })
-    }))
-}
-
 impl Pass {
     /// Rounds to seconds. Returns `None` if nothing remains.
-    fn from_interval(interval: [f64; 2], satellite: NodeId, peer: NodeId) -> Option<Self> {
+    fn from_interval(interval: [f64; 2], satellite: NodeId, peer: NodeId, station_index: Option<u16>) -> Option<Self> {
         let [start_s, end_s] = interval.map(|time_s| time_s.round() as u32);
-        (start_s < end_s).then_some(Self { start_s, end_s, satellite, peer })
+        (start_s < end_s).then_some(Self { start_s, end_s, satellite, peer, station_index })
+    }
+
+    fn to_contact(self, bytes_per_s: u32) -> Contact {
+        let [start, end] = [self.start_s, self.end_s].map(|time_s| MissionTime::from_seconds(time_s.into()));
+        Contact { start, end, sender: self.satellite, receiver: self.peer, bytes_per_s }
     }
 
     pub fn get_duration_s(&self) -> u32 {

@@ -3,13 +3,13 @@
 use crate::elements::check_range;
 use glam::DVec3;
 use orbital_contact_plan::table::{Column, Qualifier, Row, Table, parse_integer};
-use orbital_contact_plan::{NodeId, NodeNames};
+use orbital_contact_plan::{NodeId, NodeNames, Site};
 use std::collections::BTreeSet;
 
 /// The semi-major axis of WGS 84.
 pub(crate) const EARTH_RADIUS_KM: f64 = 6378.137;
 const FLATTENING: f64 = 1.0 / 298.257_223_563;
-const MAX_STATION_COUNT: usize = 1000;
+const MAX_STATION_COUNT: usize = Site::MAX_COUNT;
 const LATITUDE: [&str; 6] = ["latitude_deg", "latitude", "lat_deg", "lat", "latitude (°N)", "lat (°N)"];
 const LONGITUDE: [&str; 10] = [
     "longitude_deg",
@@ -48,11 +48,14 @@ const QUALIFIERS: [Qualifier; 2] = [
     },
 ];
 
-/// The antenna of one center, in geodetic coordinates on WGS 84.
+/// One site of a center, in geodetic coordinates on WGS 84.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Station {
     pub center: NodeId,
+    /// The name of the center.
     pub name: Option<String>,
+    /// `None` for the only antenna of its center.
+    pub site: Option<Site>,
     pub latitude_deg: f64,
     /// East is positive.
     pub longitude_deg: f64,
@@ -61,7 +64,7 @@ pub struct Station {
 }
 
 /// Parses a CSV table of stations. A station without a center number takes it from `names`. If no station has one,
-/// they are numbered from 1001 in file order.
+/// they are numbered from 1001 in file order. Rows with one center are its sites, which need distinct names.
 pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, String> {
     let table = Table::parse(text, &LATITUDE)?
         .ok_or("expected CSV with the header center,name,latitude_deg,longitude_deg,altitude_m,min_elevation_deg")?;
@@ -76,6 +79,8 @@ pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, Str
     let east_west = table.find_column(&EAST_WEST)?;
     let altitude = table.require_column(&ALTITUDE)?;
     let min_elevation = table.require_column(&MIN_ELEVATION)?;
+    let site = table.find_column(&["site"])?;
+    let antenna_count = table.find_column(&["antenna_count"])?;
     table.reject_qualifiers(&[latitude, longitude, north_south, east_west], &QUALIFIERS)?;
     let rows = table.parse_rows(|row| {
         let latitude_deg = parse_coordinate(row, latitude, north_south, ["north", "south"])?;
@@ -87,6 +92,7 @@ pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, Str
         let station = Station {
             center: NodeId::FIRST_CENTER,
             name: name.map(str::to_owned),
+            site: None,
             latitude_deg: check_range(latitude.name, latitude_deg, -90.0..=90.0)?,
             longitude_deg: check_range(longitude.name, longitude_deg, -180.0..=360.0)?,
             altitude_m: check_range(altitude.name, row.parse_number(altitude)?, -500.0..=9000.0)?,
@@ -103,17 +109,22 @@ pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, Str
     })?;
     let has_numbers = rows.iter().any(|(number, _)| number.is_some()) || names.list_nodes().any(NodeId::is_center);
     let mut stations = Vec::new();
-    let mut centers = BTreeSet::new();
     for (((number, station), row), default_number) in rows.into_iter().zip(&table.rows).zip(NodeId::FIRST_CENTER.0..) {
         let line_number = row.line_number;
         let center = (number.or((!has_numbers).then_some(NodeId(default_number)))).ok_or_else(|| {
             format!("line {line_number}: the station has no center number, and --names gives it none")
         })?;
-        let is_new = centers.insert(center);
-        if !is_new || !center.is_center() {
-            return Err(format!("line {line_number}: center {center} is repeated or below {}", NodeId::FIRST_CENTER));
+        if !center.is_center() {
+            return Err(format!("line {line_number}: center {center} is below {}", NodeId::FIRST_CENTER));
         }
         stations.push(Station { center, ..station });
+    }
+    let centers = Vec::from_iter(stations.iter().map(|station| station.center));
+    let mut site_names = BTreeSet::new();
+    for (station, row) in stations.iter_mut().zip(&table.rows) {
+        let is_only_site = centers.iter().filter(|center| **center == station.center).count() == 1;
+        (station.declare_site(row.get_field(site), row.get_field(antenna_count), is_only_site, &mut site_names))
+            .map_err(|reason| format!("line {}: {reason}", row.line_number))?;
     }
     Ok(stations)
 }
@@ -151,6 +162,32 @@ fn parse_coordinate(
 }
 
 impl Station {
+    /// Without `site_name`, the station's name is that of the site, and no longer that of a center with several.
+    fn declare_site(
+        &mut self,
+        site_name: &str,
+        antenna_count: &str,
+        is_only_site: bool,
+        site_names: &mut BTreeSet<(NodeId, String)>,
+    ) -> Result<(), String> {
+        let center = self.center;
+        if is_only_site && antenna_count.is_empty() {
+            return Ok(());
+        }
+        let name = match site_name {
+            "" if is_only_site => self.name.clone(),
+            "" => self.name.take(),
+            name => Some(name.to_owned()),
+        };
+        let name = name.unwrap_or_else(|| center.0.to_string());
+        if !site_names.insert((center, name.clone())) {
+            return Err(format!("center {center} is repeated; give each of its sites its own name in the column site"));
+        }
+        let antenna_count = if antenna_count.is_empty() { "1" } else { antenna_count };
+        self.site = Some(Site::parse_fields(center, &name, antenna_count)?);
+        Ok(())
+    }
+
     /// Returns the Earth-fixed position in kilometers, and the unit vector of the zenith.
     pub(crate) fn compute_location(&self) -> (DVec3, DVec3) {
         let (sin_latitude, cos_latitude) = self.latitude_deg.to_radians().sin_cos();

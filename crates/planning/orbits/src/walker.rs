@@ -10,19 +10,27 @@ const GOLDEN_ANGLE_DEG: f64 = 137.508;
 /// Catalog numbers from this one on are outside the public catalog.
 const FIRST_CATALOG_NUMBER: u32 = 90_001;
 
-/// A Walker delta constellation, with stations spread evenly over the latitudes that it covers.
+/// A Walker constellation, with stations spread evenly over the latitudes that it covers.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct WalkerFleet {
     pub satellite_count: u16,
     pub plane_count: u16,
+    /// The arc over which the ascending nodes are spread: 360 for a delta pattern, 180 for a star pattern.
+    pub node_spread_deg: f64,
     pub inclination_deg: f64,
     pub altitude_km: f64,
     pub station_count: u16,
 }
 
 impl WalkerFleet {
-    pub const DEFAULT: Self =
-        Self { satellite_count: 31, plane_count: 6, inclination_deg: 53.0, altitude_km: 600.0, station_count: 6 };
+    pub const DEFAULT: Self = Self {
+        satellite_count: 31,
+        plane_count: 6,
+        node_spread_deg: 360.0,
+        inclination_deg: 53.0,
+        altitude_km: 600.0,
+        station_count: 6,
+    };
 
     /// Returns three lines per satellite, or the name of a field that is out of range.
     pub fn format_tles(&self, epoch: Timestamp) -> Result<String, String> {
@@ -31,6 +39,7 @@ impl WalkerFleet {
             ("the satellite count", f64::from(self.satellite_count), 1.0..=1000.0),
             ("the plane count", f64::from(self.plane_count), 1.0..=1000.0),
             ("the station count", f64::from(self.station_count), 1.0..=1000.0),
+            ("the spread of the nodes", self.node_spread_deg, 0.0..=360.0),
             ("the inclination", self.inclination_deg, 0.0..=180.0),
             ("the altitude", self.altitude_km, 200.0..=50_000.0),
             ("the year", f64::from(date_time.year()), 1957.0..=2056.0),
@@ -44,7 +53,7 @@ impl WalkerFleet {
             (EARTH_GRAVITY_KM3_PER_S2 / (EARTH_RADIUS_KM + self.altitude_km).powi(3)).sqrt() * 86_400.0 / TAU;
         let format_tle = |index: u16| {
             let number = FIRST_CATALOG_NUMBER + u32::from(index);
-            let node_deg = 360.0 * f64::from(index % self.plane_count) / f64::from(self.plane_count);
+            let node_deg = self.node_spread_deg * f64::from(index % self.plane_count) / f64::from(self.plane_count);
             let anomaly_deg = 360.0 * f64::from(index) / f64::from(self.satellite_count);
             let lines = [
                 format!("1 {number}U          {year:02}{day:012.8}  .00000000  00000-0  00000-0 0    0"),

@@ -25,7 +25,7 @@ fn agree_with_skyfield_before_and_after_the_epoch() {
     let GroundPasses { passes, cut_passes } = predictor.find_ground_passes().unwrap();
     assert_eq!((passes.len(), cut_passes.len()), (81, 2));
     let plans = [
-        convert_passes(&[passes, cut_passes].concat(), 1),
+        predictor.convert_passes(&[passes, cut_passes].concat(), 1),
         ContactPlan::parse(include_str!("data/skyfield.csv")).unwrap(),
     ];
     let [actual, expected] = plans.map(|plan| {
@@ -174,4 +174,26 @@ fn measure_element_age_from_the_set_in_use() {
         orbit.find_max_element_age(add_days(9)..add_days(20)),
         Some((Duration::from_secs(864_000), first.epoch))
     );
+}
+
+#[test]
+fn predict_the_passes_of_each_site_of_a_center() {
+    let names = NodeNames::default();
+    let start = EPOCH.parse().unwrap();
+    let satellites = number_satellites(vec![create_low_orbit()], &names, start).unwrap();
+    let predict_opportunities = |rows: &str| {
+        let text = format!("center,name,lat,lon,alt_m,min_elevation,antenna_count\n{rows}");
+        let stations = parse_stations(&text, &names).unwrap();
+        let predictor = Predictor::new(&satellites, &stations, start, Duration::from_secs(86_400)).unwrap();
+        predictor.find_opportunities(&OpportunityOptions::DEFAULT).unwrap()
+    };
+    let rows = [("1001,Svalbard,78.2,15.4,0,5,2\n", "Svalbard", 2), ("1001,Troll,-72,2.5,0,5,\n", "Troll", 1)];
+    let plan = predict_opportunities(&[rows[0].0, rows[1].0].concat());
+    for (row, name, antenna_count) in rows {
+        let expected_site = orbital_contact_plan::Site { center: NodeId(1001), name: name.to_owned(), antenna_count };
+        let site_plan =
+            plan.filter_contacts(|contact| plan.get_sites().find_site(&contact.into()) == Some(&expected_site));
+        assert!(!site_plan.get_contacts().is_empty());
+        assert_eq!(site_plan, predict_opportunities(row));
+    }
 }

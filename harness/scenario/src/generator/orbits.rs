@@ -4,7 +4,9 @@ use super::passes::Pass;
 use crate::FleetSize;
 use jiff::Timestamp;
 use orbital_contact_plan::{Contact, NodeNames};
-use orbital_orbits::{OpportunityOptions, Predictor, Station, WalkerFleet, number_satellites, parse_elements};
+use orbital_orbits::{
+    OpportunityOptions, Predictor, Satellite, Station, WalkerFleet, number_satellites, parse_elements,
+};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
@@ -34,21 +36,22 @@ pub fn compute_passes(
     duration_s: f64,
     random: &mut ChaCha8Rng,
 ) -> Result<Vec<Pass>, String> {
-    let start = Timestamp::from_second(random.random_range(EPOCHS_UNIX_S)).expect("the epoch is in range");
+    let start = draw_epoch(random);
     let constellation = WalkerFleet {
         satellite_count: fleet.satellite_count,
         plane_count: fleet.satellite_count.isqrt(),
         inclination_deg,
         altitude_km: ALTITUDE_KM,
         station_count: fleet.center_count,
+        ..WalkerFleet::DEFAULT
     };
-    let satellites =
-        number_satellites(parse_elements(&constellation.format_tles(start)?)?, &NodeNames::default(), start)?;
+    let satellites = create_satellites(&constellation, start)?;
     let random_sites =
         std::iter::repeat_with(|| (random.random_range(-55.0..65.0), random.random_range(-180.0..180.0)));
     let create_station = |(center, (latitude_deg, longitude_deg))| Station {
         center,
         name: None,
+        site: None,
         latitude_deg,
         longitude_deg,
         altitude_m: 0.0,
@@ -66,6 +69,14 @@ pub fn compute_passes(
         )
     };
     Ok(plan.get_contacts().iter().filter(|contact| contact.sender < contact.receiver).map(create_pass).collect())
+}
+
+pub fn draw_epoch(random: &mut ChaCha8Rng) -> Timestamp {
+    Timestamp::from_second(random.random_range(EPOCHS_UNIX_S)).expect("the epoch is in range")
+}
+
+pub fn create_satellites(walker: &WalkerFleet, epoch: Timestamp) -> Result<Vec<Satellite>, String> {
+    number_satellites(parse_elements(&walker.format_tles(epoch)?)?, &NodeNames::default(), epoch)
 }
 
 #[cfg(test)]

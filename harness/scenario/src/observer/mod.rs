@@ -16,7 +16,10 @@ mod passes;
 mod reports;
 mod statuses;
 
-use crate::{BookingKind, BookingReport, CommandReport, Promise, Report, Scenario, Violation};
+use crate::{
+    BookingKind, BookingReport, CommandKind, CommandReport, PassByteTotals, Promise, Punctuality, Report, Scenario,
+    Violation,
+};
 use accounting::DiskLoss;
 use commands::{CommandRecord, OrderRecord};
 pub use entries::EntryKey;
@@ -61,6 +64,7 @@ pub struct Observer {
     reports: reports::ReportRecords,
     statuses: statuses::StatusRecords,
     pass_bytes: Vec<f64>,
+    total_pass_bytes: PassByteTotals,
     bookings: Vec<BookingReport>,
     satellite_storage_max_bytes: Option<u64>,
     workload: Option<serde_json::Value>,
@@ -92,6 +96,7 @@ impl Observer {
             reports: Default::default(),
             statuses: Default::default(),
             pass_bytes: Vec::new(),
+            total_pass_bytes: PassByteTotals::default(),
             bookings: Vec::new(),
             satellite_storage_max_bytes: None,
             workload: None,
@@ -145,6 +150,8 @@ impl Observer {
         let had_power = sent_bytes > 0 || self.scenario.compute_conditions(start).is_node_online(sender);
         if had_power && self.scenario.is_node_honest(sender) {
             self.pass_bytes.push(sent_bytes as f64);
+            let PassByteTotals { gateways, satellites } = &mut self.total_pass_bytes;
+            *(if sender.is_center() { gateways } else { satellites }) += sent_bytes;
         }
     }
 
@@ -178,6 +185,16 @@ impl Observer {
         &self.violations
     }
 
+    fn compute_punctuality(&self, reports: &[CommandReport], kind: CommandKind) -> Punctuality {
+        let due_commands = self.scenario.commands.iter().zip(reports).filter(|(command, _)| {
+            let deadline = command.execute_time.map(|time| time.add_ms(orbital_protocol::DEFAULT_TOLERANCE_MS));
+            command.kind == kind
+                && command.cancel_time.is_none()
+                && deadline.is_some_and(|time| time <= self.scenario.duration)
+        });
+        due_commands.map(|(_, report)| report.executed_s.is_some()).collect()
+    }
+
     /// Runs the checks that need the whole record, and returns the report.
     pub fn create_report(mut self) -> Report {
         self.check_commands();
@@ -193,6 +210,8 @@ impl Observer {
             command_acceptance_wait_s: awaited_commands
                 .map(|command| command.compute_wait_s(command.accepted_s))
                 .collect(),
+            timed_burns: self.compute_punctuality(&commands, CommandKind::Burn),
+            timed_routine_commands: self.compute_punctuality(&commands, CommandKind::Routine),
             commands,
             recovered_command_count: self.count_recovered_commands(),
             satellites: self.list_satellite_reports(),
@@ -201,6 +220,7 @@ impl Observer {
             violations: self.violations,
             view_change_count: self.root.views.len(),
             pass_bytes: self.pass_bytes.into_iter().collect(),
+            total_pass_bytes: self.total_pass_bytes,
             forks: self.root.forks.into_values().collect(),
             bookings: self.bookings,
             root_height: self.root.height,

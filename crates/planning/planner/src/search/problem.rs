@@ -62,7 +62,7 @@ impl<'a> Problem<'a> {
         let convert_duration = |value_ms: u64| value_ms.min(duration_ms) as u32;
         let radios: Vec<Radio> = [(satellites, false), (satellites, true), (fleet.get_centers(), false)]
             .into_iter()
-            .flat_map(|(nodes, is_crosslink)| nodes.iter().map(move |&node| Radio { node, is_crosslink }))
+            .flat_map(|(nodes, is_crosslink)| nodes.iter().map(move |&node| Radio::new(node, is_crosslink)))
             .collect();
         let radio_indexes: BTreeMap<Radio, u16> = radios.iter().copied().zip(0..).collect();
         let create_limits = |&radio: &Radio| RadioLimits {
