@@ -21,7 +21,7 @@ impl Client {
     /// Asks every gateway for which the session has an address.
     pub async fn fetch_link_reports(&self) -> LinkReports {
         let fetch_report = |center| async move {
-            let response = self.query_gateway(center, &GatewayRequest::GetLinkReportWithStalls);
+            let response = self.query_gateway(center, &GatewayRequest::GetFullLinkReport);
             match self.limit_request(center, LINK_REPORT_TIMEOUT, response).await {
                 Ok(GatewayResponse::LinkReport(report)) => (center, Some(report)),
                 _ => (center, None),

@@ -43,15 +43,17 @@ pub enum GatewayRequest {
     GetRecoveryReport,
     /// Answered by [`GatewayResponse::Dictionary`], if the registry names the blob as a dictionary.
     GetDictionary(BlobId),
-    /// Answered by [`GatewayResponse::LinkReport`] without its last two fields, which clients of 59c83e23 cannot decode.
+    /// Answered by [`GatewayResponse::LinkReport`] without its suffixes, which clients of 59c83e23 cannot decode.
     GetLinkReport,
     /// Like [`Self::UploadBlob`]. From a client with the relay role, the blob counts against the share of `uploader`.
     RelayBlob { uploader: crate::PrincipalId, bytes: Vec<u8> },
-    /// Answered by [`GatewayResponse::LinkReport`].
+    /// Answered by [`GatewayResponse::LinkReport`] without `uplink_losses`, which clients of a96668e5 cannot decode.
     GetLinkReportWithStalls,
     /// Precedes the issue of `orders`, and needs format 4. Unless they are drafts, the gateway keeps the uploaded image of
     /// each until that order or its window has ended. Answered by [`GatewayResponse::ExcessOrder`].
     AnnounceOrders { orders: Vec<OrderSummary>, is_draft: bool },
+    /// Answered by [`GatewayResponse::LinkReport`].
+    GetFullLinkReport,
 }
 
 /// What a gateway needs to reserve space for an order.

@@ -155,18 +155,45 @@ pub struct LinkReport {
     pub stalled_commands: Vec<(CommandId, StallCause)>,
     /// The satellites' rejoin requests that are not final yet.
     pub pending_rejoins: Vec<RejoinRequest>,
+    /// Per satellite, since the gateway's start.
+    pub uplink_losses: BTreeMap<NodeId, FrameLoss>,
 }
 
-/// The last two fields are omitted if both are empty, which is the format of release 59c83e23.
+/// The recent data frames that one node has sent to another in two-way passes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FrameLoss {
+    pub sent_count: u16,
+    /// Those of them that repeated a lost frame.
+    pub repeated_count: u16,
+}
+
+impl FrameLoss {
+    /// Both counts are halved at this `sent_count`, which is about two full passes.
+    const MAX_SENT_COUNT: u16 = 2048;
+
+    pub fn record_frame(&mut self, is_repeated: bool) {
+        if self.sent_count >= Self::MAX_SENT_COUNT {
+            *self = Self { sent_count: self.sent_count / 2, repeated_count: self.repeated_count / 2 };
+        }
+        self.sent_count += 1;
+        self.repeated_count += u16::from(is_repeated);
+    }
+}
+
+/// Empty suffixes are omitted. Release a96668e5 decodes only the first, and release 59c83e23 neither.
 impl BorshSerialize for LinkReport {
     fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
         let Self { passes, last_heard_at, non_voting_satellites, connected_gateways, unsent_image_bytes, .. } = self;
         let fields = (passes, last_heard_at, non_voting_satellites, connected_gateways, unsent_image_bytes);
         BorshSerialize::serialize(&fields, writer)?;
-        if self.stalled_commands.is_empty() && self.pending_rejoins.is_empty() {
-            return Ok(());
+        let has_second_suffix = !self.uplink_losses.is_empty();
+        if has_second_suffix || !self.stalled_commands.is_empty() || !self.pending_rejoins.is_empty() {
+            BorshSerialize::serialize(&(&self.stalled_commands, &self.pending_rejoins), writer)?;
         }
-        BorshSerialize::serialize(&(&self.stalled_commands, &self.pending_rejoins), writer)
+        if has_second_suffix {
+            BorshSerialize::serialize(&self.uplink_losses, writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -176,8 +203,10 @@ impl BorshDeserialize for LinkReport {
             BorshDeserialize::deserialize_reader(reader)?;
         let mut suffix = Vec::new();
         reader.read_to_end(&mut suffix)?;
+        let suffix = &mut suffix.as_slice();
         let (stalled_commands, pending_rejoins) =
-            if suffix.is_empty() { Default::default() } else { borsh::from_slice(&suffix)? };
+            if suffix.is_empty() { Default::default() } else { BorshDeserialize::deserialize(suffix)? };
+        let uplink_losses = if suffix.is_empty() { Default::default() } else { borsh::from_slice(suffix)? };
         Ok(Self {
             passes,
             last_heard_at,
@@ -186,6 +215,7 @@ impl BorshDeserialize for LinkReport {
             unsent_image_bytes,
             stalled_commands,
             pending_rejoins,
+            uplink_losses,
         })
     }
 }

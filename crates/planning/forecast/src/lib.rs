@@ -12,7 +12,7 @@ mod health;
 
 pub use awaited::Awaited;
 pub use execution::{Prerequisites, compute_forecasts};
-pub use health::{FleetHealth, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState};
+pub use health::{FleetHealth, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState, UplinkLosses};
 
 use orbital_contact_plan::{Contact, ContactPlan, NodeTimes, Topology};
 use orbital_protocol::{MissionTime, NodeId, Registry, VoteProgress, compute_minimal_quorum_size};
@@ -107,6 +107,8 @@ pub fn get_current_sweep(progress: &VoteProgress) -> (&[NodeId], usize) {
 
 /// One draw of missed passes.
 struct Trial {
+    /// The frame loss of each uplink is this many standard deviations above its estimate.
+    loss_deviation_count: f64,
     contacts: Vec<Contact>,
     root_final: Option<MissionTime>,
     /// When each node can hold the command with its proof.
@@ -258,7 +260,10 @@ impl ForecastInput<'_> {
         let root_final =
             if self.progress.is_final { Some(self.now) } else { self.compute_root_final(trial_index, &topology) };
         let arrivals = root_final.map(|time| topology.compute_arrivals(self.center, time)).unwrap_or_default();
-        Trial { contacts, root_final, arrivals }
+        // The quantile of a logistic distribution with variance 1.
+        let share = (trial_index as f64 + 0.5) / TRIAL_COUNT as f64;
+        let loss_deviation_count = (share / (1.0 - share)).ln() * 3f64.sqrt() / std::f64::consts::PI;
+        Trial { loss_deviation_count, contacts, root_final, arrivals }
     }
 
     fn compute_root_final(&self, trial_index: usize, topology: &Topology) -> Option<MissionTime> {

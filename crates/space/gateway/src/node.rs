@@ -269,6 +269,7 @@ impl GatewayMachine for GatewayNode {
             non_voting_satellites: self.vote_monitor.list_non_voting_satellites(now, self.relay.get_replica()),
             connected_gateways: self.relay.list_peers().filter(|peer| peer.is_center()).collect(),
             unsent_image_bytes: self.relay.get_courier().list_unsent_image_bytes(),
+            uplink_losses: self.relay.list_frame_losses().collect(),
             stalled_commands: self.relay.get_courier().list_stalled_commands(),
             pending_rejoins: self
                 .relay

@@ -40,9 +40,15 @@ pub fn answer_query(
             let mut report = node.get_link_report(now);
             report.stalled_commands.clear();
             report.pending_rejoins.clear();
+            report.uplink_losses.clear();
             GatewayResponse::LinkReport(report)
         }
-        GatewayRequest::GetLinkReportWithStalls => GatewayResponse::LinkReport(node.get_link_report(now)),
+        GatewayRequest::GetLinkReportWithStalls => {
+            let mut report = node.get_link_report(now);
+            report.uplink_losses.clear();
+            GatewayResponse::LinkReport(report)
+        }
+        GatewayRequest::GetFullLinkReport => GatewayResponse::LinkReport(node.get_link_report(now)),
         GatewayRequest::GetHead { .. }
         | GatewayRequest::UploadBlob(_)
         | GatewayRequest::RelayBlob { .. }

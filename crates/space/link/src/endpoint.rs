@@ -5,7 +5,7 @@ use crate::cipher::{FrameKey, FrameNumbers, LinkSecret};
 use crate::frame::{FrameError, InstanceId};
 use crate::modem::Carrier;
 use crate::peer::{KeyPair, PeerLink};
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::{FrameLoss, MissionTime, NodeId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A peer on a busy machine may stall for this much wall time, in a disk sync or in the scheduler.
@@ -162,6 +162,11 @@ impl Endpoint {
     pub fn get_deadline(&self) -> Option<MissionTime> {
         let deadline = self.active_peers.iter().filter_map(|peer| self.peers.get(peer)?.get_deadline()).min()?;
         Some(MissionTime(deadline.0.saturating_sub(self.clock_correction_ms)))
+    }
+
+    /// Lists each peer to which a two-way session has sent data.
+    pub fn list_frame_losses(&self) -> impl Iterator<Item = (NodeId, FrameLoss)> {
+        self.peers.iter().map(|(peer, link)| (*peer, link.frame_loss)).filter(|(_, loss)| loss.sent_count > 0)
     }
 
     /// Advances the pacer and the timers by `stopped_ms`, for which the caller's clock has stood still.

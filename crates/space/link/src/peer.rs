@@ -7,7 +7,7 @@ use crate::receiver::Receiver;
 use crate::round_trip::RoundTripEstimator;
 use crate::sender::{Selection, Sender};
 use crate::{Event, MAX_FRAME_SIZE};
-use orbital_protocol::{MissionTime, NodeId, X25519PublicKey};
+use orbital_protocol::{FrameLoss, MissionTime, NodeId, X25519PublicKey};
 use std::collections::VecDeque;
 
 /// On a slow link a frame takes at most a second, down to this size.
@@ -66,6 +66,7 @@ pub(crate) struct PeerLink {
     receiver: Option<Receiver>,
     last_receive_time: MissionTime,
     round_trip: RoundTripEstimator,
+    pub frame_loss: FrameLoss,
 }
 
 impl Transmitter {
@@ -110,6 +111,7 @@ impl PeerLink {
             receiver: None,
             last_receive_time: MissionTime(0),
             round_trip: RoundTripEstimator::default(),
+            frame_loss: FrameLoss::default(),
         }
     }
 
@@ -255,6 +257,9 @@ impl PeerLink {
             return None;
         }
 
+        if let (Mode::TwoWay, Some(Selection::Segment { window_index })) = (transmitter.mode, &selection) {
+            self.frame_loss.record_frame(transmitter.sender.is_transmitted(*window_index));
+        }
         let (mut header, payload) = transmitter.sender.create_frame(selection.as_ref(), payload_size);
         header.requests_acknowledgement |= transmitter.is_probe_due || transmitter.mode != Mode::TwoWay;
         if !matches!(selection, Some(Selection::Repair { .. })) {

@@ -69,6 +69,10 @@ impl Sender {
         !self.window.is_empty()
     }
 
+    pub fn is_transmitted(&self, window_index: usize) -> bool {
+        self.window[window_index].transmit_count > 0
+    }
+
     /// Returns whether the stream must be replaced because its frame counter is close to overflow.
     pub fn is_exhausted(&self) -> bool {
         self.counter >= u32::MAX / 2

@@ -142,6 +142,10 @@ impl Radio {
         self.endpoint.restart_sessions();
     }
 
+    pub(crate) fn list_frame_losses(&self) -> impl Iterator<Item = (NodeId, FrameLoss)> {
+        self.endpoint.list_frame_losses()
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.endpoint.poll_event()
     }

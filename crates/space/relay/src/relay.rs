@@ -168,6 +168,11 @@ impl Relay {
         self.radio.versions.list_mismatches()
     }
 
+    /// Lists each peer to which a two-way pass has carried data.
+    pub fn list_frame_losses(&self) -> impl Iterator<Item = (NodeId, FrameLoss)> {
+        self.radio.list_frame_losses()
+    }
+
     pub fn get_plans(&self) -> &Plans {
         &self.protocols.plans
     }

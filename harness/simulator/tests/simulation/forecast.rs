@@ -133,9 +133,8 @@ fn report_satellite_that_stops_within_continuous_contact() {
     assert_eq!(health.stations[&CENTER].failed_pass_count, 2);
 }
 
-/// A known bug: a forecast assumes that an image gets 85% of the planned capacity, and this seed loses 20% of its frames.
+/// This seed loses 20% of its frames.
 #[test]
-#[should_panic(expected = "is forecast to")]
 fn forecast_software_load_under_heavy_frame_loss() {
     let result = orbital_simulator::check_seed(6_200_014, orbital_protocol::FinalityMode::TwoPhase);
     assert_eq!(result.verdict, orbital_simulator::SeedVerdict::Passed);

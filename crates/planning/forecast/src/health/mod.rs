@@ -1,8 +1,11 @@
 //! The health of satellites and stations, from the passes that gateways have observed. Nothing in it is proven.
 
+mod frame_loss;
 mod misses;
 #[cfg(test)]
 mod tests;
+
+pub use frame_loss::UplinkLosses;
 
 use misses::{Side, estimate_miss_probability, list_attributed_misses, list_unreliable_satellites};
 use orbital_contact_plan::{Contact, ContactPlan, GroundPass};
@@ -92,6 +95,8 @@ pub struct FleetHealth {
     /// The passes of the last [`LinkReport::PERIOD_MS`] that have ended or been heard. `None`: no gateway reports it.
     #[serde(skip)]
     pub passes: BTreeMap<GroundPass, Option<PassResult>>,
+    #[serde(skip)]
+    pub uplink_losses: UplinkLosses,
 }
 
 impl fmt::Display for NodeState {
@@ -133,6 +138,7 @@ impl FleetHealth {
             stations: registry.list_active_centers().map(|center| (center, NodeHealth::default())).collect(),
             miss_probability: estimate_miss_probability(&passes, &unreliable_satellites),
             passes,
+            uplink_losses: UplinkLosses::from_reports(reports),
             ..Self::default()
         };
         health.set_last_heard_times(now, reports);
