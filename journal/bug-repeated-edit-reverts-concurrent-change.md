@@ -14,6 +14,17 @@ It is fewer if the older half does not fit in fewer changes.
 then edits the same pass once for each change of its share. Each edit needs a higher number than the last, so all its changes, with its repetitions, end above the delayed one. No numbering that treats the two drafts alike prevents that.
 A repetition that carries its original number would, but earlier releases would compute another plan from it.
 
+**Why no release can fix format 3.** Every node must compute the same plan from the same changes, and format 3 includes satellites that run a96668e5. That leaves only what a planner logs:
+
+| Option | Why it fails |
+|---|---|
+| Other numbers | The argument above |
+| The repeating planner omits what the delayed change edits | It has not seen that change |
+| It stops once its share is full | Its changes expire two days after their last contact, so a planner would stop replacing lost passes for days |
+| The author logs its change again | The service decides anew from the plan in force. `plan update` has ended by then, and cannot tell a repetition from a later edit |
+
+The case is therefore listed in the upgrade guide, and not among the known issues: `enable-format` is its fix.
+
 **The fix in format 4.** A repetition is a list of differences, each with its original number. The change's number orders only the eviction. Two alternatives were rejected on paper:
 a number for each pass costs about 3 bytes for each of up to 1,024 passes, where one for each group costs about 13 for each original change; and one repetition for each original change frees no room in the share.
 Equal numbers were ordered by hash, which a repetition changes, so a repeated edit follows the originals of its number: it is repeated only if it has prevailed.
