@@ -205,7 +205,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [The first `get` of a removed center failed](bug-first-read-of-removed-center.md)
 - [What the bug fixes cost](bug-fix-costs.md)
 - [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
-- [A forecast ignored lost frames](bug-forecast-ignores-frame-loss.md)
+- [A forecast gave an image a fixed share of every pass](bug-forecast-ignores-frame-loss.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [The overview of a fork showed only one branch](bug-fork-overview-shows-one-branch.md)
 - [A validator that knew of a fork denied a certified submission](bug-frozen-log-denies-submission.md)

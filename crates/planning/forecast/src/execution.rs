@@ -1,12 +1,10 @@
 //! Continues each trial from the uplink to the execution: image transfers, predecessors and execution times.
 
+use crate::transfer::{UplinkCapacity, compute_transfer_end};
 use crate::{Awaited, Estimate, Forecast, ForecastInput, LinkReports, TRIAL_COUNT, Trial, WindowWarning};
 use orbital_contact_plan::Contact;
 use orbital_protocol::{BlobId, CommandAction, CommandOrder, MissionTime, NodeId};
 use std::collections::BTreeMap;
-
-/// The share of a pass's planned capacity that carries chunks if no frame is lost, after framing and root traffic.
-const IMAGE_EFFICIENCY: f64 = 0.867;
 
 /// What a command waits for on board.
 #[derive(Clone, Copy, Debug, Default)]
@@ -143,38 +141,10 @@ impl Run {
         }
         let start = uplinked?.max(transfers.last().map_or(uplinked, |(_, end)| *end)?);
         let is_uplink = |contact: &&Contact| contact.receiver == input.target && contact.sender.is_center();
-        let add_efficiency = |contact: &Contact| {
-            let losses = &input.health.uplink_losses;
-            let loss = losses.estimate_loss(contact.sender, input.target, trial.loss_deviation_count);
-            (*contact, IMAGE_EFFICIENCY * (1.0 - loss))
-        };
-        let end =
-            compute_transfer_end(trial.contacts.iter().filter(is_uplink).map(add_efficiency), start, unsent_bytes);
+        let uplinks = trial.contacts.iter().filter(is_uplink);
+        let capacities = uplinks.map(|contact| UplinkCapacity::new(input, contact, trial.deviation_count));
+        let end = compute_transfer_end(capacities, start, unsent_bytes);
         transfers.push((image, end));
         end
     }
-}
-
-/// Each of `uplinks` has the share of its capacity that carries chunks. Chunks are accepted only in order, so passes that
-/// overlap do not add up.
-fn compute_transfer_end(
-    uplinks: impl Iterator<Item = (Contact, f64)>,
-    mut time: MissionTime,
-    size: u32,
-) -> Option<MissionTime> {
-    let mut remaining_bytes = f64::from(size);
-    if size == 0 {
-        return Some(time);
-    }
-    for (contact, efficiency) in uplinks {
-        let start = time.max(contact.start);
-        let bytes_per_ms = efficiency * f64::from(contact.bytes_per_s) / 1000.0;
-        let capacity_bytes = contact.end.get_ms_since(start) as f64 * bytes_per_ms;
-        if capacity_bytes >= remaining_bytes {
-            return Some(start.add_ms((remaining_bytes / bytes_per_ms) as u64));
-        }
-        remaining_bytes -= capacity_bytes;
-        time = time.max(contact.end);
-    }
-    None
 }

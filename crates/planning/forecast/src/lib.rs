@@ -9,6 +9,7 @@
 mod awaited;
 mod execution;
 mod health;
+mod transfer;
 
 pub use awaited::Awaited;
 pub use execution::{Prerequisites, compute_forecasts};
@@ -107,8 +108,8 @@ pub fn get_current_sweep(progress: &VoteProgress) -> (&[NodeId], usize) {
 
 /// One draw of missed passes.
 struct Trial {
-    /// The frame loss of each uplink is this many standard deviations above its estimate.
-    loss_deviation_count: f64,
+    /// The frame loss and the other traffic of each uplink are this many standard deviations above their estimates.
+    deviation_count: f64,
     contacts: Vec<Contact>,
     root_final: Option<MissionTime>,
     /// When each node can hold the command with its proof.
@@ -262,8 +263,8 @@ impl ForecastInput<'_> {
         let arrivals = root_final.map(|time| topology.compute_arrivals(self.center, time)).unwrap_or_default();
         // The quantile of a logistic distribution with variance 1.
         let share = (trial_index as f64 + 0.5) / TRIAL_COUNT as f64;
-        let loss_deviation_count = (share / (1.0 - share)).ln() * 3f64.sqrt() / std::f64::consts::PI;
-        Trial { loss_deviation_count, contacts, root_final, arrivals }
+        let deviation_count = (share / (1.0 - share)).ln() * 3f64.sqrt() / std::f64::consts::PI;
+        Trial { deviation_count, contacts, root_final, arrivals }
     }
 
     fn compute_root_final(&self, trial_index: usize, topology: &Topology) -> Option<MissionTime> {
@@ -333,7 +334,7 @@ fn draw_trials(start: MissionTime, nodes: [NodeId; 2], probability: f64) -> [boo
 mod tests {
     use super::*;
     use orbital_fixtures::TestFleet;
-    use orbital_protocol::FleetSpec;
+    use orbital_protocol::{FleetSpec, FrameLoss, LinkReport};
 
     const CENTER: NodeId = NodeId::FIRST_CENTER;
 
@@ -450,9 +451,9 @@ mod tests {
     #[test]
     fn queue_images_behind_each_other_and_successors_behind_their_loads() {
         let check_sequence = |input: &mut ForecastInput<'_>| {
-            // A pass carries 816,000 bytes, and those of the target start at the hours 3, 7, 11 and 15.
+            // A pass carries 832,000 bytes, and those of the target start at the hours 3, 7, 11 and 15.
             let create_load = |name: &[u8]| Prerequisites {
-                image: orbital_protocol::BlobId::from_bytes(name).zip(Some(1_224_000)),
+                image: orbital_protocol::BlobId::from_bytes(name).zip(Some(1_245_000)),
                 ..Default::default()
             };
             let successor = Prerequisites { predecessor: Some(0), ..Default::default() };
@@ -460,15 +461,43 @@ mod tests {
             input.not_after = convert_hours(10);
             let steps = [create_load(b"a"), create_load(b"a"), create_load(b"b"), successor, blocked];
             let forecasts = compute_forecasts(&steps.map(|step| (*input, step)));
-            let first = Some(convert_hours(7).add_ms(240_000));
-            let second = Some(convert_hours(11).add_ms(480_000));
+            let first = Some(7 * 60 + 4);
+            let second = Some(11 * 60 + 8);
+            let get_minute = |forecast: &Forecast| forecast.executed.expected.map(|time| (time.0 + 30_000) / 60_000);
             let late = Some(WindowWarning::ExpectedToMissWindow);
             assert_eq!(
-                Vec::from_iter(forecasts.iter().map(|forecast| (forecast.executed.expected, forecast.warning))),
+                Vec::from_iter(forecasts.iter().map(|forecast| (get_minute(forecast), forecast.warning))),
                 [(first, None), (first, None), (second, late), (first, None), (None, late)]
             );
         };
-        forecast_command(check_sequence, &VoteProgress { is_final: true, ..VoteProgress::default() });
+        forecast_with_health(
+            check_sequence,
+            &VoteProgress { is_final: true, ..VoteProgress::default() },
+            &create_lossy_health(40),
+        );
+    }
+
+    #[test]
+    fn delay_image_by_reported_frame_loss() {
+        for (repeated_count, expected_hour) in [(40, 3), (400, 7), (1400, 15)] {
+            let check_load = |input: &mut ForecastInput<'_>| {
+                let image = orbital_protocol::BlobId::from_bytes(b"a").zip(Some(800_000));
+                let forecast = compute_forecasts(&[(*input, Prerequisites { image, ..Default::default() })])[0];
+                assert_eq!(forecast.executed.expected.unwrap().0 / 3_600_000, expected_hour);
+            };
+            forecast_with_health(
+                check_load,
+                &VoteProgress { is_final: true, ..VoteProgress::default() },
+                &create_lossy_health(repeated_count),
+            );
+        }
+    }
+
+    /// The gateway has sent 2,000 frames to satellite 3.
+    fn create_lossy_health(repeated_count: u16) -> FleetHealth {
+        let uplink_losses = [(NodeId(3), FrameLoss { sent_count: 2000, repeated_count })].into();
+        let reports = [(CENTER, Some(LinkReport { uplink_losses, ..LinkReport::default() }))].into();
+        FleetHealth { uplink_losses: UplinkLosses::from_reports(&reports), ..FleetHealth::default() }
     }
 
     #[test]

@@ -37,7 +37,7 @@ impl FrameCounts {
 }
 
 impl UplinkLosses {
-    pub(super) fn from_reports(reports: &LinkReports) -> Self {
+    pub(crate) fn from_reports(reports: &LinkReports) -> Self {
         let mut losses = Self::default();
         for (&center, report) in reports {
             for (&satellite, &loss) in report.iter().flat_map(|report| &report.uplink_losses) {
