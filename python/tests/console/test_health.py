@@ -41,7 +41,15 @@ def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deplo
     page.find_element("#passes summary").click()
     for state in ("missed", "not expected"):
         page.expect_text("#passes td .bad", state)
-    assert set(page.list_texts("#passes tr:has(.bad) [data-label=Satellite]")) == {"3", "4"}
+    # Mission time runs from `cluster init`, so a working satellite can miss the passes before its process has started.
+    heard_satellites, failed_satellites = set(), set()
+    for row in page.list_texts("#passes tbody tr"):
+        satellite, state = re.search(r"(?s)(\d+)\s+1001\s+(.*)", row).groups()
+        if "heard" in state:
+            heard_satellites.add(satellite)
+        elif not re.search("planned|unknown", state) and (satellite in "34" or satellite in heard_satellites):
+            failed_satellites.add(satellite)
+    assert heard_satellites >= {"1", "2"} and failed_satellites == {"3", "4"}
 
     expected_gauges = {
         "root_voting_satellites": 2,
