@@ -121,7 +121,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 
 - [Accepted commands made a satellite refuse all others](bug-accepted-commands-fill-store.md)
 - [The planner service cancelled every pass of a new satellite](bug-added-satellite-loses-passes.md)
-- [The root admits dead candidates and halts](bug-admission-of-dead-candidates.md) (open)
+- [The root admits dead candidates and halts](bug-admission-of-dead-candidates.md)
 - [An adopted queue starved, and was dropped at a stop](bug-adopted-queue-starves.md)
 - [A first name without elements renumbered the fleet](bug-ambiguous-first-name.md)
 - [A burn that had run read "It needs an approval"](bug-approval-at-unread-center.md)
@@ -350,7 +350,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [After a retirement, every new burn read "may have run"](bug-retired-center-stays-unread.md)
 - [Losing two centers lost a retired center's log](bug-retired-log-has-two-copies.md)
 - [An approved burn of a retired satellite read `awaiting-approval`](bug-retired-target-awaits-approval.md)
-- [A postponed retirement delays a revocation](bug-retirement-delays-revocation.md) (open)
+- [A postponed retirement delays a revocation](bug-retirement-delays-revocation.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
 - [A revoked token worked again after a restart of the server](bug-revoked-token-returns.md)

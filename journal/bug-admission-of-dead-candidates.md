@@ -1,4 +1,4 @@
-# The root admits dead candidates and halts (open)
+# The root admits dead candidates and halts
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -8,14 +8,20 @@ The quorum became 5 of 7 with 4 working voters, so the root halted. A retirement
 **Cause.** A `Readiness` for the admission names only the committee epoch, so it never expires within it. While a candidate is silent,
 the admission waits 6 to 24 hours to form a batch, and then uses the signatures from before the wait.
 
-**Best fix, not implemented.** Confirm an admission like a retirement: after the wait, a quorum of the next committee signs that exact committee and a recent final height.
-Voters reject older signatures, and the proposer omits candidates that do not sign again. This checks the invariant itself, that the next committee has a working quorum.
-It changes a signed statement and the validity of blocks, and failures between that round and the handover can still halt the root.
+**Fix.** A readiness names its hour, and a candidate signs again in each. The proposer admits only a round in which every expected candidate has answered.
+After a timeout, the next round expects new signatures from those that have. So no idle wait lies between a signature and its use. The expected set shrinks with
+each round, and needs no message: a candidate does not know the rounds.
+
+**Cost.** With a silent candidate, an admission takes up to one more sweep. It has one aggregate signature per hour of signing.
+
+**Limit.** The root has no time, so voters cannot check the hours, and a faulty proposer can still use old signatures of the same committee epoch. Candidates can also fail
+during the two sweeps of the handover. Either halts the root only if more than a third of the next committee has failed.
 
 | Other option | Drawback |
 |---|---|
-| Nodes drop old signatures | A signature has no time, so a peer can deliver it again |
+| Only drop old signatures | They must outlast a sweep, and the wait for silent candidates is just as long |
+| A quorum of the next committee signs that exact committee and a recent height | The root must first announce that committee, which takes two more sweeps |
 | Admit without a wait | More committee changes, and a delayed signature still counts |
 | Admit only as many as leave the old voters a quorum | A large launch needs many committee changes, and dead voters accumulate over them |
 
-**Test.** `keep_finalizing_after_candidates_fail_before_their_admission` in `crates/space/root`, an expected failure.
+**Test.** `keep_finalizing_after_candidates_fail_before_their_admission` in `crates/space/root`.

@@ -1,4 +1,4 @@
-# A postponed retirement delays a revocation (open)
+# A postponed retirement delays a revocation
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -7,10 +7,10 @@ No command said why, and a repeated `submit --wait` exited with 1 as if the pend
 
 **Cause.** The root applies an operation as a whole. One that retires or rekeys voters waits until a quorum of the next committee has signed its `Readiness`, and its other actions wait with it.
 
-**Workaround.** Submit the revocation as an operation of its own. The pending retirement does not delay that one.
+**Fix.** No revocation is ever part of an operation that waits. `draft` and `submit` refuse the mixture. If one is logged anyway, or its candidate has become a voter
+since, the root takes it at once as `refused`, which applies its revocations and nothing else. A center's retirement already had that rule.
 
-**Best fix, not implemented.** The root takes the operation at once and applies its revocations, and keeps the committee change in its state until the signatures arrive, as it keeps candidates.
-A revocation then never depends on the next committee. It changes the root state and the result of an operation, so it needs a new format.
-Refusing such a mixed operation at submission is simpler, but does not help one that is already logged.
+**Rejected.** Taking the operation at once and keeping the committee change in the state: operators switch a satellite off, or destroy its old key, once the operation is in effect,
+and that is the loss of the quorum that the wait prevents. Taking the operation in two steps needs two records per operation in every replay of the registry's history.
 
-**Test.** `apply_revocation_while_retirement_in_same_operation_is_postponed` in `crates/space/root`, an expected failure.
+**Test.** `apply_revocation_while_retirement_in_same_operation_is_postponed` in `crates/space/root`.

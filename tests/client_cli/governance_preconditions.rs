@@ -433,6 +433,9 @@ fn book_no_pass_at_retired_center() {
 fn draft_exported_plan_after_a_retirement() {
     let cluster = TestCluster::start_with_passes(2, ALL_NODES);
     cluster.draft_and_sign("retirement.json", &["retire-satellite 4"]);
+    get_stdout(cluster.run_client("governance draft mixed.json retire-satellite 4"));
+    let revocation = cluster.run_client("governance draft mixed.json revoke-principal 5");
+    assert_refusal(revocation, "a revocation must not wait");
     get_stdout(cluster.run_client("governance submit retirement.json --wait"));
     get_stdout(cluster.run_client("plan status --output current.csv"));
     get_stdout(cluster.run_client("governance draft plan.json set-contact-plan current.csv"));

@@ -150,6 +150,11 @@ pub enum GovernanceError {
          `replace-validators` for one center"
     )]
     NoOpenEpoch,
+    #[error(
+        "a revocation must not wait for the satellites to confirm the retirement or the new key of a voter; draft it \
+         into a file of its own"
+    )]
+    WaitingRevocation,
     #[error("witness votes are already enabled")]
     WitnessVotesEnabled,
     #[error("the fast path needs the parameters has_wan, has_sequencer and lock_rule `unlock`")]
@@ -226,6 +231,7 @@ impl GovernanceOperation {
         scheme: &dyn SignatureScheme,
         state: &RootState,
     ) -> Result<RootState, GovernanceError> {
+        self.check_revocations_do_not_wait(&state.registry)?;
         self.apply_actions(scheme, state, ActionFilter::All, state.get_height())
     }
 }

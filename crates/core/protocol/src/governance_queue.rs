@@ -307,13 +307,14 @@ impl GovernanceOperation {
         state: &RootState,
         height: u64,
     ) -> Result<RootState, GovernanceError> {
-        let check_open_epochs = |next: RootState| {
+        let check_format_4_rules = |next: RootState| {
+            self.check_revocations_do_not_wait(&state.registry)?;
             if state.registry.get_format() >= FleetFormat::V4 {
                 next.check_open_epoch_remains(state)?;
             }
             Ok(next)
         };
-        match self.apply_actions(scheme, state, ActionFilter::All, height).and_then(check_open_epochs) {
+        match self.apply_actions(scheme, state, ActionFilter::All, height).and_then(check_format_4_rules) {
             Err(_) if self.is_queued() => self.apply_actions(scheme, state, ActionFilter::RevocationsOnly, height),
             result => result,
         }

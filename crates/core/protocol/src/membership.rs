@@ -28,8 +28,8 @@ impl fmt::Display for Membership {
 /// The committee change that a [`Readiness`] is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum ReadinessSubject {
-    /// Candidates sign it, with their registered keys.
-    Admission,
+    /// Candidates sign it, with their registered keys, again in each hour of mission time until they vote.
+    Admission { hour: u32 },
     /// A member signs it with its voting key for a pending operation, unless it signs the next subject.
     VotingKey(OperationId),
     /// A member signs it with the key that the operation gives it.
@@ -39,7 +39,7 @@ pub enum ReadinessSubject {
 impl ReadinessSubject {
     pub fn get_operation(self) -> Option<OperationId> {
         match self {
-            Self::Admission => None,
+            Self::Admission { .. } => None,
             Self::VotingKey(id) | Self::NextKey(id) => Some(id),
         }
     }
@@ -63,6 +63,9 @@ pub struct ReadinessCertificate {
     pub signers: Bitmap,
     pub signature: BlsSignature,
 }
+
+/// The signatures of the candidates that a block admits, by the `hour` of their [`ReadinessSubject::Admission`].
+pub type AdmissionCertificate = BTreeMap<u32, ReadinessCertificate>;
 
 /// The signatures with which a block takes an operation that retires or rekeys voters.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -233,6 +236,14 @@ impl GovernanceOperation {
             && self.list_readmissions().next().is_none()
     }
 
+    /// Checks that no revocation would wait with this operation for a quorum of the next committee.
+    pub(crate) fn check_revocations_do_not_wait(&self, registry: &Registry) -> Result<(), GovernanceError> {
+        if self.has_revocation() && self.needs_readiness(registry) {
+            return Err(GovernanceError::WaitingRevocation);
+        }
+        Ok(())
+    }
+
     /// Lists the members of `committee` that the operation sets keys for, with those keys, in ascending order.
     pub fn list_next_keys(&self, committee: &Committee) -> Vec<Satellite> {
         let mut satellites = Vec::new();
@@ -252,15 +263,25 @@ impl RootState {
     pub fn apply_admission(
         &mut self,
         context: &CryptoContext,
-        certificate: &ReadinessCertificate,
+        certificate: &AdmissionCertificate,
     ) -> Result<(), StateError> {
         // The next committee holds no locks.
         if let Some((log, _)) = self.list_active_disputes().next() {
             return Err(DisputeError::CommitteeChange(log).into());
         }
         let committee = &self.registry.committee;
-        let readiness = Readiness { committee_epoch: committee.epoch, subject: ReadinessSubject::Admission };
-        let signers = certificate.verify(context, &committee.candidates, readiness)?;
+        let mut signers = Vec::new();
+        for (&hour, certificate) in certificate {
+            let readiness =
+                Readiness { committee_epoch: committee.epoch, subject: ReadinessSubject::Admission { hour } };
+            let hour_signers = certificate.verify(context, &committee.candidates, readiness)?;
+            // This bounds the verifications by the number of candidates.
+            if hour_signers.iter().any(|signer| signers.contains(signer)) {
+                return Err(CertificateError::InvalidSigner.into());
+            }
+            signers.extend(hour_signers);
+        }
+        check_signer_count(signers.len(), 1)?;
         self.admit_signers(committee.epoch + 1, &signers);
         Ok(())
     }

@@ -84,10 +84,13 @@ fn reject_admission_without_current_signature_of_each_candidate() {
     let genuine = chain.fleet.certify_admission(chain.get_committee(), [5]);
     let apply =
         |chain: &Chain, certificate| chain.head.state.clone().apply_admission(&chain.fleet.context, certificate);
-    let forged = ReadinessCertificate { signers: Bitmap::from_indexes(3, [0, 1]), ..genuine.clone() };
+    let forged = [(0, ReadinessCertificate { signers: Bitmap::from_indexes(3, [0, 1]), ..genuine[&0].clone() })].into();
     assert_eq!(apply(&chain, &forged), Err(CertificateError::InvalidSignature.into()));
-    let empty = ReadinessCertificate { signers: Bitmap::create_empty(3), ..genuine.clone() };
+    let empty = [(0, ReadinessCertificate { signers: Bitmap::create_empty(3), ..genuine[&0].clone() })].into();
     assert!(apply(&chain, &empty).is_err());
+    let (no_hours, other_hour) = (AdmissionCertificate::new(), [(1, genuine[&0].clone())].into());
+    assert!(apply(&chain, &no_hours).is_err());
+    assert_eq!(apply(&chain, &other_hour), Err(CertificateError::InvalidSignature.into()));
     assert_eq!(apply(&chain, &genuine), Ok(()));
     // The satellite may have died since an earlier committee epoch.
     chain.launch_satellites(8..=8);
@@ -188,7 +191,7 @@ fn switch_only_the_voting_keys_that_have_signed() {
 fn verify_statement_of_satellite_that_never_voted() {
     let mut chain = Chain::new(&FleetSpec::new(4, 1));
     let satellite = NodeId(5);
-    let statement = Readiness { committee_epoch: 0, subject: ReadinessSubject::Admission };
+    let statement = Readiness { committee_epoch: 0, subject: ReadinessSubject::Admission { hour: 0 } };
     let signer = chain.fleet.create_signer(KeyOwner::Satellite(satellite));
     let signature = chain.fleet.context.sign_ed25519(&*signer, &statement);
     let verify_statement = |chain: &Chain| {

@@ -15,7 +15,7 @@ pub enum Item {
     Resolution(Arc<Resolution>),
     Ruling(Arc<Ruling>),
     /// The proposer builds this item and the next from the signatures that it holds, so neither is ever pending.
-    Admission(Arc<ReadinessCertificate>),
+    Admission(Arc<AdmissionCertificate>),
     /// An operation that retires or rekeys voters.
     ConfirmedGovernance(Arc<SignedGovernance>, Arc<OperationReadiness>),
     /// It applies while its checkpoint is the log's last anchor.

@@ -14,6 +14,7 @@
 //!
 //! The same inputs always give the same outputs.
 
+mod admission;
 mod anchor_graph;
 mod anchor_transfer;
 mod block;

@@ -174,7 +174,7 @@ impl Pool {
         let anchors = logs.filter_map(|(log, graph)| Some((Some(log.center), graph.get_wait_start()?)));
         let keys = (self.applicable_keys.iter())
             .filter(move |key| !matches!(key, ItemKey::Rejoin { satellite, .. } if Some(*satellite) == center));
-        let starts = keys.map(|key| self.items[key].1).chain(self.readiness.get_admission_due_time());
+        let starts = keys.map(|key| self.items[key].1).chain(self.readiness.admission.get_due_time());
         anchors.chain(starts.map(|start| (None, start)))
     }
 

@@ -1,15 +1,13 @@
 //! The signatures of [`Readiness`] that a node holds, and the items that it builds from them.
 
-use crate::{HOUR_MS, Item, summary::create_signer_bitmap};
+use crate::{
+    Item,
+    admission::{AdmissionRounds, is_recent_hour},
+    summary::create_signer_bitmap,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::{collections::BTreeMap, sync::Arc};
-
-/// The admission stops waiting for the other candidates once none has signed for this long. A satellite
-/// that proposes gets signatures only in its passes, and with 3 hours it needed twice as many committee changes.
-const BATCH_IDLE_TIMEOUT_MS: u64 = 6 * HOUR_MS;
-/// Bounds the delay from Byzantine candidates that sign one after the other.
-const MAX_BATCH_DURATION_MS: u64 = 24 * HOUR_MS;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadinessBatch {
@@ -21,15 +19,17 @@ pub struct ReadinessBatch {
 #[derive(Clone, Default)]
 pub(crate) struct ReadinessTable {
     signatures: BTreeMap<ReadinessSubject, BTreeMap<NodeId, BlsSignature>>,
-    /// The arrivals of the first and of the last signature for the admission.
-    arrivals: Option<[MissionTime; 2]>,
-    /// Since when a child of the tip must hold the admission.
-    admission_due_time: Option<MissionTime>,
+    pub admission: AdmissionRounds,
 }
 
 impl ReadinessTable {
+    /// A signature for the admission stands for those of earlier hours too.
     pub fn has_signature(&self, subject: ReadinessSubject, signer: NodeId) -> bool {
-        self.signatures.get(&subject).is_some_and(|known| known.contains_key(&signer))
+        let last_subject = match subject {
+            ReadinessSubject::Admission { .. } => ReadinessSubject::Admission { hour: u32::MAX },
+            _ => subject,
+        };
+        self.signatures.range(subject..=last_subject).any(|(_, known)| known.contains_key(&signer))
     }
 
     /// Returns whether `voter` has signed for `operation` with either of its keys.
@@ -42,12 +42,16 @@ impl ReadinessTable {
         &mut self,
         now: MissionTime,
         subject: ReadinessSubject,
-        signatures: impl IntoIterator<Item = (NodeId, BlsSignature)>,
+        signatures: Vec<(NodeId, BlsSignature)>,
     ) {
-        self.signatures.entry(subject).or_default().extend(signatures);
-        if subject == ReadinessSubject::Admission {
-            self.arrivals.get_or_insert([now; 2])[1] = now;
+        if let ReadinessSubject::Admission { hour } = subject {
+            for (candidate, _) in &signatures {
+                self.admission.record_signature(now, *candidate, hour);
+                self.signatures.range_mut(..subject).for_each(|(_, earlier)| _ = earlier.remove(candidate));
+            }
+            self.signatures.retain(|_, known| !known.is_empty());
         }
+        self.signatures.entry(subject).or_default().extend(signatures);
     }
 
     pub fn list_signatures(&self) -> impl Iterator<Item = (ReadinessSubject, &BTreeMap<NodeId, BlsSignature>)> {
@@ -63,34 +67,31 @@ impl ReadinessTable {
         self.signatures.retain(|subject, _| subject.get_operation().is_none_or(&is_pending));
     }
 
+    /// A signature from the future would stand for every one until then.
     pub fn clamp_times(&mut self, now: MissionTime) {
-        self.arrivals = self.arrivals.map(|times| times.map(|time| time.min(now)));
-        self.admission_due_time = self.admission_due_time.min(Some(now));
-    }
-
-    pub fn get_admission_due_time(&self) -> Option<MissionTime> {
-        self.admission_due_time
-    }
-
-    /// Returns when the admission stops waiting for further candidates.
-    pub fn get_batch_end(&self) -> Option<MissionTime> {
-        let [first, last] = self.arrivals?;
-        Some(last.add_ms(BATCH_IDLE_TIMEOUT_MS).min(first.add_ms(MAX_BATCH_DURATION_MS)))
+        self.signatures.retain(
+            |subject, _| !matches!(subject, ReadinessSubject::Admission { hour } if !is_recent_hour(now, *hour)),
+        );
+        self.admission = AdmissionRounds::default();
     }
 
     /// Decides whether a child of `tip` must hold the admission. `committee` is that of the final head.
     pub fn update_admission(&mut self, now: MissionTime, committee: &Committee, tip: &RootState) {
-        let Some(signatures) = self.signatures.get(&ReadinessSubject::Admission) else { return };
-        let is_batch_complete = signatures.len() == committee.candidates.len() || self.get_batch_end() <= Some(now);
-        let applies = tip.registry.committee.epoch == committee.epoch && tip.list_active_disputes().next().is_none();
-        self.admission_due_time = (is_batch_complete && applies).then(|| self.admission_due_time.unwrap_or(now));
+        let is_applicable =
+            tip.registry.committee.epoch == committee.epoch && tip.list_active_disputes().next().is_none();
+        self.admission.advance_time(now, committee.candidates.len(), is_applicable);
     }
 
     /// Returns the admission if it is due.
     pub fn build_admission(&self, context: &CryptoContext, committee: &Committee) -> Option<Item> {
-        self.admission_due_time?;
-        let certificate = self.build_certificate(context, &committee.candidates, ReadinessSubject::Admission)?;
-        Some(Item::Admission(Arc::new(certificate)))
+        self.admission.get_due_time()?;
+        let certificates = self.list_signatures().filter_map(|(subject, signatures)| {
+            let ReadinessSubject::Admission { hour } = subject else { return None };
+            let mut signatures = signatures.clone();
+            self.admission.retain_admitted(&mut signatures);
+            Some((hour, ReadinessCertificate::aggregate(context, &committee.candidates, &signatures)?))
+        });
+        Some(Item::Admission(Arc::new(certificates.collect())))
     }
 
     /// Adds to an operation the signatures for it, if there are any.

@@ -5,14 +5,22 @@ use super::{
     receive::{Outcome, check_batch_size},
     send::collect_batch,
 };
-use crate::{Message, ReadinessBatch, item::ItemKey, summary::Knowledge};
+use crate::{
+    HOUR_MS, Message, ReadinessBatch,
+    admission::{compute_admission_hour, is_recent_hour},
+    item::ItemKey,
+    summary::Knowledge,
+};
 use orbital_protocol::*;
 use std::sync::Arc;
 
 impl Replica {
     pub(super) fn advance_readiness(&mut self) {
-        if let Some(signer) = self.find_admission_signer() {
-            self.sign_readiness(ReadinessSubject::Admission, &*signer);
+        let admission = ReadinessSubject::Admission { hour: compute_admission_hour(self.now) };
+        if let Some(signer) = self.find_admission_signer()
+            && !self.pool.readiness.has_signature(admission, self.config.node)
+        {
+            self.sign_readiness(admission, &*signer);
         }
         if let Some(voting_signer) = self.get_voting_signer() {
             for (id, signed) in Vec::from_iter(self.list_unsigned_operations()) {
@@ -29,9 +37,10 @@ impl Replica {
         self.pool.readiness.update_admission(self.now, committee, self.tree.get_tip().state);
     }
 
-    /// Returns the end of the wait for further candidates, unless that has passed.
+    /// Returns when the round of the admission ends, or this candidate signs again.
     pub(super) fn get_readiness_deadline(&self) -> Option<MissionTime> {
-        self.pool.readiness.get_batch_end().filter(|end| *end > self.now)
+        let next_hour = self.find_admission_signer().map(|_| MissionTime((self.now.0 / HOUR_MS + 1) * HOUR_MS));
+        self.pool.readiness.admission.get_round_end().into_iter().chain(next_hour).filter(|time| *time > self.now).min()
     }
 
     pub(super) fn receive_readiness(&mut self, ReadinessBatch { readiness, signatures }: &ReadinessBatch) -> Outcome {
@@ -61,7 +70,13 @@ impl Replica {
     /// The signatures for an operation follow that operation.
     pub(super) fn select_readiness(&self, peer: &Knowledge) -> Option<Message> {
         self.pool.readiness.list_signatures().find_map(|(subject, signatures)| {
-            if subject.get_operation().is_some_and(|id| !peer.items.contains(&ItemKey::Governance(id))) {
+            let is_useful = match subject {
+                ReadinessSubject::Admission { hour } => is_recent_hour(self.now, hour),
+                ReadinessSubject::VotingKey(id) | ReadinessSubject::NextKey(id) => {
+                    peer.items.contains(&ItemKey::Governance(id))
+                }
+            };
+            if !is_useful {
                 return None;
             }
             let missing = signatures.iter().filter(|(signer, _)| !peer.readiness.contains(&(subject, **signer)));
@@ -78,11 +93,7 @@ impl Replica {
 
     /// A satellite that must rejoin could not vote, so it enters the committee only afterwards.
     fn find_admission_signer(&self) -> Option<Arc<dyn Signer>> {
-        let is_signed = self.pool.readiness.has_signature(ReadinessSubject::Admission, self.config.node);
-        if is_signed || self.get_voting_status() == VotingStatus::Rejoining {
-            return None;
-        }
-        self.find_candidate_signer()
+        self.find_candidate_signer().filter(|_| self.get_voting_status() != VotingStatus::Rejoining)
     }
 
     /// Lists the pending operations that wait for signatures.
@@ -97,12 +108,15 @@ impl Replica {
         unsigned.map(|(id, signed)| (id, Arc::clone(signed)))
     }
 
-    /// Lists who may sign for `subject`, with which keys. Returns `None` for an operation that does not wait here.
+    /// Lists who may sign for `subject`, with which keys. Returns `None` for an operation that does not wait here, or an
+    /// hour that is not recent.
     fn list_eligible_signers(&self, subject: ReadinessSubject) -> Option<Vec<Satellite>> {
         let committee = self.get_committee();
         let find_operation = |id| Some(&self.list_waiting_operations().find(|waiting| waiting.0 == id)?.1.operation);
         match subject {
-            ReadinessSubject::Admission => Some(committee.candidates.clone()),
+            ReadinessSubject::Admission { hour } => {
+                is_recent_hour(self.now, hour).then(|| committee.candidates.clone())
+            }
             ReadinessSubject::VotingKey(id) => find_operation(id).map(|_| committee.members.clone()),
             ReadinessSubject::NextKey(id) => find_operation(id).map(|operation| operation.list_next_keys(committee)),
         }

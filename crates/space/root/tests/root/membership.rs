@@ -63,9 +63,7 @@ fn keep_finalizing_after_launch_of_silent_satellites() {
     }
 }
 
-/// Open bug: `journal/bug-admission-of-dead-candidates.md`.
 #[test]
-#[should_panic(expected = "the root has halted with member_count 7")]
 fn keep_finalizing_after_candidates_fail_before_their_admission() {
     let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 8);
     let delivered_signers = Rc::new(RefCell::new(BTreeSet::new()));
@@ -89,6 +87,10 @@ fn keep_finalizing_after_candidates_fail_before_their_admission() {
     network.run_for_hours(48);
     let member_count = get_committee(&network).members.len();
     assert!(network.final_hashes.len() > block_count, "the root has halted with member_count {member_count}");
+
+    network.start_nodes(&[NodeId(6)]);
+    network.wait_until(96, |network| network.get_replica(6).is_voting());
+    assert_eq!(Vec::from_iter(get_committee(&network).list_non_voters()), [5, 7, 8].map(NodeId));
 }
 
 #[test]
@@ -127,9 +129,7 @@ fn postpone_retirement_of_working_voter_until_dead_ones_are_retired() {
     assert_progress(&mut network);
 }
 
-/// Open bug: `journal/bug-retirement-delays-revocation.md`.
 #[test]
-#[should_panic(expected = "the revocation waits for the retirement")]
 fn apply_revocation_while_retirement_in_same_operation_is_postponed() {
     let mut network = start_network(&create_spec(7, 2, LockRule::Unlock), 7);
     network.stop_nodes(&list_satellites(6..=7));
@@ -144,6 +144,8 @@ fn apply_revocation_while_retirement_in_same_operation_is_postponed() {
     let principals = &network.get_replica(2).get_final_state().registry.principals;
     assert!(!principals.contains_key(&FleetSpec::AUDITOR), "a revocation in its own operation must apply");
     assert!(!principals.contains_key(&FleetSpec::FIRST_OPERATOR), "the revocation waits for the retirement");
+    let operations = &network.get_replica(2).get_final_state().registry.extensions.governance.operations;
+    assert_eq!(operations.iter().filter(|record| record.result == OperationResult::Refused).count(), 1);
 }
 
 #[test]
