@@ -44,7 +44,10 @@ a burn with a pending revocation, and a forecast that is an hour too early.
 ## Wrong guesses, and what stays
 
 - I meant to keep the stage of every voided command. A burn that was never sent does need a new approval, and operators and scripts wait for
-  `awaiting-approval`, so that one step back stays.
+  `awaiting-approval`, so that one step back stays. It is no wrong answer: the burn does lack a valid signature, `awaiting-uplink` would claim a finality
+  that it no longer has, and `may_have_run` rests on its earlier release, not on the stage.
+- "Every gateway needs the image" never held without a WAN, where only one has the order. Asking only that one would be wrong too, since the target takes
+  the image from any gateway that holds it. The others are now asked whether they do.
 - The entry of `close-epoch` looked like the end of a log, but the operation is pending for hours. Any entry of the next epoch is a sound date.
 - An unapproved order still ends at the watermark, not 48 hours after its window. The watermark is a quorum's statement that no earlier approval can commit.
 - An eviction from the server's catalog made its center unread for good. No entry names an order that was created later, so it now affects only older commands.

@@ -68,6 +68,60 @@ fn name_image_that_every_gateway_has_lost_and_load_it_after_upload() {
     cluster.wait_for_status(&load, |status| status["stage"] == "executed");
 }
 
+/// Only the gateway of the load's center has the order, and the target takes the image from any gateway that holds it.
+#[test]
+fn name_missing_image_without_a_wan_exactly_when_no_gateway_holds_it() {
+    let cluster = TestCluster { directory: tempfile::tempdir().unwrap() };
+    let format_contacts = |(center, satellite)| {
+        format!("a contact +0 +900000 {center} {satellite} 2000\na contact +0 +900000 {satellite} {center} 2000\n")
+    };
+    let links = [1001, 1002].into_iter().flat_map(|center| (1..=4).map(move |satellite| (center, satellite)));
+    cluster.write_file("plan.ionrc", links.map(format_contacts).collect::<String>());
+    get_stdout(
+        cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 60 --no-wan"),
+    );
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    cluster.write_file("image.bin", vec![7; 10_000]);
+    let load = cluster.run_json("command issue --satellite 3 --image image.bin")["id"].as_str().unwrap().to_owned();
+    let restart_without_images = |centers: &[u16], selectors: &str| {
+        get_stdout(cluster.run_orbital("cluster down"));
+        for center in centers {
+            std::fs::remove_dir_all(cluster.directory.path().join(format!("cluster/gateway-{center}/data/blobs")))
+                .unwrap();
+        }
+        get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
+    };
+    // A satellite would carry the order to the other gateway.
+    restart_without_images(&[1001, 1002], "validator,gateway-1001,satellite,emulator");
+    cluster.run_json(&format!("command approve {load} --as operator-2"));
+    cluster.wait_for_status(&load, |status| status["stage"] == "accepted");
+    restart_without_images(&[], "validator,gateway");
+    let wait_until_image_is_needed = || {
+        let image = orbital_protocol::BlobId::from_bytes(&[7; 10_000]).unwrap();
+        let start = std::time::Instant::now();
+        cluster.run_operator(async |client| {
+            for (center, is_needed) in [(1001, true), (1002, false)] {
+                let fetch_status = || client.get_gateway_status(orbital_protocol::NodeId(center));
+                while !fetch_status().await.is_ok_and(|status| status.missing_blobs.contains(&image) == is_needed) {
+                    assert!(start.elapsed().as_secs() < 300, "gateway {center}: is_needed is not {is_needed}");
+                    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                }
+            }
+        })
+    };
+    wait_until_image_is_needed();
+    let status = cluster.wait_for_status(&load, |status| status["explanation"]["awaited"] == "image-upload");
+    assert!(status["forecast"].is_null(), "{status:#}");
+
+    get_stdout(cluster.run_orbital("command upload image.bin"));
+    restart_without_images(&[1001], "validator,gateway");
+    wait_until_image_is_needed();
+    // The status of a gateway that answers too late is unknown.
+    cluster.wait_for_status(&load, |status| status["explanation"]["awaited"] != "image-upload");
+    restart_without_images(&[], ALL_NODES);
+    cluster.wait_for_status(&load, |status| status["stage"] == "executed");
+}
+
 #[test]
 fn say_that_cancellation_is_not_on_board_and_that_late_burn_gets_no_approval() {
     let cluster = TestCluster::start_cluster("validator");

@@ -5,7 +5,8 @@ use futures::future::join_all;
 use orbital_contact_plan::{Contact, ContactPlan, Topology};
 use orbital_forecast::{FleetHealth, LinkReports, QuorumState};
 use orbital_history::{CommandStatus, StateChange, StatusEvidence};
-use orbital_protocol::{gateway::GatewayStatus, *};
+use orbital_protocol::gateway::{GatewayRequest, GatewayResponse, GatewayStatus};
+use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub(crate) struct GatewayView<'a> {
     pub health: FleetHealth,
     /// Of the gateways that have answered, if a command depends on them.
     statuses: BTreeMap<NodeId, GatewayStatus>,
+    missing_images: BTreeSet<BlobId>,
     /// The state after the pending operations.
     pending_state: RootState,
 }
@@ -57,12 +59,38 @@ impl Client {
                 Some((center, self.limit_time(STATUS_TIMEOUT, self.get_gateway_status(center)).await?.ok()?))
             };
             let statuses = join_all(gateways.map(fetch_status)).await.into_iter().flatten().collect();
-            (link_reports, statuses)
+            let missing_images = self.find_missing_images(reports, &statuses).await;
+            (link_reports, statuses, missing_images)
         };
-        let ((link_reports, statuses), pending_state) =
+        let ((link_reports, statuses, missing_images), pending_state) =
             futures::join!(fetch_reports, self.fetch_pending_state(None, PENDING_STATE_TIMEOUT));
         let health = FleetHealth::from_reports(now, &self.get_session().get_head().state.registry, plan, &link_reports);
-        GatewayView { plan, now, link_reports, health, statuses, pending_state }
+        GatewayView { plan, now, link_reports, health, statuses, missing_images, pending_state }
+    }
+
+    /// Returns the images of `reports` that a gateway needs, and that each gateway in `statuses` has said it lacks. A gateway
+    /// without the order, as at every other center without a WAN, needs no image, but sends one that it holds.
+    async fn find_missing_images(
+        &self,
+        reports: &[&CommandReport],
+        statuses: &BTreeMap<NodeId, GatewayStatus>,
+    ) -> BTreeSet<BlobId> {
+        let mut images = BTreeSet::from_iter(reports.iter().filter_map(|report| get_image(&report.command.order)));
+        images.retain(|image| statuses.values().any(|status| status.missing_blobs.contains(image)));
+        let list_stored_images = async |(center, status): (&NodeId, &GatewayStatus)| {
+            let candidates = Vec::from_iter(images.iter().copied().filter(|id| !status.missing_blobs.contains(id)));
+            if candidates.is_empty() {
+                return candidates;
+            }
+            let request = GatewayRequest::FindBlobs(candidates.clone());
+            match self.limit_time(STATUS_TIMEOUT, self.query_gateway(*center, &request)).await {
+                Some(Ok(GatewayResponse::StoredBlobs(stored))) => stored,
+                _ => candidates,
+            }
+        };
+        let stored_images = join_all(statuses.iter().map(list_stored_images)).await.concat();
+        images.retain(|image| !stored_images.contains(image));
+        images
     }
 }
 
@@ -98,7 +126,7 @@ impl GatewayView<'_> {
             let order = &report.command.order;
             let mut evidence = StatusEvidence {
                 stall_cause: self.find_stall_cause(report.id, order, report.stage, state),
-                is_image_missing: self.is_image_missing(order),
+                is_image_missing: get_image(order).is_some_and(|image| self.missing_images.contains(&image)),
                 is_voiding_pending: voided_ids.contains(&report.id),
                 is_cancellation_voiding_pending: has_change
                     && !voided_ids.contains(&report.id)
@@ -157,13 +185,6 @@ impl GatewayView<'_> {
                 && order.incarnation < request.get_oldest_valid_incarnation()
         };
         requests.any(voids_order) && !state.registry.is_recovery_order(order) && !order.action.is_cancellation()
-    }
-
-    /// Returns whether every gateway that has answered needs the image of `order` and lacks it.
-    fn is_image_missing(&self, order: &CommandOrder) -> bool {
-        get_image(order).is_some_and(|image| {
-            !self.statuses.is_empty() && self.statuses.values().all(|status| status.missing_blobs.contains(&image))
-        })
     }
 
     /// Returns whether the planned contacts since a gateway last heard the target are too short for the rest of the

@@ -54,6 +54,8 @@ pub enum GatewayRequest {
     AnnounceOrders { orders: Vec<OrderSummary>, is_draft: bool },
     /// Answered by [`GatewayResponse::LinkReport`].
     GetFullLinkReport,
+    /// Answered by [`GatewayResponse::StoredBlobs`].
+    FindBlobs(Vec<BlobId>),
 }
 
 /// What a gateway needs to reserve space for an order.
@@ -127,6 +129,8 @@ pub enum GatewayResponse {
     LinkReport(LinkReport) = 11,
     /// `None`: all of the announced orders fit on board.
     ExcessOrder(Option<ExcessOrder>),
+    /// Those of the requested blobs that the gateway holds in full.
+    StoredBlobs(Vec<BlobId>),
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.
@@ -146,7 +150,7 @@ pub struct GatewayStatus {
     /// Uplinks, expiries and outcomes that it keeps because they are not proven root-final yet.
     pub unproven_entry_count: u32,
     pub outcome_chains: Vec<ChainStatus>,
-    /// Images of its pending commands, or the plan, that it lacks. Upload one again if every gateway lists it.
+    /// Images of its pending commands, or the plan, that it lacks.
     pub missing_blobs: Vec<BlobId>,
     /// The other gateways that it is connected to.
     pub connected_gateways: Vec<NodeId>,

@@ -94,6 +94,11 @@ pub trait GatewayMachine: RadioNode {
         None
     }
 
+    /// Returns whether the gateway holds all of the blob. A test double holds none.
+    fn has_blob(&self, _id: BlobId) -> bool {
+        false
+    }
+
     /// A test double reports no pass.
     fn get_link_report(&self, _now: MissionTime) -> LinkReport {
         LinkReport::default()

@@ -262,6 +262,10 @@ impl GatewayMachine for GatewayNode {
         is_dictionary.then(|| self.relay.get_courier().read_blob(id))?
     }
 
+    fn has_blob(&self, id: BlobId) -> bool {
+        self.relay.get_courier().has_blob(id)
+    }
+
     fn get_link_report(&self, now: MissionTime) -> LinkReport {
         LinkReport {
             passes: self.pass_log.list_passes(now, self.relay.get_plans().get_current_plan()),

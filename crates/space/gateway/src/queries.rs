@@ -36,6 +36,9 @@ pub fn answer_query(
             Some(bytes) => GatewayResponse::Dictionary(bytes),
             None => GatewayResponse::Refused("this gateway does not have the dictionary".into()),
         },
+        GatewayRequest::FindBlobs(ref ids) => {
+            GatewayResponse::StoredBlobs(ids.iter().copied().filter(|id| node.has_blob(*id)).collect())
+        }
         GatewayRequest::GetLinkReport => {
             let mut report = node.get_link_report(now);
             report.stalled_commands.clear();

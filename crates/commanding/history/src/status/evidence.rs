@@ -15,7 +15,7 @@ pub struct StatusEvidence {
     pub earliest_prerequisite: MissionTime,
     pub stopped_predecessor: Option<StoppedPredecessor>,
     pub stall_cause: Option<StallCause>,
-    /// Whether every gateway that answers needs the image and lacks it.
+    /// Whether a gateway needs the image, and every gateway that answers lacks it.
     pub is_image_missing: bool,
     /// Whether a governance operation that is not root-final yet voids the command.
     pub is_voiding_pending: bool,

@@ -644,6 +644,8 @@ fn keep_stage_of_voided_command_unless_it_is_unsent_and_needs_a_new_approval() {
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
     for (order, expected) in [(unsent, AwaitingApproval), (sent, Uplinked), (routine, AwaitingUplink)] {
         let status = ledger.derive_status(&ledger.create_report(&order), ledger.now);
+        // Each was released before the revocation, so no stage may deny its run or invite a second issue.
+        assert!(status.may_have_run && status.awaited == Some(orbital_history::AwaitedEvent::Outcome), "{status:?}");
         assert_eq!((status.stage, status.obstacles), (expected, vec![Obstacle::Voided]));
     }
 }

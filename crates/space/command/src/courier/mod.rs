@@ -306,6 +306,11 @@ impl Courier {
         self.images.blobs.get_blob(id).filter(|blob| blob.is_complete())?.assemble_bytes()
     }
 
+    /// Returns whether this node holds all of the blob.
+    pub fn has_blob(&self, id: BlobId) -> bool {
+        self.images.blobs.get_blob(id).is_some_and(|blob| blob.is_complete())
+    }
+
     /// `is_fresh`: the message cannot be a recording from before this node's start.
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: CourierMessage, is_fresh: bool) {
         match message {
