@@ -22,7 +22,17 @@ pub struct ItemFile {
 impl ItemFile {
     /// Opens or creates the file, and passes each intact item to `visit_item` with its offset.
     pub fn open(directory: &Directory, name: &str, visit_item: impl FnMut(u64, &[u8])) -> Result<Self, StorageError> {
-        let mut items = Self::open_at_start(directory, name)?;
+        Self::open_from(directory, name, 0, visit_item)
+    }
+
+    /// Like [`Self::open`], for the items from `offset` on. An item must end there, and the earlier ones are not checked.
+    pub fn open_from(
+        directory: &Directory,
+        name: &str,
+        offset: u64,
+        visit_item: impl FnMut(u64, &[u8]),
+    ) -> Result<Self, StorageError> {
+        let mut items = Self { end_offset: offset, ..Self::open_at_start(directory, name)? };
         items.visit_items(visit_item)?;
         if !items.file.read_at(items.end_offset, 1)?.is_empty() {
             // Otherwise a later crash could bring back the items after the damaged one.
@@ -39,6 +49,18 @@ impl ItemFile {
         visit_item: impl FnMut(u64, &[u8]),
     ) -> Result<(), StorageError> {
         Self::open_read_only(directory, name, visit_item).map(drop)
+    }
+
+    /// Returns the item at `offset` of the file `name`, if both exist and it is intact. It writes nothing.
+    pub fn read_one_item(directory: &Directory, name: &str, offset: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        let Some(file) = directory.to_read_only().find_file(name, Caching::Buffered)? else { return Ok(None) };
+        Self { directory: directory.clone(), name: name.into(), file, end_offset: 0 }.read_item(offset)
+    }
+
+    /// Makes the items durable, and returns the offset of the next one.
+    pub fn sync_items(&self) -> Result<u64, StorageError> {
+        self.file.sync_data()?;
+        Ok(self.end_offset)
     }
 
     /// Like [`Self::read_items`]. Returns the file, if it exists, for [`Self::read_item`].

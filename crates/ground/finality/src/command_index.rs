@@ -4,15 +4,13 @@
 //! the client that logged it. An owner's repetitions take no space, and an owner has a bounded share of each answer,
 //! so no owner can displace the entries of another.
 
-use crate::{SpillSet, SpillStorage};
+use crate::tables;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
+use orbital_index::{Index, IndexTable};
 use orbital_protocol::*;
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    io,
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 /// Of the entries that one owner has about one command in one [`SlotKind`], an answer holds this many of the oldest,
 /// and as many of the newest.
@@ -65,30 +63,37 @@ enum SlotKind {
     Outcome(OutcomeKind, Option<u8>),
 }
 
-/// The default value keeps everything in memory.
-#[derive(Default)]
 pub struct CommandIndex {
-    /// Of several indexes for one slot, the least counts.
-    slots: SpillSet<(Slot, u64)>,
-    /// Pairs of rank and index. The rank of an operation is 0 if its signatures verified, and otherwise counts the
+    /// The key is the encoded slot, which begins with its command.
+    slots: IndexTable<(Slot, u64)>,
+    /// The indexes, by rank and index. The rank of an operation is 0 if its signatures verified, and otherwise counts the
     /// unverified operations of its author.
-    operations: SpillSet<(u64, u64)>,
-    operation_hashes: SpillSet<Hash>,
-    unverified_operation_counts: HashMap<PrincipalId, u64>,
+    operations: IndexTable<u64>,
+    operation_hashes: IndexTable<()>,
+    /// By author.
+    unverified_operation_counts: IndexTable<u64>,
+}
+
+impl Default for CommandIndex {
+    /// The result keeps everything in memory.
+    fn default() -> Self {
+        Self::new(&Index::default())
+    }
 }
 
 impl CommandIndex {
-    /// Creates an index that keeps all but a bounded part in `storage`.
-    pub fn new(storage: Arc<dyn SpillStorage>) -> Self {
+    /// Continues with the entries that `index` has.
+    pub fn new(index: &Index) -> Self {
         Self {
-            slots: SpillSet::new(storage.clone()),
-            operations: SpillSet::new(storage.clone()),
-            operation_hashes: SpillSet::new(storage),
-            unverified_operation_counts: HashMap::new(),
+            slots: index.get_table(tables::SLOTS),
+            operations: index.get_table(tables::OPERATIONS),
+            operation_hashes: index.get_table(tables::OPERATION_HASHES),
+            unverified_operation_counts: index.get_table(tables::UNVERIFIED_OPERATION_COUNTS),
         }
     }
 
-    /// Adds the leaf at `index`. Calls must be in log order. `registry` is the newest that the caller knows.
+    /// Adds the leaf at `index`. Calls must be in log order. `registry` is the newest that the caller knows. After a
+    /// read error the index is damaged, and the leaf may be missing from it.
     pub fn add_leaf(&mut self, verifier: &RootVerifier, registry: &Registry, index: u64, leaf: &Leaf) {
         let context = verifier.get_context();
         let author = leaf.client;
@@ -105,10 +110,6 @@ impl CommandIndex {
             }
             _ => self.add_outcome(verifier, index, leaf),
         }
-    }
-
-    pub(crate) fn is_damaged(&self) -> bool {
-        self.slots.is_damaged() || self.operations.is_damaged() || self.operation_hashes.is_damaged()
     }
 
     /// Returns `None` if no entry concerns `command`.
@@ -160,17 +161,13 @@ impl CommandIndex {
     /// Lists the first copy of each governance entry. Verified ones come first, and the others by turns of their
     /// authors, so that one author's invalid entries do not delay a reader.
     pub fn list_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>> {
-        let indexes = self.operations.read_items_from((0, 0)).map_ok(|(_, index)| index);
+        let indexes = self.operations.read_prefix(&[]);
         indexes.process_results(|indexes| indexes.skip(skip_count).take(max_count).collect())
     }
 
     /// Lists the slots of `command`, each with the index of its first entry.
     fn read_slots(&self, command: &CommandId) -> impl Iterator<Item = io::Result<(Slot, u64)>> + use<'_> {
-        let command = compute_fingerprint(command);
-        self.slots
-            .read_items_from((Slot { command, kind: SlotKind::Order, owner: 0, variant: 0 }, 0))
-            .take_while(move |item| !matches!(item, Ok((slot, _)) if slot.command != command))
-            .dedup_by(|left, right| matches!((left, right), (Ok(left), Ok(right)) if left.0 == right.0))
+        self.slots.read_prefix(&compute_fingerprint(command))
     }
 
     /// Lists the outcomes that `satellite` has signed for `command` with a key that was not replaced, each with its index.
@@ -188,7 +185,7 @@ impl CommandIndex {
     }
 
     fn has_slot(&self, slot: Slot) -> io::Result<bool> {
-        Ok(self.slots.read_first_from((slot, 0))?.is_some_and(|(found, _)| found == slot))
+        Ok(self.slots.read_value(&codec::encode(&slot))?.is_some())
     }
 
     fn add_command(
@@ -215,8 +212,8 @@ impl CommandIndex {
                 command.list_valid_signers(context, registry).map(|(signer, _)| signer).collect();
             slot.variant = compute_variant(&signers);
         }
-        // Signatures are checked only to keep an invalid copy from masking a valid one, which a read error cannot exclude.
-        if self.has_slot(slot).unwrap_or(true) && is_authorized() {
+        // Signatures are checked only to keep an invalid copy from masking a valid one.
+        if self.has_slot(slot).unwrap_or(false) && is_authorized() {
             slot.kind = SlotKind::AuthorizedOrder;
         }
         self.fill_slot(slot, index);
@@ -249,24 +246,22 @@ impl CommandIndex {
         governance: &SignedGovernance,
     ) {
         let hash = Hash::compute(&codec::encode(governance));
-        // After a read error an operation may be listed twice, which is harmless.
-        if self.operation_hashes.read_first_from(hash).is_ok_and(|found| found == Some(hash)) {
+        if !self.operation_hashes.read_value(&hash.0).is_ok_and(|found| found.is_none()) {
             return;
         }
-        self.operation_hashes.insert_item(hash);
-        if governance.verify(context, &registry.governance_keys).is_ok() {
-            self.operations.insert_item((0, index));
-        } else {
-            let operation_count = self.unverified_operation_counts.entry(author).or_default();
-            *operation_count += 1;
-            self.operations.insert_item((*operation_count, index));
+        self.operation_hashes.insert_value(&hash.0, &());
+        let mut rank = 0;
+        if governance.verify(context, &registry.governance_keys).is_err() {
+            let author_key = author.0.to_be_bytes();
+            rank = self.unverified_operation_counts.read_value(&author_key).ok().flatten().unwrap_or(0) + 1;
+            self.unverified_operation_counts.insert_value(&author_key, &rank);
         }
+        self.operations.insert_value([rank, index].map(u64::to_be_bytes).as_flattened(), &index);
     }
 
     fn fill_slot(&mut self, slot: Slot, index: u64) {
-        // After a read error this may add a repetition, which `read_slots` skips.
-        if !self.has_slot(slot).unwrap_or(false) {
-            self.slots.insert_item((slot, index));
+        if self.has_slot(slot).is_ok_and(|is_filled| !is_filled) {
+            self.slots.insert_value(&codec::encode(&slot), &(slot, index));
         }
     }
 }

@@ -1,12 +1,15 @@
 //! Follows logged commands, and releases each one once it has the finality that its class needs.
 
+mod checkpoint;
 mod outcomes;
 mod quota;
 
+pub(crate) use checkpoint::TrackerCheckpoint;
 pub use quota::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES};
 
-use crate::{CommandIndex, Prover, SpillSet, SpillStorage, outcome_keys::OutcomeKeys};
+use crate::{CommandIndex, Prover, outcome_keys::OutcomeKeys, tables};
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_index::{Index, IndexTable};
 use orbital_merkle::{MerkleError, SourceError, prove_inclusion};
 use orbital_protocol::*;
 use std::{
@@ -35,6 +38,10 @@ struct ShareId {
 }
 
 impl ShareId {
+    fn create_deferred_key(self, index: u64) -> Vec<u8> {
+        codec::encode(&(self, index.to_be_bytes()))
+    }
+
     fn get_capacity(self) -> usize {
         if self.is_cancellation { MAX_OPEN_CANCELLATIONS_PER_AUTHOR } else { MAX_OPEN_COMMANDS_PER_AUTHOR }
     }
@@ -75,6 +82,7 @@ impl AuthorShare {
 }
 
 /// A command entry that may still need delivery.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct OpenCommand {
     id: CommandId,
     share_id: ShareId,
@@ -86,10 +94,10 @@ struct OpenCommand {
     is_expired: bool,
     /// See [`CommandOrder::is_ended_by`].
     is_cancellable: bool,
+    #[borsh(skip)]
     released: Option<EntryStatus>,
 }
 
-#[derive(Default)]
 pub(crate) struct CommandTracker {
     /// By index. A command leaves with its outcome, by [`MAX_EXPIRED_COUNT`], or by eviction from its [`AuthorShare`].
     open: BTreeMap<u64, OpenCommand>,
@@ -97,8 +105,8 @@ pub(crate) struct CommandTracker {
     indexes_by_id: BTreeSet<(CommandId, u64)>,
     hazardous_indexes: BTreeSet<u64>,
     shares: BTreeMap<ShareId, AuthorShare>,
-    /// The share and index of each command that has exceeded its share.
-    deferred: SpillSet<(ShareId, u64)>,
+    /// The index of each command that has exceeded its share, by share and index.
+    deferred: IndexTable<u64>,
     /// The first command that waits for a receipt, or that was resumed after the last release.
     first_awaiting_index: Option<u64>,
     /// The latest `delivery_end` of an expired command.
@@ -109,16 +117,19 @@ pub(crate) struct CommandTracker {
 }
 
 impl CommandTracker {
-    pub(crate) fn from_key_history(key_history: PrincipalKeyHistory) -> Self {
-        Self { key_history, ..Self::default() }
-    }
-
-    pub(crate) fn new(storage: Arc<dyn SpillStorage>, key_history: PrincipalKeyHistory) -> Self {
-        Self { deferred: SpillSet::new(storage), ..Self::from_key_history(key_history) }
-    }
-
-    pub(crate) fn is_damaged(&self) -> bool {
-        self.deferred.is_damaged()
+    pub(crate) fn new(index: &Index, key_history: PrincipalKeyHistory) -> Self {
+        Self {
+            open: BTreeMap::new(),
+            indexes_by_id: BTreeSet::new(),
+            hazardous_indexes: BTreeSet::new(),
+            shares: BTreeMap::new(),
+            deferred: index.get_table(tables::DEFERRED_COMMANDS),
+            first_awaiting_index: None,
+            latest_expiry: None,
+            outcome_keys: OutcomeKeys::default(),
+            key_history,
+            later_logs: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn get_first_awaiting_index(&self) -> Option<u64> {
@@ -167,7 +178,7 @@ impl CommandTracker {
                     tracing::warn!(author = share_id.author.0, index, "deferring commands: too many are open");
                     index
                 });
-                self.deferred.insert_item((share_id, index));
+                self.deferred.insert_value(&share_id.create_deferred_key(index), &index);
             }
             _ => {
                 for ended_index in self.list_ended_indexes(verifier, registry, &self.outcome_keys, leaf) {
@@ -190,9 +201,9 @@ impl CommandTracker {
             while let Some(share) = self.shares.get_mut(&share_id).filter(|share| share.has_capacity(share_id))
                 && let Some(first_index) = share.first_deferred_index
             {
-                let item = self.deferred.read_first_from((share_id, first_index));
-                let item = item.map_err(|error| SourceError(error.to_string()))?;
-                let Some((_, index)) = item.filter(|(found, _)| *found == share_id) else {
+                let [start_key, end_key] = [first_index, u64::MAX].map(|index| share_id.create_deferred_key(index));
+                let index = self.deferred.read_range(&start_key, Some(&end_key)).next().transpose();
+                let Some(index) = index.map_err(|error| SourceError(error.to_string()))? else {
                     share.first_deferred_index = None;
                     break;
                 };
@@ -229,18 +240,9 @@ impl CommandTracker {
         let id = command.order.compute_id();
         let delivery_end = not_after.add_ms(EXPIRED_DELIVERY_MS);
         let is_expired = now > delivery_end;
-        self.latest_expiry = self.latest_expiry.max(is_expired.then_some(delivery_end));
         let class = if is_expired { None } else { classify_command(context, registry, &self.key_history, command) };
-        match class {
-            Some(CommandClass::Routine) => self.await_release(index),
-            Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
-            None => {}
-        }
-        self.shares.entry(share_id).or_default().set_class(index, class);
-        self.indexes_by_id.insert((id, index));
-        self.later_logs.clear();
         let is_cancellable = command.order.is_ended_by(OutcomeKind::Cancelled);
-        self.open.insert(
+        self.insert_command(
             index,
             OpenCommand {
                 id,
@@ -254,6 +256,19 @@ impl CommandTracker {
                 released: None,
             },
         );
+    }
+
+    fn insert_command(&mut self, index: u64, command: OpenCommand) {
+        self.latest_expiry = self.latest_expiry.max(command.is_expired.then_some(command.delivery_end));
+        match command.class {
+            Some(CommandClass::Routine) => self.await_release(index),
+            Some(CommandClass::Hazardous) => _ = self.hazardous_indexes.insert(index),
+            None => {}
+        }
+        self.shares.entry(command.share_id).or_default().set_class(index, command.class);
+        self.indexes_by_id.insert((command.id, index));
+        self.later_logs.clear();
+        self.open.insert(index, command);
     }
 
     fn await_release(&mut self, index: u64) {

@@ -3,6 +3,7 @@
 //! Gateways and satellites then delete their copies, so the proof is against a final head, whose anchors every later
 //! validator fetches.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{MerkleError, prove_inclusion};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,7 +14,7 @@ const MAX_PENDING_COUNT: usize = 131_072;
 /// Per author and call, so that one author's entries cannot fill the connections to the gateways.
 const MAX_PROOF_BYTES: usize = 256 * 1024;
 
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GatewayEntryTracker {
     /// The indexes of each author's unproven entries, in ascending order.
     pending: BTreeMap<PrincipalId, VecDeque<u64>>,
@@ -28,6 +29,11 @@ impl GatewayEntryTracker {
                 indexes.push_back(index);
             }
         }
+    }
+
+    /// Other validators have proven the entries that were anchored while this one was stopped.
+    pub(crate) fn remove_entries_below(&mut self, anchor_size: u64) {
+        self.pending.values_mut().for_each(|indexes| indexes.retain(|index| *index >= anchor_size));
     }
 
     /// Proves entries below the anchor of `record`, which `view` must hold. After an error, all of them stay pending.

@@ -6,7 +6,8 @@
 //! # Driver contract
 //!
 //! - Report only entries that are committed and durable: the machine signs them.
-//! - After a start, report all control entries of the log again, in one or more calls of [`Finality::handle_commit`].
+//! - After a start, call [`Finality::restore_checkpoint`], and report the control entries from its result on, in one or more
+//!   calls of [`Finality::handle_commit`].
 //! - After each input, call [`Finality::poll_effects`] and read [`Finality::get_deadline`].
 //! - Effects may be lost. On each new connection, send [`Finality::list_peer_messages`] or
 //!   [`Finality::list_gateway_messages`].
@@ -23,11 +24,11 @@ mod operations;
 mod outcome_keys;
 mod prover;
 mod schedule;
-mod spill_set;
+mod tables;
 
 pub use command_index::{CommandHistory, CommandIndex};
 pub use commands::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES, MAX_OPEN_COMMANDS_PER_AUTHOR};
 pub use machine::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, PeerMessage};
 pub use operations::PendingOperations;
 pub use prover::{Prover, ReadError, RootKnowledge};
-pub use spill_set::{SpillFile, SpillSet, SpillStorage};
+pub use tables::{FIRST_UNUSED_TABLE_TAG, INDEX_VERSION};

@@ -1,15 +1,17 @@
 //! Decides whether the key that signed an outcome was valid when the outcome was logged.
 //!
 //! No root head says when a key was replaced. For an entry that is logged while this machine runs, the newest committee
-//! decides. An earlier entry is read again at each start, and must end its command as it did then. So a replaced key counts
+//! decides. An earlier entry may be read again at a start, and must end its command as it did then. So a replaced key counts
 //! up to the satellite's first statement under its present key.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutcomeKeys {
     /// The time of the first call of [`Self::add_leaf`].
+    #[borsh(skip)]
     start_time: Option<MissionTime>,
     /// For each satellite, its key at the time when a statement under that key was read.
     used_keys: BTreeMap<NodeId, Option<Ed25519PublicKey>>,

@@ -1,7 +1,7 @@
 //! The settings and keys of a validator.
 
 use crate::CopyKind;
-use orbital_finality::{AnchorLimit, SpillStorage};
+use orbital_finality::AnchorLimit;
 use orbital_ledger::Limits;
 use orbital_protocol::{ledger::list_assigned_mirrors, *};
 use std::{sync::Arc, time::Duration};
@@ -42,8 +42,8 @@ pub struct NodeConfig {
     pub mirrored_centers: Option<Vec<NodeId>>,
     /// Mission time per wall time.
     pub clock_speed: f64,
-    /// `None` keeps the command indexes in memory.
-    pub spill_storage: Option<Arc<dyn SpillStorage>>,
+    /// A log's index gets a checkpoint once it has this many new control entries, which a start would read again.
+    pub index_checkpoint_entry_count: usize,
 }
 
 impl NodeConfig {

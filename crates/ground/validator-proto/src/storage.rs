@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_finality::{CommandHistory, RootKnowledge};
+use orbital_index::Index;
 use orbital_ledger::{LedgerLog, WalRecord};
 use orbital_merkle::{CompactRange, SourceError};
 use orbital_protocol::*;
@@ -102,6 +103,7 @@ pub struct OpenedLog<Log: EpochLog> {
     pub(crate) active_branch: Branch<Log::Reader>,
     pub(crate) orphaned_branches: Vec<Branch<Log::Reader>>,
     pub(crate) revocations: Vec<SignedGovernance>,
+    pub(crate) index: Index,
 }
 
 impl<Log: EpochLog> OpenedLog<Log> {
@@ -127,7 +129,13 @@ impl<Log: EpochLog> OpenedLog<Log> {
         let heads = matching_head.filter(|head| verifier.verify_snapshot(head).is_ok()).into_iter().chain(newest_head);
         let matching_heads = heads.filter(holds_anchor).collect();
         let (active_branch, orphaned_branches) = list_branches(&writer, &receipts);
-        Ok(Self { log, writer, knowledge, matching_heads, active_branch, orphaned_branches, revocations: Vec::new() })
+        let (revocations, index) = Default::default();
+        Ok(Self { log, writer, knowledge, matching_heads, active_branch, orphaned_branches, revocations, index })
+    }
+
+    /// Replaces the empty index in memory by a stored one. It is rebuilt unless it is of this log.
+    pub fn with_index(self, index: Index) -> Self {
+        Self { index, ..self }
     }
 
     /// Adds the [`crate::NodeView::revocations`] of an earlier process to a log of the own center. The node verifies them.

@@ -10,6 +10,7 @@
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head and the pending revocations |
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
+//! | `index` | 1 per checkpoint | writes a log's command index |
 //! | `maintenance` | 1 per epoch | scrubs and repairs the entry log |
 //! | `archiver` | 1 per epoch, and one per request | uploads the entry log and releases its segments |
 //! | `transfer` | 1 per epoch | fetches what consensus does not write: repairs, closed epochs and mirrors |
@@ -27,7 +28,6 @@ mod listener;
 mod maintenance;
 mod mirror;
 mod node;
-mod spill;
 mod transfer;
 
 pub use epoch::{

@@ -9,7 +9,6 @@ use crate::{
     epoch::Epoch,
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
-    spill::create_spill_storage,
     transfer::{AddressBook, PeerLimits, Predecessors},
 };
 use anyhow::Context;
@@ -34,6 +33,9 @@ use tokio_util::sync::CancellationToken;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The finality job hears of ordinary commits once per mission second, and at least this often.
 const MAX_PROGRESS_DELAY: Duration = Duration::from_millis(20);
+
+/// A start verifies the signatures of up to this many entries per log again, in about 30 ms.
+pub(crate) const INDEX_CHECKPOINT_ENTRY_COUNT: usize = 256;
 
 /// One of the process's keys.
 #[derive(Clone)]
@@ -277,7 +279,7 @@ fn create_machine_config(
             .enabled
             .then(|| config.mirror.centers.iter().copied().chain(stored_mirrors).collect()),
         clock_speed: clock.get_speed(),
-        spill_storage: Some(create_spill_storage(directory)),
+        index_checkpoint_entry_count: INDEX_CHECKPOINT_ENTRY_COUNT,
     }
 }
 

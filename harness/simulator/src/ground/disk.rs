@@ -2,6 +2,7 @@
 
 use crate::context::Context;
 use orbital_fixtures::MemoryLog;
+use orbital_index::Index;
 use orbital_ledger::{AppendedBatch, LedgerLog, SharedSubmission, WalRecord};
 use orbital_merkle::{CompactRange, NodeSource, SourceError};
 use orbital_protocol::*;
@@ -34,6 +35,7 @@ pub(crate) struct LogFiles {
     pub published_view: Option<Arc<EpochView<SharedLog>>>,
     /// Stands for the stored root heads and receipts.
     synced_view: Option<Arc<EpochView<SharedLog>>>,
+    index: Index,
     pub wal: Vec<WalRecord>,
     /// Both count from the first record ever written.
     pub appended_record_count: u64,
@@ -47,6 +49,7 @@ impl LogFiles {
             synced_size: 0,
             published_view: None,
             synced_view: None,
+            index: Index::default(),
             wal: Vec::new(),
             appended_record_count: 0,
             synced_record_count: 0,
@@ -63,7 +66,8 @@ impl LogFiles {
     /// Returns the files as a backup taken now would have them.
     pub fn create_backup(&self) -> Self {
         let branches = self.branches.iter().map(|branch| SharedLog::new(branch.lock_log().clone())).collect();
-        let mut backup = Self { branches, synced_record_count: self.appended_record_count, ..self.clone() };
+        let index = self.copy_durable_index();
+        let mut backup = Self { branches, index, synced_record_count: self.appended_record_count, ..self.clone() };
         backup.sync_log();
         backup
     }
@@ -80,6 +84,10 @@ impl LogFiles {
         }
         self.synced_size = branch.get_size();
         self.published_view = self.synced_view.clone();
+    }
+
+    fn copy_durable_index(&self) -> Index {
+        self.index.copy_durable_state().expect("a simulated index is in memory")
     }
 
     pub fn get_active_branch(&self) -> &SharedLog {
@@ -99,12 +107,15 @@ impl LogWriter {
         log: LogId,
         files: &Arc<Mutex<LogFiles>>,
     ) -> anyhow::Result<OpenedLog<Self>> {
-        let stored = files.lock();
+        let mut stored = files.lock();
+        stored.index = stored.copy_durable_index();
+        let index = stored.index.clone();
         let writer = Self { files: files.clone(), branch: stored.get_active_branch().clone(), branch_copy: None };
         let view = stored.synced_view.clone();
         drop(stored);
         let older_head = view.as_ref().and_then(|view| view.get_older_head().cloned());
-        Ok(OpenedLog::verify_log(verifier, log, writer, view.map(|view| view.get_state()), older_head)?)
+        Ok(OpenedLog::verify_log(verifier, log, writer, view.map(|view| view.get_state()), older_head)?
+            .with_index(index))
     }
 }
 

@@ -31,6 +31,8 @@ const PUNCTUAL_TIMEOUT_COUNT: u64 = 100;
 const MAX_TIMER_SLACK_MS: u64 = 600_000;
 /// A busy log reaches each anchor's cut with a commit, which [`Output::CutReached`] causes within this time.
 const ANCHOR_GRACE_MS: u64 = 1_000;
+/// Far below that of a real validator, so that most restarts begin at a checkpoint.
+const INDEX_CHECKPOINT_ENTRY_COUNT: usize = 4;
 
 /// Which half of a fork a process serves. Outside a fork, all are on the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,7 +199,7 @@ impl Validator {
             anchor_grace_ms: ANCHOR_GRACE_MS,
             mirrored_centers: options.has_mirrors.then(Vec::new),
             clock_speed: 1.0,
-            spill_storage: None,
+            index_checkpoint_entry_count: INDEX_CHECKPOINT_ENTRY_COUNT,
         });
         let node = ValidatorNode::new(config.clone(), genesis, read_clocks(context, log.center));
         self.process = Some(Process {

@@ -2,11 +2,12 @@
 
 use super::{Finality, FinalityError, PeerMessage};
 use crate::PendingOperations;
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 
 /// The indexes of the logged operations that the root may still take, under whichever governance keys. Without a WAN, an
 /// operation can arrive hours before the head with its keys.
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct OperationIndexes {
     checked_indexes: Vec<u64>,
     /// Those that were last checked under earlier keys.
@@ -14,7 +15,8 @@ pub(super) struct OperationIndexes {
 }
 
 impl OperationIndexes {
-    pub fn handle_new_keys(&mut self) {
+    /// Call it for new governance keys, and after a start.
+    pub fn mark_unchecked(&mut self) {
         self.unchecked_indexes.append(&mut self.checked_indexes);
     }
 }

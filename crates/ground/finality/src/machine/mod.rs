@@ -2,6 +2,7 @@
 
 mod anchoring;
 mod branches;
+mod checkpoint;
 mod governance;
 mod later_logs;
 mod outcome_requests;
@@ -11,7 +12,7 @@ mod witnessed;
 pub use anchoring::AnchorLimit;
 
 use crate::{
-    CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge, SpillStorage,
+    CommandHistory, CommandIndex, PendingOperations, Prover, RootKnowledge,
     anchor_pool::AnchorPool,
     commands::{BundleSource, CommandTracker, prioritize_cancellations},
     fork_detector::ForkDetector,
@@ -19,6 +20,7 @@ use crate::{
 };
 use anchoring::Round;
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_index::Index;
 use orbital_merkle::MerkleError;
 use orbital_protocol::*;
 use std::{io, sync::Arc};
@@ -95,6 +97,8 @@ pub struct Finality {
     commands: CommandTracker,
     later_log_progress: later_logs::LaterLogProgress,
     gateway_entries: GatewayEntryTracker,
+    /// Holds the tables of `commands` and `command_index`.
+    index: Index,
     command_index: CommandIndex,
     governance: PendingOperations,
     operation_indexes: governance::OperationIndexes,
@@ -119,6 +123,7 @@ impl Finality {
         anchors.set_final_size(prover.log_state.get_size());
         let registries = [verifier.get_genesis_registry(), &prover.knowledge.snapshot.state.registry];
         let key_history = PrincipalKeyHistory::from_registries(registries);
+        let index = Index::default();
         Ok(Self {
             log,
             deferred_plan_changes: Default::default(),
@@ -144,22 +149,13 @@ impl Finality {
             durable_size: u64::MAX,
             due_size: 0,
             detector: ForkDetector::default(),
-            commands: CommandTracker::from_key_history(key_history),
+            commands: CommandTracker::new(&index, key_history),
             later_log_progress: Default::default(),
             gateway_entries: GatewayEntryTracker::default(),
-            command_index: CommandIndex::default(),
+            command_index: CommandIndex::new(&index),
+            index,
             effects: Effects::default(),
         })
-    }
-
-    /// Bounds the memory of the command indexes by keeping the rest in `storage`. Call it before the first commit.
-    pub fn with_spill_storage(self, storage: Arc<dyn SpillStorage>) -> Self {
-        assert_eq!(self.size, 0, "the machine has already indexed entries");
-        Self {
-            commands: CommandTracker::new(storage.clone(), self.commands.key_history.clone()),
-            command_index: CommandIndex::new(storage),
-            ..self
-        }
     }
 
     pub fn poll_effects(&mut self) -> Effects {
@@ -204,37 +200,6 @@ impl Finality {
     /// See [`CommandIndex::list_governance_indexes`].
     pub fn list_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>> {
         self.command_index.list_governance_indexes(skip_count, max_count)
-    }
-
-    /// Returns whether a read of a file in the spill storage has failed, so that [`Self::rebuild_indexes`] is due.
-    pub fn has_damaged_index(&self) -> bool {
-        self.command_index.is_damaged() || self.commands.is_damaged()
-    }
-
-    /// Indexes the reported entries again, and sends the open commands again, as a start does. `read_leaves` returns
-    /// some of the control leaves from an index on, and none at the end. Its error leaves the old indexes in place.
-    pub fn rebuild_indexes(
-        &mut self,
-        view: &dyn LogView,
-        now: MissionTime,
-        storage: Arc<dyn SpillStorage>,
-        mut read_leaves: impl FnMut(u64) -> Result<Vec<(u64, Leaf)>, MerkleError>,
-    ) -> Result<(), FinalityError> {
-        let mut commands = CommandTracker::new(storage.clone(), self.commands.key_history.clone());
-        let mut command_index = CommandIndex::new(storage);
-        let registry = &self.prover.knowledge.snapshot.state.registry;
-        let mut from_index = 0;
-        while from_index < self.size {
-            let leaves = read_leaves(from_index)?;
-            from_index = leaves.last().map_or(self.size, |(index, _)| index + 1);
-            for (index, leaf) in leaves.iter().filter(|(index, _)| *index < self.size) {
-                command_index.add_leaf(&self.verifier, registry, *index, leaf);
-                commands.add_entry(&self.verifier, registry, now, *index, leaf);
-            }
-        }
-        self.commands = commands;
-        self.command_index = command_index;
-        self.release_commands(view, now)
     }
 
     /// Reports that the log now has `size` entries, the last ordered at `last_entry_time`.
@@ -348,7 +313,7 @@ impl Finality {
         let registry = snapshot.state.registry.clone();
         let has_new_registry = registry != self.get_snapshot().state.registry;
         if registry.governance_keys != self.get_snapshot().state.registry.governance_keys {
-            self.operation_indexes.handle_new_keys();
+            self.operation_indexes.mark_unchecked();
         }
         let previous_size = self.prover.log_state.get_size();
         let anchor_size = snapshot.state.chain.logs.get(&self.log).map_or(0, LogState::get_size);

@@ -1,12 +1,13 @@
 //! Passes logged plan changes to the gateways.
 
 use super::Finality;
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A part of the registry on which the validity of a plan change depends.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum PlanAuthority {
     BasePlan,
     Planner(PrincipalId),

@@ -1,6 +1,5 @@
 //! Seven finality machines that exchange their effects without delay.
 
-use crate::spill::MemoryStorage;
 use orbital_finality::*;
 use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
@@ -33,12 +32,7 @@ impl Branch {
             let id = ValidatorId(number);
             let knowledge = RootKnowledge::from_snapshot(Arc::new(fleet.genesis.create_snapshot()));
             let signer = fleet.create_signer(KeyOwner::Validator(LOG, id));
-            Node {
-                id,
-                machine: Finality::new(fleet.create_verifier(), signer, LOG, knowledge)
-                    .unwrap()
-                    .with_spill_storage(Arc::new(MemoryStorage::default())),
-            }
+            Node { id, machine: Finality::new(fleet.create_verifier(), signer, LOG, knowledge).unwrap() }
         };
         Self {
             fleet: fleet.clone(),

@@ -1,10 +1,9 @@
 //! No operator, gateway or satellite can displace the entries about a command.
 
-use crate::{branch::*, spill::MemoryStorage};
+use crate::branch::*;
 use orbital_finality::{CommandHistory, CommandIndex};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
-use std::sync::Arc;
 
 const TARGET: NodeId = NodeId(1);
 const OPERATORS: [PrincipalId; 2] = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
@@ -25,7 +24,7 @@ impl IndexedLog {
         let mut log = Self {
             verifier: fleet.create_verifier(),
             fleet,
-            index: CommandIndex::new(Arc::new(MemoryStorage::default())),
+            index: CommandIndex::new(&orbital_index::Index::default()),
             size: 0,
             burn,
         };

@@ -1,10 +1,10 @@
 //! An operator who floods commands fills only its own share of the open commands.
 
-use crate::{branch::*, spill::MemoryStorage};
+use crate::branch::*;
 use orbital_finality::MAX_OPEN_COMMANDS_PER_AUTHOR;
 use orbital_fixtures::TestFleet;
+use orbital_index::Index;
 use orbital_protocol::{ledger::Refusal, *};
-use std::sync::Arc;
 
 const SHARE_SIZE: u64 = MAX_OPEN_COMMANDS_PER_AUTHOR as u64;
 const FLOODER: PrincipalId = FleetSpec::FIRST_OPERATOR;
@@ -115,26 +115,25 @@ fn release_each_cancellation_before_its_command_up_to_the_limit_of_format_3() {
 fn rebuild_damaged_indexes_and_resume_deferred_commands() {
     let fleet = create_fleet();
     let mut branch = Branch::new(&fleet, &[1]);
-    let storage = MemoryStorage::default();
-    let Node { id, machine } = branch.nodes.remove(0);
-    branch.nodes.push(Node { id, machine: machine.with_spill_storage(Arc::new(storage.clone())) });
+    let index = Index::default();
+    branch.nodes[0].machine.restore_checkpoint(&branch.log, branch.now, 0, index.clone());
     commit_leaves(
         &mut branch,
         (0..SHARE_SIZE + 20_000).map(|nonce| create_order_leaf(&fleet, FLOODER, FLOODER, nonce)),
     );
-    assert!(!branch.nodes[0].machine.has_damaged_index());
+    assert!(!index.is_damaged());
 
-    storage.is_corrupt.store(true, std::sync::atomic::Ordering::Relaxed);
+    index.mark_damaged();
     assert!(commit_leaves(&mut branch, [create_outcome_leaf(&fleet, 0)]).is_empty());
     let command = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 5u64.into()).compute_id();
     let machine = &mut branch.nodes[0].machine;
-    assert!(machine.has_damaged_index() && machine.get_command_history(&command).is_err());
+    assert!(machine.get_command_history(&command).is_err());
 
     let log = &branch.log;
     let read_leaves =
         |from_index| Ok(log.list_leaves(from_index).take(1000).map(|(index, leaf)| (index, leaf.clone())).collect());
-    machine.rebuild_indexes(log, branch.now, Arc::new(MemoryStorage::default()), read_leaves).unwrap();
-    assert!(!machine.has_damaged_index());
+    machine.rebuild_indexes(log, branch.now, read_leaves).unwrap();
+    assert!(!index.is_damaged());
     assert_eq!(machine.get_command_history(&command).unwrap().unwrap().command_indexes, [5]);
     assert!(list_command_indexes(machine.poll_effects().gateway_messages).into_iter().eq(1..=SHARE_SIZE));
 }

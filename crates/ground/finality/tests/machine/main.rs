@@ -2,6 +2,7 @@
 
 mod anchoring;
 mod branch;
+mod checkpoints;
 mod command_index;
 mod command_shares;
 mod commands;
@@ -9,5 +10,4 @@ mod forks;
 mod governance;
 mod mirror_limit;
 mod plan_changes;
-mod spill;
 mod witnessed;

@@ -1,11 +1,13 @@
 //! The stage that runs one [`Finality`] machine, whose BLS operations and disk reads take milliseconds.
 
+use super::index_checkpoints::CheckpointSchedule;
 use crate::{
     BranchReader, Clocks, NodeConfig, ReadResult,
     clients::{IndexQuery, ReadOutcome, describe_storage_failure},
     job::Stage,
 };
 use orbital_finality::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, Prover, RootKnowledge};
+use orbital_index::Index;
 use orbital_merkle::MerkleError;
 use orbital_protocol::{
     ledger::{MAX_LOCATION_COUNT, Refusal},
@@ -89,7 +91,7 @@ pub(crate) struct FinalityOutput {
     pub due_anchor_size: u64,
     pub certified_size: u64,
     pub deadline: Option<MissionTime>,
-    /// The monotonic time at which to repeat a failed read.
+    /// The monotonic time at which to repeat a failed read, or to write the index.
     pub retry_at: Option<Duration>,
 }
 
@@ -112,19 +114,19 @@ pub(crate) struct FinalityStage<Reader> {
     end: Option<(u64, MissionTime)>,
     receipt: Option<Arc<Receipt>>,
     skipped: Option<SkippedEntries>,
+    index: Index,
+    /// Whether `machine` has taken `index`. That reads the disk, so it waits for the first job.
+    has_restored_index: bool,
+    checkpoints: CheckpointSchedule,
     rebuild_allowed_at: Duration,
     output: FinalityOutput,
 }
 
 impl<Reader: BranchReader> FinalityStage<Reader> {
-    pub fn new(config: Arc<NodeConfig>, log: LogId, knowledge: RootKnowledge, reader: Reader) -> Self {
+    pub fn new(config: Arc<NodeConfig>, log: LogId, knowledge: RootKnowledge, reader: Reader, index: Index) -> Self {
         let identity_index = config.find_member(&knowledge.snapshot, log).map_or(0, |(_, index)| index);
         let signer = config.identities[identity_index].signer.clone();
-        let mut machine =
-            Finality::new(config.verifier.clone(), signer, log, knowledge).expect("the head names the log");
-        if let Some(storage) = config.spill_storage.clone() {
-            machine = machine.with_spill_storage(storage);
-        }
+        let machine = Finality::new(config.verifier.clone(), signer, log, knowledge).expect("the head names the log");
         Self {
             config,
             log,
@@ -135,6 +137,9 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             end: None,
             receipt: None,
             skipped: None,
+            index,
+            has_restored_index: false,
+            checkpoints: CheckpointSchedule::default(),
             rebuild_allowed_at: Duration::ZERO,
             output: FinalityOutput::default(),
         }
@@ -155,7 +160,10 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
 
     fn restart_machine(&mut self, reader: Reader) {
         let knowledge = self.machine.get_prover().get_knowledge().clone();
-        let previous = std::mem::replace(self, Self::new(self.config.clone(), self.log, knowledge, reader));
+        // The tables have rows beyond their checkpoint.
+        self.index.clear_tables();
+        let stage = Self::new(self.config.clone(), self.log, knowledge, reader, self.index.clone());
+        let previous = std::mem::replace(self, stage);
         self.machine.inherit_certificates(previous.machine);
     }
 
@@ -172,10 +180,14 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     }
 
     /// Reads the new control entries from the log in pages, so that a flood of them needs no queue.
-    fn report_progress(&mut self, clocks: Clocks) -> Result<(), FinalityError> {
+    fn report_progress(&mut self, clocks: Clocks, durable_size: u64) -> Result<(), FinalityError> {
         let now = clocks.mission_time;
         let anchor_size = self.machine.get_prover().get_record().record.checkpoint.size;
         while let Some((size, last_time)) = self.unreported.end {
+            if !std::mem::replace(&mut self.has_restored_index, true) {
+                self.reported_size = self.machine.restore_checkpoint(&self.reader, now, size, self.index.clone());
+                tracing::debug!(log = %self.log, start_index = self.reported_size, "indexing the control entries");
+            }
             let mut leaves = self.unreported.control_leaves.as_mut().map(std::mem::take).unwrap_or_default();
             if self.unreported.control_leaves.is_none() {
                 let page = self.reader.read_control_leaves(self.reported_size, CONTROL_PAGE_LEAF_COUNT);
@@ -202,7 +214,11 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 self.reported_size
             );
             self.reported_size = end;
+            self.checkpoints.entry_count += leaves.len();
             self.machine.handle_commit(&self.reader, now, end, time, &leaves)?;
+            if self.unreported.end.is_some() {
+                self.update_checkpoint(clocks.monotonic_time, durable_size)?;
+            }
         }
         let Some(receipt) = self.unreported.receipt.take() else { return Ok(()) };
         self.machine.handle_receipt(&self.reader, now, Arc::unwrap_or_clone(receipt))
@@ -271,14 +287,37 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     }
 
     fn repair_indexes(&mut self, clocks: Clocks) -> Result<(), FinalityError> {
-        let Some(storage) = self.config.spill_storage.clone() else { return Ok(()) };
-        if !self.machine.has_damaged_index() || clocks.monotonic_time < self.rebuild_allowed_at {
+        if !self.index.is_damaged() || clocks.monotonic_time < self.rebuild_allowed_at {
             return Ok(());
         }
         self.rebuild_allowed_at = clocks.monotonic_time + REBUILD_INTERVAL;
         tracing::warn!(log = %self.log, "rebuilding the damaged command index");
+        self.checkpoints = CheckpointSchedule::default();
+        self.checkpoints.entry_count = self.config.index_checkpoint_entry_count;
         let read_leaves = |from_index| Ok(self.reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?);
-        self.machine.rebuild_indexes(&self.reader, clocks.mission_time, storage, read_leaves)
+        self.machine.rebuild_indexes(&self.reader, clocks.mission_time, read_leaves)
+    }
+
+    fn is_index_complete(&self) -> bool {
+        self.skipped.is_none() && !self.index.is_damaged()
+    }
+
+    fn update_checkpoint(&mut self, now: Duration, durable_size: u64) -> Result<(), FinalityError> {
+        self.checkpoints.persist_checkpoint(&self.index, durable_size);
+        if self.is_index_complete() && self.checkpoints.is_due(now, self.config.index_checkpoint_entry_count) {
+            self.machine.create_checkpoint(&self.reader)?;
+            self.checkpoints.record_checkpoint(now, self.reported_size);
+            self.checkpoints.persist_checkpoint(&self.index, durable_size);
+        }
+        Ok(())
+    }
+
+    /// Returns the time at which the index needs a job.
+    fn get_index_deadline(&self, now: Duration) -> Option<Duration> {
+        if self.index.is_damaged() {
+            return Some(self.rebuild_allowed_at);
+        }
+        self.checkpoints.get_deadline(now, self.config.index_checkpoint_entry_count).filter(|_| self.skipped.is_none())
     }
 
     /// After a read error, a command is delivered again, and its target does not run it twice.
@@ -366,7 +405,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
         self.machine.set_durable_size(durable_size);
         let mut results = vec![
             self.machine.handle_snapshot(&self.reader, now, head),
-            self.report_progress(clocks),
+            self.report_progress(clocks, durable_size),
             self.machine.handle_timeout(&self.reader, now),
         ];
         if let Some(anchor) = witnessed_anchors.get_anchor(self.log) {
@@ -381,6 +420,7 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
             results.push(self.handle_input(now, input));
         }
         results.push(self.repair_indexes(clocks));
+        results.push(self.update_checkpoint(clocks.monotonic_time, durable_size));
         for error in results.into_iter().filter_map(Result::err) {
             if matches!(error, FinalityError::Storage(_)) {
                 tracing::warn!(log = %self.log, %error, "cannot read the log for anchoring");
@@ -389,6 +429,8 @@ impl<Reader: BranchReader> Stage for FinalityStage<Reader> {
                 tracing::debug!(log = %self.log, %error, "ignored an invalid input");
             }
         }
-        self.take_output()
+        let output = self.take_output();
+        let index_deadline = self.get_index_deadline(clocks.monotonic_time);
+        FinalityOutput { retry_at: output.retry_at.into_iter().chain(index_deadline).min(), ..output }
     }
 }

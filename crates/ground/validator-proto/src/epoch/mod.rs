@@ -3,6 +3,7 @@
 mod consensus;
 mod disk_check;
 mod finality;
+mod index_checkpoints;
 mod lease;
 mod transfer;
 
@@ -72,7 +73,7 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
 
 impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     pub fn new(config: Arc<NodeConfig>, clocks: Clocks, head: &Arc<RootSnapshot>, opened: OpenedLog<Log>) -> Self {
-        let OpenedLog { log, writer, knowledge, matching_heads, active_branch, orphaned_branches, .. } = opened;
+        let OpenedLog { log, writer, knowledge, matching_heads, active_branch, orphaned_branches, index, .. } = opened;
         let mut knowledge = knowledge.unwrap_or_else(|| RootKnowledge::from_snapshot(head.clone()));
         if head.is_newer_than(&knowledge.snapshot) {
             knowledge.snapshot = head.clone();
@@ -82,7 +83,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         tracing::info!(%log, size, number = own_id.map(|id| id.0), "opened the log");
         let end = Some((size, writer.get_last_time()));
         let receipt = active_branch.receipt.clone();
-        let finality = FinalityStage::new(config.clone(), log, knowledge.clone(), active_branch.reader.clone());
+        let finality = FinalityStage::new(config.clone(), log, knowledge.clone(), active_branch.reader.clone(), index);
         let prover = Prover::new(config.verifier.get_context().genesis_hash, log, knowledge);
         let view = Arc::new(EpochView {
             log,

@@ -17,6 +17,7 @@ use crate::{
 };
 use anyhow::Context;
 use log_sync::LogSync;
+use orbital_index::Index;
 use orbital_protocol::{LogId, codec};
 use orbital_storage::{Directory, EntryLog, LogOptions, StateStore, StorageError, StoredState};
 use orbital_validator_proto::{EpochState, OpenedLog};
@@ -38,6 +39,7 @@ const MIRROR_CACHE_DIVISOR: usize = 8;
 const MAX_WAL_COMMIT_DURATION: Duration = Duration::from_secs(10);
 const EPOCH_DIRECTORY_PREFIX: &str = "epoch-";
 const LOG_DIRECTORY_NAME: &str = "log";
+const INDEX_DIRECTORY_NAME: &str = "index";
 const DAMAGED_LOG_PREFIX: &str = "damaged-log-";
 pub(crate) const WAL_DIRECTORY_NAME: &str = "wal";
 
@@ -129,6 +131,7 @@ impl Epoch {
         let opened = OpenedLog::verify_log(&node.verifier, log, writer, state, matching_head).with_context(|| {
             format!("the root head in {} is not from this genesis", epoch.directory.get_path().display())
         })?;
+        let opened = opened.with_index(Index::open(epoch.directory.get_path().join(INDEX_DIRECTORY_NAME)));
         *epoch.threads.lock() = vec![
             log_sync::spawn_worker(node, &epoch, sync_requests)?,
             crate::maintenance::spawn_worker(node, &epoch, syncer.clone())?,

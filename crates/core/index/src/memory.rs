@@ -1,0 +1,90 @@
+//! The store of a simulated node, and of a real one whose disk refuses the index.
+
+use crate::{Store, Values};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+
+#[derive(Default)]
+pub(crate) struct MemoryStore(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The key and the previous value of each write that is not durable, oldest first.
+    undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// How many of those belong to ended batches.
+    ended_write_count: usize,
+}
+
+impl State {
+    /// Returns the previous value.
+    fn replace_value(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
+        match value {
+            Some(value) => self.rows.insert(key, value),
+            None => self.rows.remove(&key),
+        }
+    }
+}
+
+impl Store for MemoryStore {
+    fn write_value(&self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        let mut state = self.0.lock();
+        let previous = state.replace_value(key.clone(), value);
+        state.undo_log.push((key, previous));
+    }
+
+    fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.lock().rows.get(key).cloned())
+    }
+
+    fn read_values(&self, keys: Range<Vec<u8>>) -> Values {
+        Box::new(Cursor { state: self.0.clone(), keys })
+    }
+
+    fn end_batch(&self) {
+        let mut state = self.0.lock();
+        state.ended_write_count = state.undo_log.len();
+    }
+
+    fn persist_batches(&self) -> bool {
+        let mut state = self.0.lock();
+        let write_count = std::mem::take(&mut state.ended_write_count);
+        state.undo_log.drain(..write_count);
+        true
+    }
+
+    fn copy_durable_state(&self) -> Option<Self> {
+        let state = self.0.lock();
+        let mut copy = State { rows: state.rows.clone(), ..State::default() };
+        for (key, previous) in state.undo_log.iter().rev().cloned() {
+            copy.replace_value(key, previous);
+        }
+        Some(Self(Arc::new(Mutex::new(copy))))
+    }
+}
+
+/// It holds no lock between two rows, so that the reader can write.
+struct Cursor {
+    state: Arc<Mutex<State>>,
+    keys: Range<Vec<u8>>,
+}
+
+impl Iterator for Cursor {
+    type Item = io::Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let state = self.state.lock();
+        let (key, value) = state.rows.range(self.keys.clone()).next()?;
+        self.keys.start = [key, &[0][..]].concat();
+        Some(Ok(value.clone()))
+    }
+}
+
+impl DoubleEndedIterator for Cursor {
+    fn next_back(&mut self) -> Option<Self::Item> {
+        let state = self.state.lock();
+        let (key, value) = state.rows.range(self.keys.clone()).next_back()?;
+        self.keys.end = key.clone();
+        Some(Ok(value.clone()))
+    }
+}
