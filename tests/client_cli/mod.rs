@@ -1,5 +1,6 @@
 //! The client subcommands and `orbital workload`, as a user runs them, against real processes.
 
+mod age;
 mod campaigns;
 mod command_flood;
 mod commands;
@@ -24,7 +25,8 @@ use std::process::{Command, Output};
 use tempfile::TempDir;
 
 fn create_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+    let mut command =
+        Command::new(std::env::var("ORBITAL_TEST_BINARY").unwrap_or(env!("CARGO_BIN_EXE_orbital").into()));
     command
         .current_dir(directory)
         .env_remove("ORBITAL_PROFILE")

@@ -43,8 +43,12 @@ enum Action {
         #[arg(value_parser = parse_hash)]
         id: CommandId,
     },
-    /// List the campaigns of all centers, or of --center.
-    List,
+    /// List the newest campaigns of all centers, or those of them at --center, oldest first.
+    List {
+        /// How many campaigns to consider.
+        #[arg(long, default_value_t = 50)]
+        limit: u32,
+    },
 }
 
 pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {
@@ -67,7 +71,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
             let text = format!("requested {count} cancellations; each holds once its satellite has signed it");
             session.print_result(&serde_json::json!({"id": id, "requested_count": count}), text)
         }
-        Action::List => list_campaigns(session, &client).await,
+        Action::List { limit } => list_campaigns(session, &client, limit).await,
     })
 }
 
@@ -139,12 +143,17 @@ async fn report_campaign(session: &ClientSession, TrackArguments { id, wait }: T
     Ok(())
 }
 
-async fn list_campaigns(session: &ClientSession, arguments: &ClientArguments) -> anyhow::Result<()> {
-    let follower = session.client.follow_commands();
+async fn list_campaigns(session: &ClientSession, arguments: &ClientArguments, limit: u32) -> anyhow::Result<()> {
+    let follower = session.client.follow_selected_commands(orbital_client::CommandScope::NewestCampaigns(limit));
     let unread_logs = follower.read_logs(Duration::MAX).await;
     let head = session.client.get_session().get_head();
     let unread_centers = UnreadLog::list_centers(&unread_logs);
     let mut campaigns = follower.lock_catalog().await.list_campaigns(&head.state, &unread_centers, session.get_time()?);
+    let omitted_count = campaigns.len().saturating_sub(limit as usize);
+    if omitted_count > 0 || follower.has_skipped_campaigns() {
+        campaigns.drain(..omitted_count);
+        eprintln!("note: these are among the newest {limit} campaigns; raise --limit for older ones");
+    }
     let selected_center = arguments.get_selected_center()?;
     campaigns.retain(|campaign| selected_center.is_none_or(|center| center == campaign.center));
     let format_line = |campaign: &orbital_history::CampaignSummary| {

@@ -104,7 +104,7 @@ pub async fn print_history(
         return write_history(path, &proof, &session.create_text_context(orders).await, session.is_json);
     }
     let period = arguments.period.resolve_period(session.utc, clock.get_time())?;
-    let follower = session.client.follow_commands();
+    let follower = session.client.follow_selected_commands(orbital_client::CommandScope::Since(*period.start()));
     let unread_logs = follower.read_logs(Duration::MAX).await;
     let mut reports = follower.list_reports(center, &unread_logs).await;
     let now = clock.get_time();

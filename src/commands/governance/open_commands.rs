@@ -4,7 +4,7 @@ use crate::commands::{
     client_session::ClientSession, command::CommandView, history_file::format_signers, progress::start_spinner,
 };
 use anyhow::ensure;
-use orbital_client::{CommandFollower, UnreadLog};
+use orbital_client::{CommandFollower, CommandScope, UnreadLog};
 use orbital_history::{StateChange, VoidingCause};
 use orbital_protocol::{CommandId, GovernanceAction, GovernanceOperation, RootState, escape_text};
 use serde::{Deserialize, Serialize};
@@ -95,7 +95,8 @@ impl<'a> CommandScanner<'a> {
         let closes_epoch = operation.actions.iter().any(|action| matches!(action, GovernanceAction::CloseEpoch { .. }));
         let progress_timeout =
             if closes_epoch && !operation.is_urgent() { Duration::MAX } else { READ_PROGRESS_TIMEOUT };
-        Self { session, follower: session.client.follow_commands(), change, progress_timeout }
+        let scope = session.get_time().map_or(CommandScope::All, CommandScope::OpenAt);
+        Self { session, follower: session.client.follow_selected_commands(scope), change, progress_timeout }
     }
 
     /// Also warns of each log that could not be read.
@@ -128,13 +129,16 @@ impl<'a> CommandScanner<'a> {
         let list_indexes = || Vec::from_iter(logs.iter().map(|log| self.follower.get_next_index(*log)));
         let mut previous_indexes = list_indexes();
         loop {
+            let previous_found_count = self.follower.count_found_entries();
             let mut unread_logs = self.follower.read_logs(self.progress_timeout).await;
             unread_logs.retain(|unread| !unread.is_remainder_read);
             let indexes = list_indexes();
             let has_progress = |unread: &UnreadLog| {
                 logs.binary_search(&unread.log).is_ok_and(|position| indexes[position] > previous_indexes[position])
             };
-            if !unread_logs.iter().any(has_progress) {
+            let has_lookup_progress =
+                !unread_logs.is_empty() && self.follower.count_found_entries() > previous_found_count;
+            if !has_lookup_progress && !unread_logs.iter().any(has_progress) {
                 return unread_logs;
             }
             previous_indexes = indexes;

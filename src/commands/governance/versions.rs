@@ -2,22 +2,35 @@
 
 use crate::commands::client_session::ClientSession;
 use anyhow::ensure;
-use orbital_client::UnreadLog;
+use orbital_client::{CommandScope, UnreadLog};
 use orbital_history::SatelliteVersion;
-use orbital_protocol::{NodeId, RootState};
+use orbital_protocol::{MissionTime, NodeId, RootState};
 use serde_json::json;
 
-/// Also warns of each log that could not be read.
+/// The first read of the logs covers this period. A gateway logs a statement of a satellite in each pass.
+const FIRST_LOOKBACK_MS: u64 = 6 * 3_600_000;
+const LOOKBACK_GROWTH_FACTOR: u64 = 8;
+
+/// Reads the logs from as far back as it takes to find every satellite. Also warns of each log that could not be read.
 async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeId, Option<SatelliteVersion>)> {
-    let follower = session.client.follow_commands();
-    for UnreadLog { log, reason, .. } in follower.read_logs(session.get_timeout()).await {
-        eprintln!("warning: {log} was not read, and may hold newer statements of satellites: {reason}");
+    let now = session.get_time().unwrap_or_default();
+    let mut lookback_ms = FIRST_LOOKBACK_MS;
+    loop {
+        let start_time = MissionTime(now.0.saturating_sub(lookback_ms));
+        let follower = session.client.follow_selected_commands(CommandScope::Since(start_time));
+        let unread_logs = follower.read_logs(session.get_timeout()).await;
+        let mut versions = Vec::new();
+        for member in state.registry.committee.list_satellites() {
+            versions.push((member.id, follower.find_version(member.id).await));
+        }
+        if !follower.has_skipped_entries() || versions.iter().all(|(_, version)| version.is_some()) {
+            for UnreadLog { log, reason, .. } in unread_logs {
+                eprintln!("warning: {log} was not read, and may hold newer statements of satellites: {reason}");
+            }
+            return versions;
+        }
+        lookback_ms = lookback_ms.saturating_mul(LOOKBACK_GROWTH_FACTOR);
     }
-    let mut versions = Vec::new();
-    for member in state.registry.committee.list_satellites() {
-        versions.push((member.id, follower.find_version(member.id).await));
-    }
-    versions
 }
 
 fn format_version(version: Option<SatelliteVersion>) -> String {

@@ -194,6 +194,25 @@ impl CommandCatalog {
         Some((entry.location, get_order(&entry.leaf.entry)?))
     }
 
+    /// Returns a time before which no entry names `command`, if the catalog has a logged order that states its issue.
+    pub fn find_creation_time(&self, command: CommandId) -> Option<MissionTime> {
+        let get_time =
+            |entry: &LoggedEntry| Some(entry.leaf.entry.get_order()?.extensions.issued_at?.min(entry.leaf.time));
+        self.list_entries(&command).filter_map(get_time).min()
+    }
+
+    /// Lists the other commands whose entries the report of `command`, its status or its campaign can depend on.
+    pub fn list_dependencies(&self, command: CommandId) -> Vec<CommandId> {
+        let mut ids = Vec::from_iter(self.list_requests(&command));
+        if let Some((_, order)) = self.find_order(command) {
+            let has_ended = self.reports.get(&command).is_some_and(|report| report.get_terminal_outcome().is_some());
+            ids.extend(order.predecessor.filter(|_| !has_ended));
+            ids.extend(order.compute_target_id());
+            ids.extend(order.extensions.campaign.as_ref().and_then(|link| link.previous));
+        }
+        ids
+    }
+
     /// Returns where the command was first logged, or first logged at `center`. If only the target's copy is known, that
     /// is the location that the copy claims.
     pub fn find_first_location(&self, report: &CommandReport, center: Option<NodeId>) -> Option<EntryLocation> {

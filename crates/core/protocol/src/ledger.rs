@@ -140,6 +140,8 @@ pub enum Request {
     GetWatermark { log: LogId },
     /// Answered by [`Response::Diagnostics`], also while the validator is not ready. It needs format 4.
     GetDiagnostics,
+    /// Answered by [`Response::IndexedOrders`]. It needs format 4.
+    ListIndexedOrders { log: LogId, selection: OrderSelection },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -164,6 +166,24 @@ pub enum Response {
     BranchOrders(OrderPage),
     Watermark(MissionTime),
     Diagnostics(ValidatorDiagnostics),
+    IndexedOrders(IndexedOrders),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OrderSelection {
+    /// The oldest orders whose windows end at `min_window_end` or later, and after which the log has no terminal outcome.
+    Open { min_window_end: MissionTime },
+    /// The first copy of the last order of each of the newest `max_count` campaigns.
+    CampaignEnds { max_count: u32 },
+}
+
+/// States that no other root-final entry from `start_index` up to `end_index` is selected. Nothing in it is proven.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IndexedOrders {
+    pub start_index: u64,
+    pub end_index: u64,
+    /// At most [`MAX_LOCATION_COUNT`].
+    pub indexes: Vec<u64>,
 }
 
 /// The command entries of a tree from the requested index up to `end_index`. Nothing in it is proven.

@@ -4,7 +4,7 @@
 //! the client that logged it. An owner's repetitions take no space, and an owner has a bounded share of each answer,
 //! so no owner can displace the entries of another.
 
-use crate::tables;
+use crate::{order_index::OrderIndex, tables};
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use orbital_index::{Index, IndexTable};
@@ -72,6 +72,7 @@ pub struct CommandIndex {
     operation_hashes: IndexTable<()>,
     /// By author.
     unverified_operation_counts: IndexTable<u64>,
+    orders: OrderIndex,
 }
 
 impl Default for CommandIndex {
@@ -89,6 +90,7 @@ impl CommandIndex {
             operations: index.get_table(tables::OPERATIONS),
             operation_hashes: index.get_table(tables::OPERATION_HASHES),
             unverified_operation_counts: index.get_table(tables::UNVERIFIED_OPERATION_COUNTS),
+            orders: OrderIndex::new(index),
         }
     }
 
@@ -165,6 +167,11 @@ impl CommandIndex {
         indexes.process_results(|indexes| indexes.skip(skip_count).take(max_count).collect())
     }
 
+    /// Selects among the first `size` entries, which must have been added.
+    pub fn list_orders(&self, selection: ledger::OrderSelection, size: u64) -> io::Result<ledger::IndexedOrders> {
+        self.orders.list_orders(selection, size)
+    }
+
     /// Lists the slots of `command`, each with the index of its first entry.
     fn read_slots(&self, command: &CommandId) -> impl Iterator<Item = io::Result<(Slot, u64)>> + use<'_> {
         self.slots.read_prefix(&compute_fingerprint(command))
@@ -199,6 +206,11 @@ impl CommandIndex {
         let is_authorized = || command.authorize(context, registry).is_ok();
         let order = &command.order;
         let id = command.order.compute_id();
+        self.orders.add_order(index, id, order);
+        let is_order = |(slot, _): (Slot, u64)| slot.kind <= SlotKind::AuthorizedOrder;
+        if order.get_final_campaign_link().is_some() && !self.read_slots(&id).map_while(Result::ok).any(is_order) {
+            self.orders.add_campaign_end(index);
+        }
         let signature_count = command.signatures.len().min(MAX_COMMAND_SIGNATURE_COUNT + 1) as u32;
         let mut slot = Slot {
             command: compute_fingerprint(&id),
@@ -227,6 +239,9 @@ impl CommandIndex {
     fn add_outcome(&mut self, verifier: &RootVerifier, index: u64, leaf: &Leaf) {
         let Some(outcome) = leaf.entry.get_outcome() else { return };
         let key_status = leaf.entry.verify_satellite_signature(verifier).ok();
+        if key_status.is_some_and(|status| status != KeyStatus::Replaced) {
+            self.orders.add_outcome(outcome);
+        }
         let slot = Slot {
             command: compute_fingerprint(&outcome.command),
             kind: SlotKind::Outcome(outcome.kind, key_status.map(|status| status as u8)),

@@ -21,6 +21,7 @@ mod fork_detector;
 mod gateway_entries;
 mod machine;
 mod operations;
+mod order_index;
 mod outcome_keys;
 mod prover;
 mod schedule;

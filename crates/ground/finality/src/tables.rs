@@ -9,5 +9,8 @@ pub(crate) const OPERATIONS: u8 = 2;
 pub(crate) const OPERATION_HASHES: u8 = 3;
 pub(crate) const UNVERIFIED_OPERATION_COUNTS: u8 = 4;
 pub(crate) const DEFERRED_COMMANDS: u8 = 5;
+pub(crate) const OPEN_ORDERS: u8 = 6;
+pub(crate) const OPEN_ORDER_KEYS: u8 = 7;
+pub(crate) const CAMPAIGN_ENDS: u8 = 8;
 /// The owner of the index can use the tags from here on.
 pub const FIRST_UNUSED_TABLE_TAG: u8 = 32;

@@ -6,11 +6,12 @@ mod checks;
 mod explanation;
 mod follower;
 mod history;
+mod indexed_orders;
 mod issue;
 mod report;
 mod watermark;
 
 pub use explanation::{Explanation, ForecastState, ObstacleText};
-pub use follower::{CommandFollower, UnreadLog};
+pub use follower::{CommandFollower, CommandScope, UnreadLog};
 pub use issue::OrderOptions;
 pub use orbital_history::{CommandReport, CommandStage};

@@ -18,7 +18,7 @@ const OTHER_CENTER_TIMEOUT_FACTOR: u32 = 60;
 const FAILED_CENTER_TIMEOUT_FACTOR: u32 = 5;
 
 /// How many commands a lookup requests from a validator at a time.
-const CONCURRENT_LOOKUP_COUNT: usize = 32;
+pub(super) const CONCURRENT_LOOKUP_COUNT: usize = 32;
 
 impl Client {
     /// Collects the entries about a command from a quorum of the validators of every center, and verifies each.
@@ -55,7 +55,11 @@ impl Client {
 
     /// Lists the earlier commands of the campaign of `order` that directly precede it at `location`. They can then be
     /// looked up concurrently, instead of link by link.
-    async fn list_campaign_neighbors(&self, location: EntryLocation, order: &CommandOrder) -> Vec<CommandId> {
+    pub(super) async fn list_campaign_neighbors(
+        &self,
+        location: EntryLocation,
+        order: &CommandOrder,
+    ) -> Vec<CommandId> {
         let Some(link) = &order.extensions.campaign else { return Vec::new() };
         let mut start = EntryLocation { index: location.index.saturating_sub(link.index.into()), ..location };
         let mut previous_ids = std::collections::BTreeMap::new();
@@ -138,7 +142,7 @@ impl Client {
     }
 
     /// Reads every governance entry of `log`.
-    async fn fetch_governance_entries(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
+    pub(super) async fn fetch_governance_entries(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
         let mut entries = Vec::new();
         for skip_count in (0..).step_by(MAX_LOCATION_COUNT as usize) {
             let page = self.fetch_governance_page(log, skip_count).await?.entries;
@@ -188,7 +192,7 @@ impl Client {
     }
 
     /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
-    async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Listing, ClientError> {
+    pub(super) async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Listing, ClientError> {
         let is_expected = |_: &EntryLocation, leaf: &Leaf| {
             CommandCatalog::get_command_id(&leaf.entry) == Some(id)
                 || CommandCatalog::list_target_ids(&leaf.entry).contains(&id)

@@ -197,6 +197,12 @@ impl Finality {
         self.command_index.get_history(command)
     }
 
+    /// Selects among the entries below the largest final anchor that the log holds.
+    pub fn list_indexed_orders(&self, selection: ledger::OrderSelection) -> io::Result<ledger::IndexedOrders> {
+        let record = self.prover.knowledge.matching_record.as_ref();
+        self.command_index.list_orders(selection, record.map_or(0, |proof| proof.record.checkpoint.size).min(self.size))
+    }
+
     /// See [`CommandIndex::list_governance_indexes`].
     pub fn list_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>> {
         self.command_index.list_governance_indexes(skip_count, max_count)

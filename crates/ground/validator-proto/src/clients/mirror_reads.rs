@@ -58,6 +58,9 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             Request::FindGovernance { log, skip_count } => {
                 self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
             }
+            Request::ListIndexedOrders { log, selection } => {
+                Err(Interruption::Query(QueryKind::Index(get_epoch(log)?.log, IndexQuery::Orders(selection))))
+            }
             Request::ListControlEntries { log, start_index, max_count } => {
                 let epoch = get_epoch(log)?;
                 let indexes = start_index..epoch.get_matching_size().max(epoch.active_branch.get_certified_size());

@@ -10,7 +10,7 @@ use orbital_finality::{AnchorLimit, BranchStatus, Effects, Finality, FinalityErr
 use orbital_index::Index;
 use orbital_merkle::MerkleError;
 use orbital_protocol::{
-    ledger::{MAX_LOCATION_COUNT, Refusal},
+    ledger::{MAX_LOCATION_COUNT, Refusal, Response},
     *,
 };
 use std::{sync::Arc, time::Duration};
@@ -257,15 +257,13 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
             FinalityInput::Evidence(evidence) => self.machine.handle_evidence(*evidence)?,
             FinalityInput::Revocation(signed) => self.machine.handle_revocation(&signed)?,
             FinalityInput::Query(query_id, query) => {
-                let result = self.read_index(query).map(|indexes| ReadOutcome::Indexes(self.log, indexes.0, indexes.1));
-                self.output.query_results.push((query_id, ReadResult(result)));
+                self.output.query_results.push((query_id, ReadResult(self.read_index(query))));
             }
         }
         Ok(())
     }
 
-    /// Returns the entries' indexes, and whether one of them is the requested command itself.
-    fn read_index(&self, query: IndexQuery) -> Result<(Vec<u64>, bool), Refusal> {
+    fn read_index(&self, query: IndexQuery) -> Result<ReadOutcome, Refusal> {
         // An incomplete history would deny a committed command.
         if self.unreported.control_leaves.is_none() || self.skipped.is_some() {
             return Err(Refusal::NotReady);
@@ -275,12 +273,16 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 let history = self.machine.get_command_history(&command).map(Option::unwrap_or_default);
                 history.map(|history| {
                     let has_command = !history.command_indexes.is_empty();
-                    (history.list_indexes(), has_command)
+                    ReadOutcome::Indexes(self.log, history.list_indexes(), has_command)
                 })
             }
             IndexQuery::Governance { skip_count } => {
                 let indexes = self.machine.list_governance_indexes(skip_count as usize, MAX_LOCATION_COUNT as usize);
-                indexes.map(|indexes| (indexes, false))
+                indexes.map(|indexes| ReadOutcome::Indexes(self.log, indexes, false))
+            }
+            IndexQuery::Orders(selection) => {
+                let orders = self.machine.list_indexed_orders(selection);
+                orders.map(|orders| ReadOutcome::Response(Response::IndexedOrders(orders)))
             }
         };
         result.map_err(describe_storage_failure)

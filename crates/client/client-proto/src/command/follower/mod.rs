@@ -1,5 +1,10 @@
 //! Reads the commands of all centers, and afterwards only what has changed.
 
+mod scope;
+mod skipped_entries;
+
+pub use scope::CommandScope;
+
 use crate::{Client, ClientError, CommandReport, Job, LoggedPlanChanges};
 use futures::channel::oneshot;
 use futures::future::join_all;
@@ -7,6 +12,7 @@ use orbital_history::{CommandCatalog, FleetKeys, SatelliteVersion};
 use orbital_protocol::*;
 use parking_lot::Mutex;
 use serde::Serialize;
+use skipped_entries::SkippedEntries;
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -36,6 +42,8 @@ pub struct CommandFollower {
     /// It stays locked while signatures are verified, so waiting for it must not block a thread of the runtime.
     catalog: Arc<futures::lock::Mutex<CommandCatalog>>,
     logs: Arc<Mutex<BTreeMap<LogId, LogProgress>>>,
+    scope: CommandScope,
+    skipped: Arc<Mutex<SkippedEntries>>,
     /// The plan changes that were read and not taken yet, if the caller has asked for them.
     plan_changes: Option<Arc<Mutex<Vec<LoggedPlanChange>>>>,
 }
@@ -50,7 +58,9 @@ const MAX_WAITING_CHANGE_COUNT: usize = 8 * MAX_PLAN_CHANGE_COUNT;
 struct LogProgress {
     /// Held by the task that reads the log.
     read_lock: Arc<futures::lock::Mutex<()>>,
-    /// Every control entry below this index is in the catalog.
+    /// Whether the start of the log that the scope excludes has been skipped.
+    has_start_index: bool,
+    /// Every control entry below this index is in the catalog, or has been skipped.
     next_index: u64,
     /// Those below this index were root-final when they were read.
     final_index: u64,
@@ -66,7 +76,12 @@ struct LogProgress {
 impl Client {
     /// Creates a follower that has read nothing yet.
     pub fn follow_commands(&self) -> CommandFollower {
-        CommandFollower::new(self, CommandCatalog::default())
+        self.follow_selected_commands(CommandScope::All)
+    }
+
+    /// Like [`Self::follow_commands`]. The result has whole reports of the commands in `scope`, and of some others.
+    pub fn follow_selected_commands(&self, scope: CommandScope) -> CommandFollower {
+        CommandFollower { scope, ..CommandFollower::new(self, CommandCatalog::default()) }
     }
 
     /// Like [`Self::follow_commands`], for a long-running process: see [`CommandCatalog::with_share_limit`].
@@ -88,7 +103,14 @@ impl Client {
 impl CommandFollower {
     fn new(client: &Client, mut catalog: CommandCatalog) -> Self {
         catalog.raise_watermark(MissionTime::ZERO);
-        Self { client: client.clone(), catalog: Arc::new(catalog.into()), logs: Arc::default(), plan_changes: None }
+        Self {
+            client: client.clone(),
+            catalog: Arc::new(catalog.into()),
+            logs: Arc::default(),
+            scope: CommandScope::All,
+            skipped: Arc::default(),
+            plan_changes: None,
+        }
     }
 
     /// Makes the follower keep each plan change that it reads until [`Self::take_plan_changes`].
@@ -136,21 +158,31 @@ impl CommandFollower {
         self.client.limit_time(timeout, self.client.fetch_watermark_above(deadline)).await?
     }
 
+    /// Runs `read` under `lock` in a task of its own, and waits up to `timeout` for it.
+    async fn run_read(
+        &self,
+        lock: Arc<futures::lock::Mutex<()>>,
+        timeout: Duration,
+        read: impl Future<Output = Result<(), ClientError>> + Send + 'static,
+    ) -> Option<Result<Result<(), ClientError>, oneshot::Canceled>> {
+        let read_in_task = async {
+            let guard = lock.lock_owned().await;
+            let (sender, result) = oneshot::channel();
+            let read = async move {
+                let _guard = guard;
+                let _timed_out = sender.send(read.await);
+            };
+            self.client.add_effect(|effects| effects.jobs.push(Job::Read(Box::pin(read))));
+            result.await
+        };
+        self.client.limit_time(timeout, read_in_task).await
+    }
+
     async fn read_new_entries(&self, timeout: Duration) -> Vec<UnreadLog> {
         let read_log = |log: LogId| async move {
-            let read_in_task = async {
-                let read_lock = self.logs.lock().entry(log).or_default().read_lock.clone();
-                let guard = read_lock.lock_owned().await;
-                let follower = self.clone();
-                let (sender, result) = oneshot::channel();
-                let read = async move {
-                    let _guard = guard;
-                    let _timed_out = sender.send(follower.read_log(log).await);
-                };
-                self.client.add_effect(|effects| effects.jobs.push(Job::Read(Box::pin(read))));
-                result.await
-            };
-            let result = self.client.limit_time(timeout, read_in_task).await;
+            let read_lock = self.logs.lock().entry(log).or_default().read_lock.clone();
+            let follower = self.clone();
+            let result = self.run_read(read_lock, timeout, async move { follower.read_log(log).await }).await;
             let is_remainder_read = match result {
                 Some(Ok(Err(ClientError::MirrorEnded(_)))) => self.get_next_index(log) > 0,
                 Some(Ok(Ok(()) | Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
@@ -175,7 +207,11 @@ impl CommandFollower {
             Some(UnreadLog { log, reason, is_remainder_read, lacks_only_tail, is_lost })
         };
         let logs: Vec<_> = self.client.get_session().get_head().state.chain.logs.keys().copied().collect();
-        join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().collect()
+        let mut unread_logs = Vec::from_iter(join_all(logs.into_iter().map(read_log)).await.into_iter().flatten());
+        if self.scope != CommandScope::All {
+            Box::pin(self.read_skipped_entries(timeout, &mut unread_logs)).await;
+        }
+        unread_logs
     }
 
     /// Returns the index below which every control entry of `log` has been read.
@@ -215,6 +251,7 @@ impl CommandFollower {
     /// Entries whose status may have changed stay in the catalog until a page replaces them, so that an outage of a
     /// center does not remove its commands.
     async fn read_log(&self, log: LogId) -> Result<(), ClientError> {
+        Box::pin(self.skip_old_entries(log)).await?;
         let mut start = self.rewind_to_stale_entries(log).await;
         while start.index < u64::MAX {
             let page = self.client.collect_control_entries(start).await?;
@@ -231,6 +268,7 @@ impl CommandFollower {
                 if let (Some(changes), Entry::PlanChange(signed)) = (&self.plan_changes, &proven.entry.leaf.entry) {
                     changes.lock().push((proven.entry.leaf.time, Arc::new(SignedPlanChange::clone(signed))));
                 }
+                self.record_commands(&proven.entry.leaf.entry);
                 catalog.add_entry(proven.entry.into());
             }
             start = end;
@@ -259,7 +297,10 @@ impl CommandFollower {
         if known_trees.is_none_or(|known_trees| certified.trees.iter().any(|tree| !known_trees.contains(tree))) {
             let orders = self.client.collect_branch_orders(&certified).await?;
             let mut catalog = self.catalog.lock().await;
-            orders.into_iter().for_each(|order| catalog.add_branch_order(order));
+            for order in orders {
+                self.record_commands(&order.leaf.entry);
+                catalog.add_branch_order(order);
+            }
             self.logs.lock().entry(log).or_default().branch_trees = Some(certified.trees.clone());
         }
         certified.check_holders_read()

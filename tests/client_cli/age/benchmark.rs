@@ -1,0 +1,225 @@
+//! The CPU time and the memory of everyday operations while a log grows. It needs Linux and curl.
+//!
+//!     ORBITAL_AGE_SIZES=10000,100000 cargo test --release measure_cost_by_command_count -- --ignored --nocapture
+//!
+//! `ORBITAL_TEST_BINARY` names another build of `orbital` to measure.
+
+use super::*;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+const REPETITION_COUNT: u32 = 5;
+const TICK_MS: f64 = 10.0;
+
+fn read_sizes(default_sizes: &str) -> Vec<usize> {
+    let text = std::env::var("ORBITAL_AGE_SIZES").unwrap_or(default_sizes.into());
+    text.split(',').map(|size| size.parse().expect("ORBITAL_AGE_SIZES is a list of numbers")).collect()
+}
+
+/// `first_field` counts from 1, as in proc(5): 14 for the process, and 16 for its children that have ended.
+fn read_cpu_ms(process: &Path, first_field: usize) -> f64 {
+    let text = fs::read_to_string(process.join("stat")).unwrap();
+    let fields = text.rsplit(") ").next().unwrap().split(' ').skip(first_field - 3).take(2);
+    fields.map(|ticks| ticks.parse::<f64>().unwrap() * TICK_MS).sum()
+}
+
+fn describe_process(process: &Path) -> String {
+    let status = fs::read_to_string(process.join("status")).unwrap();
+    let read_number = |name: &str| -> u64 {
+        let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        line.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let (memory_mib, thread_count) = (read_number("RssAnon:") / 1024, read_number("Threads:"));
+    format!("{:.0} CPU ms, {memory_mib} MiB, {thread_count} threads", read_cpu_ms(process, 14))
+}
+
+fn measure_directory_bytes(path: &Path) -> u64 {
+    let Ok(children) = fs::read_dir(path) else { return fs::metadata(path).map_or(0, |metadata| metadata.len()) };
+    children.flatten().map(|child| measure_directory_bytes(&child.path())).sum()
+}
+
+/// It is killed when dropped.
+struct Server {
+    process: Child,
+    url: String,
+    header: String,
+}
+
+impl Server {
+    fn start_server(cluster: &TestCluster) -> Self {
+        let header = format!("Authorization: Bearer {}", get_stdout(cluster.run_orbital("token")).trim());
+        let mut command = create_command(cluster.directory.path(), "serve --listen 127.0.0.1:0");
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let banner = BufReader::new(process.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        Self { process, url: banner.rsplit(' ').next().unwrap().into(), header }
+    }
+
+    fn fetch_json(&self, path: &str) -> Value {
+        let url = format!("{}{path}", self.url);
+        let output = Command::new("curl").args(["--silent", "--header", &self.header, &url]).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn wait_until_read(&self) {
+        wait_until("the server has read the log", || {
+            !self.fetch_json("/v1/commands?limit=1")["unread_logs"].to_string().contains("not finished")
+        });
+    }
+
+    fn get_process_path(&self) -> PathBuf {
+        Path::new("/proc").join(self.process.id().to_string())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
+    }
+}
+
+impl TestCluster {
+    fn find_process(&self, name: &str) -> PathBuf {
+        let has_name = |process: &PathBuf| {
+            let arguments = fs::read_to_string(process.join("cmdline")).unwrap_or_default();
+            let directory = self.directory.path();
+            arguments.contains(name)
+                && (arguments.contains(directory.to_str().unwrap())
+                    || fs::read_link(process.join("cwd")).is_ok_and(|path| path.starts_with(directory)))
+        };
+        fs::read_dir("/proc").unwrap().flatten().map(|child| child.path()).find(has_name).unwrap()
+    }
+
+    fn measure_client(&self, arguments: &str) {
+        let read_total = || read_cpu_ms(Path::new("/proc/self"), 16);
+        let start_ms = read_total();
+        for _ in 0..REPETITION_COUNT {
+            let _absent = fs::remove_file(self.directory.path().join("change.json"));
+            get_stdout(self.run_client(arguments));
+        }
+        println!("  {arguments:.50}: {:.0} CPU ms", (read_total() - start_ms) / f64::from(REPETITION_COUNT));
+    }
+
+    fn measure_operations(&self) {
+        self.restart_processes(ALL_NODES);
+        self.wait_until_old(3 * HOUR_MS);
+        let id = self.run_json("command issue --satellite 1 --apid 16 --data 01")["id"].as_str().unwrap().to_owned();
+        self.wait_for_status(&id, |status| status["stage"] == "executed");
+        self.measure_client(&format!("command status {id}"));
+        self.measure_client("command history --from -1h");
+        self.measure_client("campaign list");
+        self.measure_client("governance draft change.json revoke-principal 2");
+        Server::start_server(self).wait_until_read();
+        let server = Server::start_server(self);
+        server.wait_until_read();
+        println!("  serve, restart until a whole list: {}", describe_process(&server.get_process_path()));
+        let start_ms = read_cpu_ms(&server.get_process_path(), 14);
+        for _ in 0..50 {
+            assert!(!list_ids(&server.fetch_json("/v1/commands?limit=25")["items"]).is_empty());
+        }
+        println!(
+            "  GET /v1/commands?limit=25: {:.1} CPU ms",
+            (read_cpu_ms(&server.get_process_path(), 14) - start_ms) / 50.0
+        );
+        drop(server);
+
+        get_stdout(self.run_orbital("cluster down"));
+        let start = Instant::now();
+        get_stdout(self.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+        get_stdout(self.run_client("submit action restarted"));
+        println!("  restart until a receipt: {} ms", start.elapsed().as_millis());
+        for name in ["validator-1001-1", "gateway-1001", "satellite-1"] {
+            let disk_mib = measure_directory_bytes(&self.get_path(name)) >> 20;
+            println!("  {name} by then: {}, {disk_mib} MiB on disk", describe_process(&self.find_process(name)));
+        }
+    }
+
+    /// Logs the operations together, and waits until the root has applied them.
+    fn apply_operations(&self, actions: Vec<GovernanceAction>) {
+        let read_keys =
+            |number| read_secret_keys(&self.get_path(&format!("governance/governor-{number}.key"))).unwrap();
+        self.run_operator(async |client| {
+            let fetch_sequence = async || {
+                client.refresh_head(CENTER).await.unwrap();
+                client.get_session().get_head().state.registry.governance_sequence
+            };
+            let sequence = fetch_sequence().await;
+            let end_sequence = sequence + actions.len() as u64;
+            let create_entry = |(action, drafted_ms)| {
+                let operation = GovernanceOperation::create_queued(sequence, drafted_ms, vec![action]);
+                let mut signed = SignedGovernance::create_unsigned(operation);
+                (1..=2).for_each(|number| signed.add_signature(client.get_session().get_context(), &read_keys(number)));
+                Entry::Governance(Box::new(signed))
+            };
+            let entries = actions.into_iter().zip(sequence..).map(create_entry).collect();
+            client.open_submitter(CENTER).submit_entries(entries).await.unwrap();
+            while fetch_sequence().await < end_sequence {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+
+    fn read_registry(&self) -> Hashed<Registry> {
+        self.run_operator(async |client| {
+            client.refresh_head(CENTER).await.unwrap();
+            client.get_session().get_head().state.registry.clone()
+        })
+    }
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn measure_cost_by_command_count() {
+    let cluster = TestCluster::create_long_lived();
+    let mut logged_count = 0;
+    for command_count in read_sizes("10000,100000") {
+        cluster.restart_processes("validator");
+        cluster.log_executed_campaigns((command_count - logged_count) / usize::from(CAMPAIGN_SIZE));
+        logged_count = command_count;
+        println!("{command_count} commands");
+        cluster.measure_operations();
+    }
+}
+
+/// Each operation replaces the key of one principal.
+#[test]
+#[ignore = "a benchmark"]
+fn measure_cost_by_operation_count() {
+    let cluster = TestCluster::create_long_lived();
+    cluster.restart_processes(ALL_NODES);
+    let create_action = |number: u64| {
+        let seed = Hash::compute(&number.to_le_bytes()).0;
+        let key = SecretKeys::from_seed(seed).get_ed25519_key();
+        let principal = Principal { name: format!("user-{}", number % 10), key, roles: vec![Role::Operator] };
+        GovernanceAction::SetPrincipal { id: PrincipalId(100 + number as u32 % 10), principal }
+    };
+    for operation_count in read_sizes("10,1000") {
+        while let sequence = cluster.read_registry().governance_sequence
+            && sequence < operation_count as u64
+        {
+            cluster.apply_operations((sequence..sequence + 10).map(create_action).collect());
+        }
+        println!("{operation_count} governance operations");
+        cluster.measure_operations();
+    }
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn measure_cost_by_epoch_count() {
+    let cluster = TestCluster::create_long_lived();
+    cluster.restart_processes(ALL_NODES);
+    for epoch_count in read_sizes("1,100") {
+        while let registry = cluster.read_registry()
+            && registry.centers[&CENTER].epochs.len() < epoch_count
+        {
+            let validators = ValidatorSet::clone(&registry.centers[&CENTER].epochs[0]);
+            cluster.apply_operations(vec![GovernanceAction::ReplaceValidators { center: CENTER, validators }]);
+            cluster.wait_until_old(0);
+        }
+        println!("{epoch_count} epochs");
+        cluster.measure_operations();
+    }
+}

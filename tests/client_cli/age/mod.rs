@@ -1,0 +1,163 @@
+//! Everyday operations on a log with a long past: their answers, and what they cost.
+
+mod benchmark;
+
+use super::{ALL_NODES, TestCluster, create_command, get_stdout};
+use orbital_client::{Client, OrderOptions};
+use orbital_config::{ClientProfile, ConfigFile, read_secret_keys};
+use orbital_protocol::*;
+use serde_json::Value;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const CENTER: NodeId = NodeId::FIRST_CENTER;
+const CAMPAIGN_SIZE: u16 = 50;
+const HOUR_MS: u64 = 3_600_000;
+
+fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !is_met() {
+        assert!(start.elapsed().as_secs() < 900, "timeout before {description}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+impl TestCluster {
+    /// Four satellites that are always in contact with one center, at 600 times wall time.
+    fn create_long_lived() -> Self {
+        let cluster = Self { directory: tempfile::tempdir().unwrap() };
+        let format_contacts = |satellite| {
+            format!("a contact +0 +9000000 1001 {satellite} 2000\na contact +0 +9000000 {satellite} 1001 2000\n")
+        };
+        cluster.write_file("plan.ionrc", (1..=4).map(format_contacts).collect::<String>());
+        get_stdout(
+            cluster.run_orbital("cluster init --satellite-count 4 --center-count 1 --plan plan.ionrc --speed 600"),
+        );
+        cluster
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join("cluster").join(name)
+    }
+
+    fn read_profile(&self) -> ClientProfile {
+        ClientProfile::read_file(&self.get_path("clients/operator-1/profile.toml")).unwrap()
+    }
+
+    fn get_time(&self) -> MissionTime {
+        self.read_profile().read_clock().unwrap().get_time()
+    }
+
+    fn restart_processes(&self, selectors: &str) {
+        get_stdout(self.run_orbital("cluster down"));
+        get_stdout(self.run_orbital(&format!("cluster up --only {selectors}")));
+    }
+
+    /// Logs `campaign_count` campaigns, and an `executed` outcome of each command under the keys of its satellite and of the
+    /// gateway, which must not be running. Returns the identifiers of the campaigns.
+    fn log_executed_campaigns(&self, campaign_count: usize) -> Vec<CommandId> {
+        let read_keys = |name: &str| read_secret_keys(&self.get_path(name).join("secret.key")).unwrap();
+        let operator_keys = read_keys("clients/operator-1");
+        let satellite_keys = [1, 2, 3, 4].map(|number| read_keys(&format!("satellite-{number}")));
+        let clock = self.read_profile().read_clock().unwrap();
+        let gateway_profile = ClientProfile {
+            key: self.get_path("gateway-1001/secret.key"),
+            data_directory: self.directory.path().join("gateway-client"),
+            ..self.read_profile()
+        };
+        self.run_operator(async |client| {
+            let gateway = Client::from_profile(&gateway_profile).unwrap();
+            let submitters = [client.open_submitter(CENTER), gateway.open_submitter(CENTER)];
+            let context = client.get_session().get_context();
+            let mut ids = Vec::new();
+            while ids.len() < campaign_count {
+                let (mut orders, mut outcomes) = (Vec::new(), Vec::new());
+                for _ in 0..(campaign_count - ids.len()).min(20) {
+                    let mut previous = None;
+                    for index in 0..CAMPAIGN_SIZE {
+                        let (satellite, time) = (NodeId(1 + index % 4), clock.get_time());
+                        let action = CommandAction::Packet { bytes: create_telecommand_packet(16, &[1]).unwrap() };
+                        let not_after = time.add_ms(48 * HOUR_MS);
+                        let options = OrderOptions { not_before: time, not_after, execute_at: None, predecessor: None };
+                        let mut order = client.create_order(satellite, action, options);
+                        let link = CampaignLink { name: "past".into(), index, command_count: CAMPAIGN_SIZE, previous };
+                        order.extensions.campaign = Some(Box::new(link));
+                        order.extensions.issued_at = Some(time);
+                        let command = *previous.insert(order.compute_id());
+                        let mut signed = SignedCommand::create_unsigned(order);
+                        signed.add_signature(context, client.get_principal().unwrap(), &operator_keys);
+                        orders.push(Entry::Command(Box::new(signed)));
+                        let outcome = Outcome { command, center: CENTER, satellite, kind: OutcomeKind::Executed, time };
+                        let signed = outcome.sign(context, &satellite_keys[usize::from(index % 4)]);
+                        outcomes.push(Entry::Outcome(Box::new(signed)));
+                    }
+                    ids.extend(previous);
+                }
+                for (submitter, entries) in submitters.iter().zip([orders, outcomes]) {
+                    submitter.submit_entries(entries).await.unwrap();
+                }
+            }
+            ids
+        })
+    }
+
+    /// Waits until every present entry is root-final, and older than `age_ms`. The satellites must be running.
+    fn wait_until_old(&self, age_ms: u64) {
+        let end_time = self.get_time().add_ms(age_ms);
+        self.run_operator(async |client| {
+            let entry = Entry::OperatorAction { bytes: "end".into() };
+            let location = client.open_submitter(CENTER).submit_entries(vec![entry]).await.unwrap().get_location(0);
+            // A witnessed anchor does not suffice, since readers skip only the entries below that of a final head.
+            while client.get_session().get_head().state.get_log_size(location.log) <= location.index {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                let _retried = client.refresh_head(CENTER).await;
+            }
+        });
+        wait_until("the entries are old", || self.get_time() > end_time);
+    }
+}
+
+fn list_ids(items: &Value) -> Vec<String> {
+    items.as_array().unwrap().iter().map(|item| item["id"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones() {
+    let cluster = TestCluster::create_long_lived();
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    let burn_options = "--satellite 3 --apid 0x100 --data 01 --not-before +400h";
+    let [open_burn, cancelled_burn] = [(); 2].map(|()| cluster.approve_new_command(burn_options));
+    let campaign_ids = cluster.log_executed_campaigns(6);
+    // Each validator writes a checkpoint before, during or after this, and all must give the same answers.
+    cluster.restart_processes(ALL_NODES);
+    cluster.wait_for_status(&cancelled_burn, |status| status["stage"] == "accepted");
+    cluster.wait_until_old(HOUR_MS);
+
+    let start_s = cluster.get_time().0 / 1000;
+    cluster.run_json(&format!("command cancel {cancelled_burn}"));
+    cluster.wait_for_status(&cancelled_burn, |status| status["stage"] == "cancelled");
+    cluster.wait_until_old(0);
+    cluster.restart_processes("validator,gateway");
+    let full_history = cluster.run_json("command history");
+    let recent_history = cluster.run_json(&format!("command history --from {start_s}s"));
+    let [full_reports, recent_reports] = [&full_history, &recent_history].map(|page| page.as_array().unwrap());
+    assert_eq!([full_reports.len(), recent_reports.len()], [303, 2]);
+    assert!(recent_reports.iter().all(|report| full_reports.contains(report)), "{recent_history:#}");
+    assert_eq!(recent_reports[0]["id"], cancelled_burn);
+
+    let campaigns = cluster.run_json("campaign list --limit 2");
+    // Their times of issue are equal.
+    let expected_ids = std::collections::BTreeSet::from_iter(campaign_ids[4..].iter().map(ToString::to_string));
+    assert_eq!(list_ids(&campaigns), Vec::from_iter(expected_ids));
+    assert_eq!(campaigns[0]["stage_counts"], serde_json::json!({"executed": 50}));
+
+    let error = super::get_error(cluster.run_client("governance draft change.json revoke-principal 2"));
+    assert!(error.contains(&open_burn) && error.contains("voids 1 open commands"), "{error}");
+    let read_count = cluster.run_operator(async |client| {
+        client.refresh_head(CENTER).await.unwrap();
+        let follower = client.follow_selected_commands(orbital_client::CommandScope::OpenAt(cluster.get_time()));
+        assert_eq!(follower.read_logs(Duration::MAX).await, []);
+        follower.lock_catalog().await.list_reports().count()
+    });
+    assert_eq!(read_count, 1);
+}
