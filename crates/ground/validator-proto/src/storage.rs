@@ -80,6 +80,15 @@ impl EpochState {
         codec::encode_versioned(Self::FORMAT_VERSION, self)
     }
 
+    /// Returns a hash of all that the state says about `log`. A newer head alone does not change it.
+    pub fn compute_log_hash(&self, log: LogId) -> Hash {
+        let RootKnowledge { snapshot, matching_record, evidence, witnessed_anchor, matching_witnessed_anchor } =
+            &self.knowledge;
+        let record = matching_record.as_ref().map(|proof| &proof.record);
+        let anchors = (witnessed_anchor, matching_witnessed_anchor);
+        Hash::compute(&codec::encode(&(snapshot.state.chain.logs.get(&log), record, evidence, anchors, &self.receipts)))
+    }
+
     pub fn decode_state(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
         if bytes.first() != Some(&Self::FIRST_FORMAT_VERSION) {
             return codec::decode_versioned(Self::FORMAT_VERSION, bytes);

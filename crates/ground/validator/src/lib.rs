@@ -14,6 +14,7 @@
 //! | `maintenance` | 1 per epoch | scrubs and repairs the entry log |
 //! | `archiver` | 1 per epoch, and one per request | uploads the entry log and releases its segments |
 //! | `transfer` | 1 per epoch | fetches what consensus does not write: repairs, closed epochs and mirrors |
+//! | `past-*` | 3 | replace `log-sync`, `maintenance`, `finality` and `transfer` of all but a center's last two epochs |
 //!
 //! The mirror of another center's log counts as an epoch. `docs/ground-ledger.md` describes the behavior.
 
@@ -110,6 +111,7 @@ fn run_node(
     let (handle, queues) = driver::DriverHandle::new();
     let node = Arc::new(Node::new(config, directory, wrapper, handle)?);
     let driver_thread = driver::spawn_driver(&node, queues)?;
+    let past_epoch_thread = epoch::spawn_past_epoch_worker(&node)?;
     if let Some(watcher) = watcher {
         runtime.spawn(gateways::follow_addresses(node.clone(), watcher));
     }
@@ -126,6 +128,7 @@ fn run_node(
     node.driver.send_event(|driver| driver.is_stopping = true);
     node::join_thread(driver_thread);
     node.epochs.read().values().for_each(|epoch| epoch.stop_threads());
+    node::join_thread(past_epoch_thread);
     node.gateways.close_connections();
     result.and(node.take_failure().map_or(Ok(()), Err))
 }

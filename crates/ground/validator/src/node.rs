@@ -188,6 +188,13 @@ impl Node {
         self.epochs.read()[&log].clone()
     }
 
+    /// Returns whether the root has closed `log`, and its center has opened two later epochs. Such logs share their threads.
+    pub fn is_past_epoch(&self, log: LogId) -> bool {
+        let state = &self.snapshot.borrow().state;
+        state.chain.logs.get(&log).is_some_and(|log_state| !log_state.status.is_active())
+            && state.registry.get_current_log(log.center).is_some_and(|current| current.epoch >= log.epoch + 2)
+    }
+
     pub fn read_clocks(&self) -> Clocks {
         Clocks {
             monotonic_time: self.started_at.elapsed(),
@@ -230,20 +237,21 @@ impl Node {
     }
 }
 
-/// Returns genesis, or for an added center the stored head of its first epoch, so that it restarts without a gateway.
+/// Returns the stored head of the newest epoch that has one, or else genesis. It names every stored epoch, so they open at
+/// once, and an added center restarts without a gateway.
 fn read_initial_head(
     config: &ValidatorConfig,
     genesis: &Genesis,
     verifier: &RootVerifier,
 ) -> anyhow::Result<RootSnapshot> {
-    if genesis.registry.centers.contains_key(&config.center) {
-        return Ok(genesis.create_snapshot());
-    }
-    let log = LogId { center: config.center, epoch: 0 };
-    // The epoch reports an unreadable head when it is opened.
-    let Ok(Some(head)) = crate::read_stored_head(&config.node.data_directory, log) else {
-        return Ok(genesis.create_snapshot());
+    let data_directory = &config.node.data_directory;
+    let epochs = crate::list_stored_epochs(data_directory).unwrap_or_default().into_iter();
+    // An epoch reports an unreadable head when it is opened.
+    let read_head = |epoch| {
+        let log = LogId { center: config.center, epoch };
+        Some((log, crate::read_stored_head(data_directory, log).ok()??))
     };
+    let Some((log, head)) = epochs.rev().find_map(read_head) else { return Ok(genesis.create_snapshot()) };
     verifier.verify_snapshot(&head).with_context(|| format!("the root head of {log} is not from this genesis"))?;
     Ok(head)
 }

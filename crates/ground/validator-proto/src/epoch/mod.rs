@@ -593,7 +593,12 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
     fn adopt_matching_head(&mut self, head: Arc<RootSnapshot>) {
         let log = self.view.log;
         let genesis_hash = self.config.verifier.get_context().genesis_hash;
-        if head.state.chain.logs.get(&log).is_some_and(|state| state.get_size() > self.view.get_matching_size()) {
+        let Some(state) = head.state.chain.logs.get(&log) else { return };
+        // Otherwise each closed epoch would keep the head that has closed it in memory.
+        let replaces_old_head = !state.status.is_active()
+            && state.get_size() == self.view.get_matching_size()
+            && self.view.matching_prover.as_ref().is_some_and(|old| head.is_newer_than(&old.get_knowledge().snapshot));
+        if state.get_size() > self.view.get_matching_size() || replaces_old_head {
             self.edit_view().matching_prover =
                 Prover::new(genesis_hash, log, RootKnowledge::from_snapshot(head)).map(Arc::new);
         }

@@ -18,11 +18,18 @@ pub(super) enum Worker {
     Transfer(LogId),
     /// Opens mirrors, and runs the jobs of all control copies.
     Mirrors,
+    /// These two run the jobs of all [past epochs](Node::is_past_epoch).
+    PastFinality,
+    PastTransfer,
 }
 
 /// Dropping it waits for the queued tasks.
 #[derive(Default)]
-pub(super) struct Workers(BTreeMap<Worker, (Sender<Task>, JoinHandle<()>)>);
+pub(super) struct Workers {
+    running: BTreeMap<Worker, (Sender<Task>, JoinHandle<()>)>,
+    /// These end after their queued tasks.
+    stopping: Vec<JoinHandle<()>>,
+}
 
 impl Workers {
     /// An error of `task` stops the process.
@@ -32,10 +39,20 @@ impl Workers {
         kind: Worker,
         task: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
     ) -> std::io::Result<()> {
-        if let Entry::Vacant(worker) = self.0.entry(kind) {
+        let kind = match kind {
+            Worker::Finality(log) | Worker::Transfer(log) if node.is_past_epoch(log) => {
+                self.stopping.extract_if(.., |thread| thread.is_finished()).for_each(join_thread);
+                self.stopping.extend(self.running.remove(&kind).map(|(_, thread)| thread));
+                if kind == Worker::Finality(log) { Worker::PastFinality } else { Worker::PastTransfer }
+            }
+            kind => kind,
+        };
+        if let Entry::Vacant(worker) = self.running.entry(kind) {
             let (name, is_mirror) = match kind {
                 Worker::Transfer(log) => ("transfer", log.center != node.config.center),
                 Worker::Finality(_) => ("finality", false),
+                Worker::PastFinality => ("past-finality", false),
+                Worker::PastTransfer => ("past-transfer", false),
                 Worker::Root => ("root", false),
                 Worker::Mirrors => ("mirrors", true),
             };
@@ -48,16 +65,14 @@ impl Workers {
             })?;
             worker.insert((sender, thread));
         }
-        let _failed = self.0[&kind].0.send(Box::new(task));
+        let _failed = self.running[&kind].0.send(Box::new(task));
         Ok(())
     }
 }
 
 impl Drop for Workers {
     fn drop(&mut self) {
-        for (sender, thread) in std::mem::take(&mut self.0).into_values() {
-            drop(sender);
-            join_thread(thread);
-        }
+        let stopped = self.stopping.drain(..);
+        std::mem::take(&mut self.running).into_values().map(|(_, thread)| thread).chain(stopped).for_each(join_thread);
     }
 }

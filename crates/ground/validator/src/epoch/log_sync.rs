@@ -3,7 +3,7 @@
 use super::{Epoch, MATCHING_HEAD_FORMAT_VERSION};
 use crate::node::Node;
 use crossbeam_channel::{Receiver, Sender};
-use orbital_protocol::{LogId, codec};
+use orbital_protocol::{Hash, LogId, codec};
 use orbital_storage::{EntryLog, LogSyncer, StateStore, StorageError};
 use orbital_validator_proto::EpochState;
 use parking_lot::Mutex;
@@ -37,18 +37,32 @@ pub(crate) struct LogSync {
 struct HeadStores {
     state_store: StateStore,
     written_state: Option<EpochState>,
+    /// See [`EpochState::compute_log_hash`]. It also covers a state that an earlier process has written.
+    stored_log_hash: Option<Hash>,
     head_store: StateStore,
     written_matching_size: u64,
 }
 
 impl LogSync {
-    pub fn new(log: LogId, writer: &EntryLog, state_store: StateStore, head_store: StateStore) -> (Self, Receiver<()>) {
+    pub fn new(
+        log: LogId,
+        writer: &EntryLog,
+        (state_store, stored_state): (StateStore, Option<&EpochState>),
+        head_store: StateStore,
+    ) -> (Self, Receiver<()>) {
+        let stored_log_hash = stored_state.map(|state| state.compute_log_hash(log));
         let (requests, receiver) = crossbeam_channel::bounded(1);
         let log_sync = Self {
             durable_size: AtomicU64::new(writer.get_size()),
             log,
             syncer: writer.get_syncer(),
-            stores: Mutex::new(HeadStores { state_store, written_state: None, head_store, written_matching_size: 0 }),
+            stores: Mutex::new(HeadStores {
+                state_store,
+                written_state: None,
+                stored_log_hash,
+                head_store,
+                written_matching_size: 0,
+            }),
             requests,
             is_sync_requested: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
@@ -70,6 +84,11 @@ impl LogSync {
     pub fn request_stop(&self) {
         self.is_stopping.store(true, Ordering::Release);
         self.request_sync();
+    }
+
+    /// Returns whether a sync has been requested since the last call.
+    pub fn take_sync_request(&self) -> bool {
+        self.is_sync_requested.swap(false, Ordering::AcqRel)
     }
 
     /// Returns the durable size.
@@ -96,9 +115,14 @@ impl LogSync {
             stores.written_matching_size = epoch.get_matching_size();
         }
         let state = epoch.get_state();
-        if stores.written_state.as_ref() != Some(&state) {
+        let log_hash = Some(state.compute_log_hash(log));
+        if node.is_past_epoch(log) && stores.stored_log_hash == log_hash {
+            // The newer epochs store the newest head.
+            stores.written_state = None;
+        } else if stores.written_state.as_ref() != Some(&state) {
             stores.state_store.write_state(&state.encode_state())?;
             stores.written_state = Some(state);
+            stores.stored_log_hash = log_hash;
         }
         if log.center == node.config.center {
             node.revocations.update_store(&view.revocations, &epoch.get_head().state.registry)?;
@@ -122,10 +146,10 @@ pub(super) fn spawn_worker(
         let log_sync = &epoch.log_sync;
         let mut sync_at = Instant::now() + draw_interval();
         let mut is_disk_full = false;
-        loop {
+        while !thread_node.is_past_epoch(epoch.log) {
             let _timeout = requests.recv_deadline(sync_at);
             let is_stopping = log_sync.is_stopping.load(Ordering::Acquire);
-            let is_requested = log_sync.is_sync_requested.swap(false, Ordering::AcqRel);
+            let is_requested = log_sync.take_sync_request();
             let is_sync_due = is_requested || is_stopping || sync_at <= Instant::now();
             match if is_sync_due { log_sync.sync_epoch(&thread_node) } else { log_sync.syncer.write_records() } {
                 Ok(()) if is_sync_due => (sync_at, is_disk_full) = (Instant::now() + draw_interval(), false),
@@ -143,5 +167,6 @@ pub(super) fn spawn_worker(
                 return Ok(());
             }
         }
+        Ok(())
     })
 }

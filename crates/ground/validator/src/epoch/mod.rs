@@ -1,10 +1,12 @@
 //! The files of one log of the center, or of the full mirror of another center's, and the threads that maintain them.
 
 mod log_sync;
+mod past_epochs;
 mod store;
 mod stored_head;
 
 pub(crate) use log_sync::DISK_FULL_RETRY_INTERVAL;
+pub(crate) use past_epochs::spawn_past_epoch_worker;
 pub(crate) use store::StoredLog;
 pub use stored_head::{
     read_matching_head, read_stored_head, read_stored_state, read_witnessed_anchor, write_matching_head,
@@ -19,7 +21,7 @@ use anyhow::Context;
 use log_sync::LogSync;
 use orbital_index::Index;
 use orbital_protocol::{LogId, codec};
-use orbital_storage::{Directory, EntryLog, LogOptions, StateStore, StorageError, StoredState};
+use orbital_storage::{Directory, EntryLog, LogOptions, LogSyncer, StateStore, StorageError, StoredState};
 use orbital_validator_proto::{EpochState, OpenedLog};
 use parking_lot::Mutex;
 use std::{
@@ -81,6 +83,7 @@ pub(crate) struct Epoch {
     pub directory: Directory,
     /// The number of orphaned branches on the disk. It is locked while the active one is scrubbed or set aside.
     pub orphaned_branch_count: Mutex<usize>,
+    pub syncer: LogSyncer,
     pub log_sync: LogSync,
     /// When the commit of the write-ahead log that is under way began.
     pub wal_commit_start: Mutex<Option<Instant>>,
@@ -115,13 +118,14 @@ impl Epoch {
             StoredState::Empty | StoredState::Corrupt => None,
         };
         let matching_head = decode_stored(MATCHING_HEAD_FORMAT_VERSION, stored_head)?;
-        let (log_sync, sync_requests) = LogSync::new(log, &writer, state_store, head_store);
+        let (log_sync, sync_requests) = LogSync::new(log, &writer, (state_store, state.as_ref()), head_store);
         let syncer = writer.get_syncer();
         let epoch = Arc::new(Self {
             log,
             is_mirror,
             directory,
             orphaned_branch_count: Mutex::new(writer.get_orphaned_branches().len()),
+            syncer: syncer.clone(),
             log_sync,
             wal_commit_start: Mutex::default(),
             threads: Mutex::default(),
@@ -132,10 +136,12 @@ impl Epoch {
             format!("the root head in {} is not from this genesis", epoch.directory.get_path().display())
         })?;
         let opened = opened.with_index(Index::open(epoch.directory.get_path().join(INDEX_DIRECTORY_NAME)));
-        *epoch.threads.lock() = vec![
-            log_sync::spawn_worker(node, &epoch, sync_requests)?,
-            crate::maintenance::spawn_worker(node, &epoch, syncer.clone())?,
-        ];
+        if !node.is_past_epoch(log) {
+            *epoch.threads.lock() = vec![
+                log_sync::spawn_worker(node, &epoch, sync_requests)?,
+                crate::maintenance::spawn_worker(node, &epoch)?,
+            ];
+        }
         if let Some(archives) = archives {
             epoch.threads.lock().push(crate::maintenance::spawn_archiver(node, &epoch, syncer, archives.uploads)?);
         }

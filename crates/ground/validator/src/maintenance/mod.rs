@@ -6,10 +6,10 @@ mod retention;
 mod scrubbing;
 
 pub(crate) use retention::spawn_archiver;
+pub(crate) use scrubbing::ScrubTask;
 
 use crate::{epoch::Epoch, node::Node};
-use orbital_storage::{LogRecord, LogSyncer};
-use scrubbing::ScrubTask;
+use orbital_storage::LogRecord;
 use std::{
     sync::Arc,
     thread::JoinHandle,
@@ -34,8 +34,8 @@ impl MaintenanceSignals {
     }
 }
 
-/// The thread only logs storage errors: `log-sync` ends the process after a fatal one.
-pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSyncer) -> std::io::Result<JoinHandle<()>> {
+/// The thread only logs storage errors: `log-sync` ends the process after a fatal one. It ends once the epoch is past.
+pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>) -> std::io::Result<JoinHandle<()>> {
     let thread_node = node.clone();
     let epoch = epoch.clone();
     node.spawn_thread("maintenance", move || {
@@ -44,22 +44,10 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSync
         if epoch.is_mirror {
             crate::mirror::lower_thread_priority();
         }
-        let mut scrubbing = ScrubTask::new(node.clone(), syncer);
-        let mut orphaned_branch_count = 0;
-        loop {
+        let mut scrubbing = ScrubTask::new(node.clone(), epoch.syncer.clone());
+        while !node.is_past_epoch(epoch.log) {
             let mut views = node.view.subscribe();
-            let stored_count = epoch.orphaned_branch_count.lock();
-            let mut deadline = None;
-            // The view follows a change of branches after a moment.
-            if node.find_copy(epoch.log).is_some_and(|view| view.orphaned_branches.len() == *stored_count) {
-                if orphaned_branch_count != *stored_count {
-                    orphaned_branch_count = *stored_count;
-                    scrubbing.restart_pass();
-                }
-                scrubbing.scrub_due_spans(&epoch);
-                deadline = Some(scrubbing.get_deadline());
-            }
-            drop(stored_count);
+            let deadline = scrubbing.run_due_steps(&epoch);
             let wait_for_work = async {
                 match deadline.map(|deadline| deadline.max(Instant::now() + MIN_SLEEP)) {
                     Some(deadline) => {
@@ -69,8 +57,9 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>, syncer: LogSync
                 }
             };
             if node.runtime.block_on(node.stop_signal.run_until_cancelled(wait_for_work)).is_none() {
-                return Ok(());
+                break;
             }
         }
+        Ok(())
     })
 }

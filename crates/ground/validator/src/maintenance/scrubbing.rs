@@ -20,10 +20,12 @@ const MAX_DAMAGE_COUNT: usize = 64;
 /// Bounds the time until the thread checks its stop signal.
 const MAX_SPANS_PER_CALL: usize = 16;
 
-pub(super) struct ScrubTask {
+pub(crate) struct ScrubTask {
     node: Arc<Node>,
     syncer: LogSyncer,
     scrubber: Option<Scrubber>,
+    /// Identifies the branches of `scrubber`.
+    orphaned_branch_count: usize,
     scrub_at: Instant,
     damages: VecDeque<Box<Damage>>,
     /// Until when the records of the first damaged span are awaited.
@@ -32,17 +34,37 @@ pub(super) struct ScrubTask {
 
 impl ScrubTask {
     pub fn new(node: Arc<Node>, syncer: LogSyncer) -> Self {
-        Self { node, syncer, scrubber: None, scrub_at: Instant::now(), damages: VecDeque::new(), repair_deadline: None }
+        Self {
+            node,
+            syncer,
+            scrubber: None,
+            orphaned_branch_count: 0,
+            scrub_at: Instant::now(),
+            damages: VecDeque::new(),
+            repair_deadline: None,
+        }
     }
 
-    /// Continues on the branches that the log has now.
-    pub fn restart_pass(&mut self) {
-        self.scrubber = None;
-        self.repair_deadline = None;
-        self.damages.clear();
+    /// Returns the time of the next call, or `None` until the view has followed a change of branches.
+    pub fn run_due_steps(&mut self, epoch: &Epoch) -> Option<Instant> {
+        let stored_count = epoch.orphaned_branch_count.lock();
+        self.node.find_copy(epoch.log).filter(|view| view.orphaned_branches.len() == *stored_count)?;
+        if self.orphaned_branch_count != *stored_count {
+            self.orphaned_branch_count = *stored_count;
+            self.scrubber = None;
+            self.repair_deadline = None;
+            self.damages.clear();
+        }
+        self.scrub_due_spans(epoch);
+        Some(self.get_deadline())
     }
 
-    pub fn get_deadline(&self) -> Instant {
+    /// Returns whether a read has failed, or a repair is under way.
+    pub fn has_damage(&self) -> bool {
+        self.is_urgent() || !self.damages.is_empty()
+    }
+
+    fn get_deadline(&self) -> Instant {
         if self.is_urgent() {
             Instant::now()
         } else {
@@ -55,7 +77,7 @@ impl ScrubTask {
         self.damages.is_empty() && self.scrubber.as_ref().is_some_and(Scrubber::has_suspects)
     }
 
-    pub fn scrub_due_spans(&mut self, epoch: &Epoch) {
+    fn scrub_due_spans(&mut self, epoch: &Epoch) {
         let log = epoch.log;
         for _ in 0..MAX_SPANS_PER_CALL {
             if !self.is_urgent() && Instant::now() < self.scrub_at {
