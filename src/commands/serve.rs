@@ -1,6 +1,6 @@
 //! `orbital serve`: the HTTP API and the web console.
 
-use orbital_api::{Server, ServerOptions, TlsFiles};
+use orbital_api::{SearchRetention, Server, ServerOptions, TlsFiles};
 use orbital_config::{CONFIG_POLL_INTERVAL, ClientProfile, ConfigWatcher};
 use std::{io::Write, net::SocketAddr, path::PathBuf};
 
@@ -25,10 +25,21 @@ pub struct Arguments {
     /// The passes that can be booked. The console then shows what they would gain for a waiting command.
     #[arg(long, value_name = "FILE")]
     opportunities: Option<PathBuf>,
+    /// How many of each center's newest entries the search index keeps in the data directory, at 13 bytes each.
+    #[arg(long, value_name = "COUNT", default_value_t = SearchRetention::DEFAULT_ENTRY_COUNT)]
+    search_entry_count: u64,
+    /// An existing directory for the search index of older entries. Without it, a search does not find those.
+    #[arg(long, value_name = "DIRECTORY")]
+    search_archive: Option<PathBuf>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { profile, cluster, mut listen, tls_certificate, tls_key, opportunities } = arguments;
+    let Arguments { profile, cluster, mut listen, tls_certificate, tls_key, opportunities, .. } = arguments;
+    let retention =
+        SearchRetention { entry_count: arguments.search_entry_count, archive_directory: arguments.search_archive };
+    if let Some(directory) = &retention.archive_directory {
+        anyhow::ensure!(directory.is_dir(), "--search-archive {} is not a directory", directory.display());
+    }
     orbital_config::initialize_logging();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let profile_path = match profile {
@@ -42,6 +53,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let options = ServerOptions { profile: watcher.get_config().clone(), listen, tls: tls.clone() };
         tokio::runtime::Runtime::new()?.block_on(async {
             let server = Server::bind(options).await?;
+            server.set_search_retention(retention.clone());
             if let Some(path) = &opportunities {
                 match server.offer_expediting(path.clone()) {
                     Err(error) if !is_first_start => eprintln!("warning: cannot read the opportunities yet: {error}"),

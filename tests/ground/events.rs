@@ -127,3 +127,35 @@ async fn search_winning_branch_after_restart_with_index_of_another() {
     }
     assert_eq!(count_entries(&center, start_server(&center).await, CLIENTS[2]).await, 3);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn send_every_match_of_a_long_log_to_a_subscriber_through_the_search_index() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    let mut expected_indexes = Vec::new();
+    let [mut bulk, mut rare] = [center.connect_client(CLIENTS[0], 1).await, center.connect_client(CLIENTS[2], 1).await];
+    for sequence in 0..16 {
+        bulk.submit_signed(&center.sign_submission(LOG, CLIENTS[0], sequence, 4096, 0)).await.unwrap();
+        if sequence % 5 == 0 {
+            let signed = center.sign_submission(LOG, CLIENTS[2], sequence / 5, 2, 0);
+            let index = rare.submit_signed(&signed).await.unwrap();
+            expected_indexes.extend([index, index + 1]);
+        }
+    }
+    gateway.finalize_anchors(&mut center, LOG, |state| state.get_size() == 16 * 4096 + 8).await;
+    for number in NUMBERS {
+        wait_until("the anchor is final", async || center.get_status(number).await.root_final_size > 16 * 4096).await;
+    }
+    let server = start_server(&center).await;
+    assert_eq!(count_entries(&center, server, CLIENTS[2]).await, 8);
+    let mut lines = send_request(&center, server, &format!("events?client={}", CLIENTS[2])).await.lines();
+    let signed = center.sign_submission(LOG, CLIENTS[2], 4, 1, 0);
+    expected_indexes.push(rare.submit_signed(&signed).await.unwrap());
+    for index in expected_indexes {
+        let mut event = read_event(&mut lines).await;
+        while !event.starts_with("event: ") {
+            event = read_event(&mut lines).await;
+        }
+        assert_eq!(event.split('~').next().unwrap(), format!("event: entry, id: 0:{index}"));
+    }
+}

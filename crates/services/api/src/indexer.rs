@@ -6,12 +6,12 @@ use crate::error::{ApiError, ApiResult};
 use crate::readable_prefix::find_unavailable_end;
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::LogId;
+use orbital_protocol::{LogId, RootState};
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use parking_lot::Mutex;
 use std::{
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -29,6 +29,35 @@ const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// While the log has no further entry, the end of the index is compared with it at this interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 const AVAILABILITY_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SKIPPED_ENTRY_COUNT: u64 = 256 * DEFAULT_BLOCK_SIZE;
+const MAX_PLANNED_MATCH_COUNT: usize = 64;
+
+/// How much of each center's search index stays in the server's data directory.
+#[derive(Clone, Debug)]
+pub struct SearchRetention {
+    /// The newest entries of a center, over all its epochs. Those that are not root-final stay too.
+    pub entry_count: u64,
+    /// An existing directory that takes the older part, which stays searchable. Without one, that part is deleted.
+    pub archive_directory: Option<PathBuf>,
+}
+
+impl SearchRetention {
+    /// About 100 GB, and four and a half days of a center's full load.
+    pub const DEFAULT_ENTRY_COUNT: u64 = 8_000_000_000;
+
+    /// Returns the index of `log` below which entries are root-final and not retained.
+    fn find_first_index(&self, state: &RootState, log: LogId) -> u64 {
+        let logs = state.chain.logs.range(log..=LogId { epoch: u32::MAX, ..log });
+        let entry_count: u64 = logs.map(|(_, log_state)| log_state.get_size()).sum();
+        entry_count.saturating_sub(self.entry_count).min(state.get_log_size(log))
+    }
+}
+
+impl Default for SearchRetention {
+    fn default() -> Self {
+        Self { entry_count: Self::DEFAULT_ENTRY_COUNT, archive_directory: None }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum IndexerError {
@@ -36,6 +65,15 @@ pub(crate) enum IndexerError {
     Client(#[from] ClientError),
     #[error(transparent)]
     Search(#[from] SearchError),
+}
+
+pub(crate) enum SubscriptionRead {
+    /// The index cannot tell.
+    Scan,
+    /// The index will soon be further than the subscriber.
+    Wait,
+    /// No earlier entry matches.
+    Range { first_index: u64, entry_count: u32 },
 }
 
 pub(crate) struct Coverage {
@@ -68,6 +106,9 @@ pub(crate) struct Indexer {
     pub index: SearchIndex,
     pub log: LogId,
     pub branches: Arc<BranchIndexer>,
+    retention: SearchRetention,
+    /// Whether the last attempt to release a block failed.
+    has_release_failed: AtomicBool,
     /// Whether the log has been seen to hold the tree of the index, since the start and since the last failure.
     is_confirmed: AtomicBool,
     /// The first index of the lowest block that a query found corrupt, or `u64::MAX`.
@@ -80,10 +121,22 @@ pub(crate) struct Indexer {
 
 impl Indexer {
     /// Opens the index of `log` and follows the log in the background.
-    pub fn start(client: Client, directory: &Path, log: LogId) -> Result<Arc<Self>, SearchError> {
-        let directory = directory.join(format!("{}-{}", log.center, log.epoch));
+    pub fn start(
+        client: Client,
+        directory: &Path,
+        retention: SearchRetention,
+        log: LogId,
+    ) -> Result<Arc<Self>, SearchError> {
+        let name = format!("{}-{}", log.center, log.epoch);
+        let directory = directory.join(&name);
+        let mut index = open_index(&directory, DEFAULT_BLOCK_SIZE)?;
+        if let Some(archive_directory) = &retention.archive_directory {
+            index = index.with_archive(archive_directory.join(name));
+        }
         let indexer = Arc::new(Self {
-            index: open_index(&directory, DEFAULT_BLOCK_SIZE)?,
+            index,
+            retention,
+            has_release_failed: false.into(),
             log,
             branches: BranchIndexer::start(client.clone(), directory, log),
             is_confirmed: false.into(),
@@ -196,9 +249,12 @@ impl Indexer {
         comparison_time: &mut Instant,
     ) -> Result<Duration, IndexerError> {
         let repair_index = self.repair_index.swap(u64::MAX, Ordering::Relaxed);
-        if repair_index != u64::MAX {
+        if let Some(indexes) = self.index.find_archived_block(repair_index) {
+            self.repair_archived_block(client, indexes).await?;
+        } else if repair_index != u64::MAX && repair_index >= self.index.get_first_index() {
             self.index.truncate_entries(repair_index)?;
         }
+        self.apply_retention(client).await?;
         let size = self.index.get_size();
         let is_due = size > self.index.get_final_size() && comparison_time.elapsed() >= COMPARISON_INTERVAL;
         if is_due || self.needs_comparison(size) {
@@ -220,7 +276,7 @@ impl Indexer {
             result => result?,
         };
         let [start_root, end_root] = batch.compute_roots();
-        if size > 0 && self.index.get_root() != Some(start_root) {
+        if size > self.index.get_first_index() && self.index.get_root() != Some(start_root) {
             return self.remove_other_branch();
         }
         let tree_size = batch.certificate.get_checkpoint().size;
@@ -230,6 +286,63 @@ impl Indexer {
         self.is_confirmed.store(true, Ordering::Relaxed);
         *comparison_time = Instant::now();
         Ok(if self.index.get_size() >= tree_size { POLL_INTERVAL } else { Duration::ZERO })
+    }
+
+    /// A failed release stops no indexing, and is repeated.
+    async fn apply_retention(self: &Arc<Self>, client: &Client) -> Result<(), IndexerError> {
+        let first_index = self.retention.find_first_index(&client.get_session().get_head().state, self.log);
+        if first_index == 0 {
+            return Ok(());
+        }
+        self.index.skip_to_block(first_index)?;
+        let indexer = Arc::clone(self);
+        let result = run_blocking(move || indexer.index.release_oldest_block(first_index)).await;
+        let had_failed = self.has_release_failed.swap(result.is_err(), Ordering::Relaxed);
+        match result {
+            Err(SearchError::CorruptBlock { first_index, .. }) => self.index.truncate_entries(first_index)?,
+            Err(error) if !had_failed => tracing::warn!(log = %self.log, %error, "cannot release an old search block"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    async fn repair_archived_block(self: &Arc<Self>, client: &Client, indexes: Range<u64>) -> Result<(), IndexerError> {
+        let mut leaves = Vec::new();
+        while let index = indexes.start + leaves.len() as u64
+            && index < indexes.end
+        {
+            let max_count = (indexes.end - index).min(MAX_BATCH_ENTRY_COUNT.into()) as u32;
+            leaves.extend(client.read_entries(EntryLocation { log: self.log, index }, max_count).await?.leaves);
+        }
+        let indexer = Arc::clone(self);
+        Ok(run_blocking(move || indexer.index.replace_archived_block(indexes.start, &leaves)).await?)
+    }
+
+    /// Returns which entries a subscriber at `index` with `filter` must read next. It waits for the disk.
+    pub fn plan_subscription_read(&self, filter: &Filter, index: u64, anchor_size: u64) -> SubscriptionRead {
+        // The last entry may close the epoch, so it is always read.
+        let end_index = self.limit_to_available(self.index.get_final_size()).saturating_sub(1);
+        if self.is_stalled.load(Ordering::Relaxed) || self.index.may_omit_match(filter, index) {
+            return SubscriptionRead::Scan;
+        }
+        if index >= end_index {
+            let is_index_closer = index.saturating_sub(end_index) < anchor_size.saturating_sub(index);
+            let may_advance = self.unavailable_index.lock().is_none();
+            return if is_index_closer && may_advance { SubscriptionRead::Wait } else { SubscriptionRead::Scan };
+        }
+        // One call scans a bounded number of blocks, so that the subscriber sees progress.
+        let end_index = end_index.min(index + MAX_SKIPPED_ENTRY_COUNT);
+        let max_count = u64::from(MAX_BATCH_ENTRY_COUNT);
+        let Ok(matches) =
+            self.find_entries(filter, index..end_index, Order::Ascending, MAX_PLANNED_MATCH_COUNT, end_index)
+        else {
+            return SubscriptionRead::Scan;
+        };
+        let first_index = matches.first().copied().unwrap_or(end_index);
+        let last_index = matches.iter().copied().rfind(|index| *index < first_index + max_count).unwrap_or(first_index);
+        let is_dense = matches.len() == MAX_PLANNED_MATCH_COUNT && matches.last() == Some(&last_index);
+        let entry_count = if is_dense { max_count } else { last_index + 1 - first_index };
+        SubscriptionRead::Range { first_index, entry_count: entry_count as u32 }
     }
 
     /// Returns whether the final entries of the log include the tree of the index, which is not empty.

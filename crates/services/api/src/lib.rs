@@ -26,4 +26,5 @@ mod routes;
 mod server;
 mod state;
 
+pub use indexer::SearchRetention;
 pub use server::{Server, ServerError, ServerOptions, TlsFiles};

@@ -113,6 +113,7 @@ impl Server {
             consensus: Default::default(),
             centers,
             index_directory: profile.data_directory.join("search"),
+            search_retention: Default::default(),
             indexers: Default::default(),
             fleet_report: watch::Sender::new(None),
             plan: Default::default(),
@@ -130,6 +131,11 @@ impl Server {
     pub fn offer_expediting(&self, path: PathBuf) -> Result<(), ServerError> {
         routes::expediting::read_opportunities(self.state.utc, self.state.opportunity_path.get_or_init(|| path))?;
         Ok(())
+    }
+
+    /// Replaces the default retention. Only a first call, before [`Self::serve_requests`], has an effect.
+    pub fn set_search_retention(&self, retention: crate::SearchRetention) {
+        self.state.search_retention.get_or_init(|| retention);
     }
 
     pub fn get_address(&self) -> SocketAddr {

@@ -38,6 +38,7 @@ pub(crate) struct ServerState {
     /// The centers for which the profile has addresses.
     pub centers: Vec<NodeId>,
     pub index_directory: PathBuf,
+    pub search_retention: OnceLock<crate::SearchRetention>,
     pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,
     pub heads: HeadTracker,
     pub consensus: ConsensusMonitor,
@@ -85,7 +86,8 @@ impl ServerState {
         Ok(Arc::clone(match self.indexers.lock().entry(log) {
             hash_map::Entry::Occupied(entry) => entry.into_mut(),
             hash_map::Entry::Vacant(entry) => {
-                entry.insert(Indexer::start(self.client.clone(), &self.index_directory, log)?)
+                let retention = self.search_retention.get_or_init(Default::default).clone();
+                entry.insert(Indexer::start(self.client.clone(), &self.index_directory, retention, log)?)
             }
         }))
     }

@@ -79,7 +79,7 @@ pub(crate) fn write_block(path: &Path, rows: &[Row], final_size: u64, root: Opti
     result.map_err(|cause| SearchError::Io { path: path.into(), cause })
 }
 
-fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+pub(crate) fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes
 }

@@ -21,7 +21,7 @@ pub enum EntryKind {
 }
 
 /// An entry matches if it satisfies every field that is set.
-#[derive(Debug, Clone, Copy, Default, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Filter {
     pub kind: Option<EntryKind>,

@@ -4,6 +4,7 @@ use crate::{
     SearchError,
     block::{BlockReader, write_block},
     filter::{Filter, Row},
+    start::{IndexStart, replace_file},
 };
 use orbital_protocol::{Hash, Leaf, MissionTime};
 use parking_lot::RwLock;
@@ -28,7 +29,10 @@ pub enum Order {
 /// One thread appends and truncates; any number query.
 pub struct SearchIndex {
     directory: PathBuf,
+    archive_directory: Option<PathBuf>,
     block_size: u64,
+    /// It is locked after `state`.
+    start: RwLock<IndexStart>,
     state: RwLock<State>,
 }
 
@@ -45,25 +49,113 @@ impl SearchIndex {
     /// Opens or creates the index in `directory`. The entries of the last, partial block must be appended again.
     pub fn open(directory: &Path, block_size: u64) -> Result<Self, SearchError> {
         fs::create_dir_all(directory).map_err(|cause| SearchError::Io { path: directory.into(), cause })?;
-        let index = Self { directory: directory.into(), block_size, state: RwLock::default() };
-        let block_count = (0..).find(|number| !index.get_block_path(*number).exists()).unwrap_or_default();
-        index.remove_blocks_after(block_count)?;
+        let start = IndexStart::read_file(directory);
+        let directory = directory.into();
+        let index =
+            Self { directory, archive_directory: None, block_size, start: start.into(), state: RwLock::default() };
+        let block_count =
+            (start.local_number..).find(|number| !index.get_block_path(*number).exists()).unwrap_or_default();
+        index.remove_blocks_outside(start.local_number..block_count)?;
         index.state.write().block_count = block_count;
         index.truncate_entries(u64::MAX)?;
         Ok(index)
     }
 
+    /// Makes [`Self::release_oldest_block`] move blocks to `directory`, whose parent must exist then. Queries read them there.
+    pub fn with_archive(self, directory: PathBuf) -> Self {
+        Self { archive_directory: Some(directory), ..self }
+    }
+
     /// A block behind a missing one may be of another branch than the one that will fill the gap.
-    fn remove_blocks_after(&self, last_number: u64) -> Result<(), SearchError> {
+    fn remove_blocks_outside(&self, numbers: Range<u64>) -> Result<(), SearchError> {
         let convert_error = |cause| SearchError::Io { path: self.directory.clone(), cause };
         for child in fs::read_dir(&self.directory).map_err(convert_error)? {
             let child = child.map_err(convert_error)?;
             let number = child.file_name().to_str().and_then(|name| name.strip_suffix(".block")?.parse::<u64>().ok());
-            if number > Some(last_number) {
+            if number.is_some_and(|number| !numbers.contains(&number)) {
                 fs::remove_file(child.path()).map_err(convert_error)?;
             }
         }
         Ok(())
+    }
+
+    fn get_first_number(&self) -> u64 {
+        let start = self.start.read();
+        if self.archive_directory.is_some() { start.archived_number } else { start.local_number }
+    }
+
+    /// Returns the index of the first entry that a query can find.
+    pub fn get_first_index(&self) -> u64 {
+        self.get_first_number() * self.block_size
+    }
+
+    /// Returns whether an entry from `start_index` on that a query cannot find may match `filter`.
+    pub fn may_omit_match(&self, filter: &Filter, start_index: u64) -> bool {
+        let first_number = self.get_first_number();
+        let read_first_time = || Some(self.open_block(first_number).ok()?.get_summary().first_time);
+        start_index < first_number * self.block_size
+            && filter.from_time.is_none_or(|time| read_first_time().is_none_or(|first_time| time <= first_time))
+    }
+
+    fn set_start(&self, start: IndexStart) -> Result<(), SearchError> {
+        let result = fs::create_dir_all(&self.directory).and_then(|()| start.write_file(&self.directory));
+        result.map_err(|cause| SearchError::Io { path: self.directory.clone(), cause })?;
+        *self.start.write() = start;
+        Ok(())
+    }
+
+    /// Moves the oldest local block to the archive, or deletes it if there is none. Returns false, and does nothing, unless that
+    /// block ends by `end_index`, is root-final and is not the newest, which has the root.
+    pub fn release_oldest_block(&self, end_index: u64) -> Result<bool, SearchError> {
+        let IndexStart { archived_number, local_number: number } = *self.start.read();
+        let local_number = number + 1;
+        let block_count = self.state.read().block_count;
+        if local_number >= block_count || local_number * self.block_size > end_index.min(self.get_final_size()) {
+            return Ok(false);
+        }
+        let path = self.get_block_path(number);
+        if let Some(directory) = &self.archive_directory {
+            self.open_block(number)?;
+            let copy_block = || {
+                create_archive_directory(directory)?;
+                replace_file(&directory.join(get_block_name(number)), &fs::read(&path)?)
+            };
+            copy_block().map_err(|cause| SearchError::Io { path: directory.clone(), cause })?;
+        }
+        let archived_number = if self.archive_directory.is_some() { archived_number } else { local_number };
+        self.set_start(IndexStart { archived_number, local_number })?;
+        // The next start removes a block that remains.
+        let _absent = fs::remove_file(path);
+        Ok(true)
+    }
+
+    /// Without an archive, makes an index that ends before the block of `index` continue at the start of that block. The earlier
+    /// entries must be root-final.
+    pub fn skip_to_block(&self, index: u64) -> Result<(), SearchError> {
+        let number = index / self.block_size;
+        let mut state = self.state.write();
+        if self.archive_directory.is_none() && state.block_count < number {
+            self.set_start(IndexStart { archived_number: number, local_number: number })?;
+            *state = State { block_count: number, final_size: number * self.block_size, ..State::default() };
+            self.remove_blocks_outside(0..0)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the entries of the archived block that holds `index`, if there is one.
+    pub fn find_archived_block(&self, index: u64) -> Option<Range<u64>> {
+        let number = index / self.block_size;
+        let is_archived = (self.get_first_number()..self.start.read().local_number).contains(&number);
+        is_archived.then(|| number * self.block_size..(number + 1) * self.block_size)
+    }
+
+    /// Writes a damaged block of the archive again. `leaves` are those of [`Self::find_archived_block`].
+    pub fn replace_archived_block(&self, first_index: u64, leaves: &[Leaf]) -> Result<(), SearchError> {
+        assert_eq!(leaves.len() as u64, self.block_size, "the leaves from {first_index} are not one block");
+        let directory = self.archive_directory.as_ref().expect("only an index with an archive has an archived block");
+        create_archive_directory(directory).map_err(|cause| SearchError::Io { path: directory.clone(), cause })?;
+        let rows = Vec::from_iter(leaves.iter().map(Row::from_leaf));
+        write_block(&self.get_block_path(first_index / self.block_size), &rows, first_index + self.block_size, None)
     }
 
     /// Returns the root of the tree of all indexed entries, if [`Self::append_tree_leaves`] has named it.
@@ -125,7 +217,13 @@ impl SearchIndex {
         let mut state = self.state.write();
         let known_final_size = state.final_size;
         *state = State { block_count: state.block_count, ..State::default() };
+        let local_number = self.start.read().local_number;
         while let Some(number) = state.block_count.checked_sub(1) {
+            if number < local_number {
+                // No released block has a root that a later entry could be checked against.
+                state.block_count = 0;
+                return self.set_start(IndexStart::default());
+            }
             if state.block_count <= size / self.block_size {
                 match self.open_block(number) {
                     Ok(block) => {
@@ -162,13 +260,12 @@ impl SearchIndex {
                 rows.filter(|(row, _)| filter.matches_row(row)).map(|(_, offset)| offset).collect::<Vec<u32>>(),
             )
         };
-        let first_number = (indexes.start / self.block_size).min(block_count).max(self.find_block_at(
-            filter.from_time,
-            0,
-            block_count,
-        )?);
-        let last_number =
-            (indexes.end / self.block_size).min(self.find_block_at(filter.to_time, block_count, block_count)?);
+        let block_numbers = self.get_first_number().min(block_count)..block_count;
+        let find_block = |time: Option<_>| time.map(|time| self.find_block_at(time, block_numbers.clone())).transpose();
+        let first_number = (indexes.start / self.block_size)
+            .min(block_count)
+            .max(find_block(filter.from_time)?.unwrap_or(block_numbers.start));
+        let last_number = (indexes.end / self.block_size).min(find_block(filter.to_time)?.unwrap_or(block_count));
         let mut numbers = first_number..=last_number;
         let mut found = Vec::new();
         while found.len() < limit
@@ -183,15 +280,16 @@ impl SearchIndex {
         Ok(found)
     }
 
-    /// Returns the first block that has an entry at or after `time`; `block_count` stands for the tail.
-    fn find_block_at(
-        &self,
-        time: Option<MissionTime>,
-        default_number: u64,
-        block_count: u64,
-    ) -> Result<u64, SearchError> {
-        let Some(time) = time else { return Ok(default_number) };
-        let mut numbers = 0..block_count;
+    /// Returns the first of `numbers` whose block has an entry at or after `time`; their end stands for the tail. A recent
+    /// time needs no archived block.
+    fn find_block_at(&self, time: MissionTime, mut numbers: Range<u64>) -> Result<u64, SearchError> {
+        let local_number = self.start.read().local_number;
+        let is_local = numbers.start < local_number
+            && local_number < numbers.end
+            && self.open_block(local_number)?.get_summary().first_time < time;
+        if is_local {
+            numbers.start = local_number;
+        }
         while !numbers.is_empty() {
             let middle = numbers.start.midpoint(numbers.end);
             if self.open_block(middle)?.get_summary().last_time < time {
@@ -204,12 +302,22 @@ impl SearchIndex {
     }
 
     fn get_block_path(&self, number: u64) -> PathBuf {
-        self.directory.join(format!("{number:010}.block"))
+        let archive_directory = self.archive_directory.as_ref().filter(|_| number < self.start.read().local_number);
+        archive_directory.unwrap_or(&self.directory).join(get_block_name(number))
     }
 
     fn open_block(&self, number: u64) -> Result<BlockReader, SearchError> {
         BlockReader::open(self.get_block_path(number), number * self.block_size)
     }
+}
+
+fn get_block_name(number: u64) -> String {
+    format!("{number:010}.block")
+}
+
+/// It creates no parent, which may be a volume that is not mounted.
+fn create_archive_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir(directory).or_else(|error| if directory.is_dir() { Ok(()) } else { Err(error) })
 }
 
 fn take_next<I: DoubleEndedIterator>(iterator: &mut I, order: Order) -> Option<I::Item> {

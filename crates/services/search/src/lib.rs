@@ -1,11 +1,13 @@
 //! Finds a log's entries by kind, satellite, client, time and packet digest.
 //!
 //! The index is derived data: it stores only indexes into the log, about 13 bytes per entry, and is rebuilt from the
-//! log after any loss. Full blocks are immutable files, and the last, partial block is in memory.
+//! log after any loss. Full blocks are immutable files, and the last, partial block is in memory. The oldest
+//! blocks can be moved to an archive directory, or dropped.
 
 mod block;
 mod filter;
 mod index;
+mod start;
 
 pub use filter::{EntryKind, Filter};
 pub use index::{DEFAULT_BLOCK_SIZE, Order, SearchIndex};

@@ -38,6 +38,50 @@ fn list_all(index: &SearchIndex) -> Result<Vec<u64>, SearchError> {
 }
 
 #[test]
+fn find_released_entries_in_the_archive_or_say_that_they_are_omitted() {
+    let leaves: Vec<_> = generate_leaves(4, 500).take(1_050).collect();
+    for (has_archive, first_index) in [(true, 0), (false, 400)] {
+        let directory = tempfile::tempdir().unwrap();
+        let [local, archive] = ["local", "archive"].map(|name| directory.path().join(name));
+        let open_index = || {
+            let index = SearchIndex::open(&local, 100).unwrap();
+            if has_archive { index.with_archive(archive.clone()) } else { index }
+        };
+        let index = open_index();
+        index.append_leaves(&leaves, 450).unwrap();
+        while index.release_oldest_block(700).unwrap() {}
+        assert_eq!(std::fs::read_dir(&local).unwrap().count(), 7, "blocks 4 to 9, and the file of the start");
+        let index = open_index();
+        assert!(list_all(&index).unwrap().into_iter().eq(first_index..1_000));
+        let create_filter = |index: usize| Filter { from_time: Some(leaves[index].time), ..Filter::default() };
+        assert_eq!(index.may_omit_match(&create_filter(400), 399), !has_archive);
+        assert!(!index.may_omit_match(&create_filter(440), 0) && !index.may_omit_match(&Filter::default(), 400));
+        let found = index.find_entries(&create_filter(120), 0..u64::MAX, Order::Ascending, 1).unwrap();
+        assert_eq!(found, [first_index.max(120)]);
+        if has_archive {
+            std::fs::remove_file(archive.join("0000000002.block")).unwrap();
+            assert!(matches!(list_all(&index), Err(SearchError::CorruptBlock { first_index: 200, .. })));
+            assert_eq!([200, 400].map(|first| index.find_archived_block(first)), [Some(200..300), None]);
+            index.replace_archived_block(200, &leaves[200..300]).unwrap();
+            assert!(list_all(&index).unwrap().into_iter().eq(0..1_000));
+        }
+        index.truncate_entries(0).unwrap();
+        assert_eq!([index.get_first_index(), open_index().get_size()], [0, 0]);
+    }
+}
+
+#[test]
+fn start_a_new_index_at_the_first_retained_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let leaves: Vec<_> = generate_leaves(4, 500).take(500).collect();
+    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    index.append_leaves(&leaves[..150], 150).unwrap();
+    index.skip_to_block(320).unwrap();
+    index.append_leaves(&leaves[index.get_size() as usize..], 500).unwrap();
+    assert!(list_all(&SearchIndex::open(directory.path(), 100).unwrap()).unwrap().into_iter().eq(300..500));
+}
+
+#[test]
 fn match_scan_for_random_filters() {
     let directory = tempfile::tempdir().unwrap();
     let index = SearchIndex::open(directory.path(), 3000).unwrap();

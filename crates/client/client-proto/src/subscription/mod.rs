@@ -71,13 +71,31 @@ impl Subscription {
     /// No root-final entry is skipped. At one that nobody can prove, [`Refusal::Unavailable`] repeats until the root has
     /// closed the epoch, and then [`ClientError::EntriesUnreadable`], whose cursor resumes after the range.
     pub async fn receive_batch(&mut self) -> Result<VerifiedBatch, ClientError> {
+        self.receive_limited_batch(MAX_BATCH_ENTRY_COUNT).await
+    }
+
+    /// Continues at the root-final entry `index` of the current log, without the entries before it. Returns false, and does
+    /// nothing, unless those and all returned ones are known to be root-final, so that no ruling can concern them.
+    pub fn skip_to_index(&mut self, index: u64) -> bool {
+        let position = self.cursor.position;
+        let may_skip = (position.index..self.client.get_session().get_root_final_size(position.log)).contains(&index)
+            && self.get_current_tree().is_none_or(|tree| tree.root_final_size == tree.checkpoint.size);
+        if may_skip && index > position.index {
+            self.cursor.trees.remove(&position.log);
+            self.cursor.position.index = index;
+        }
+        may_skip
+    }
+
+    /// Like [`Self::receive_batch`], for up to `max_count` entries.
+    pub async fn receive_limited_batch(&mut self, max_count: u32) -> Result<VerifiedBatch, ClientError> {
         loop {
             let ruling = self.get_ruling();
             self.settle_earlier_logs()?;
             self.leave_closed_epoch()?;
             self.compare_with_anchor().await?;
             let result = select_biased! {
-                result = self.poll_batch().fuse() => result,
+                result = self.poll_batch(max_count).fuse() => result,
                 // A poll of a forked center can last for the whole request timeout.
                 () = wait_until(&self.client.get_trust().change, || self.get_ruling() != ruling).fuse() => continue,
             };
@@ -106,8 +124,8 @@ impl Subscription {
     }
 
     /// Returns `None` if the next entries are of another branch than the returned ones.
-    async fn poll_batch(&self) -> Result<Option<VerifiedBatch>, ClientError> {
-        let batch = self.client.poll_entries(self.cursor.position, MAX_BATCH_ENTRY_COUNT, POLL_WAIT).await?;
+    async fn poll_batch(&self, max_count: u32) -> Result<Option<VerifiedBatch>, ClientError> {
+        let batch = self.client.poll_entries(self.cursor.position, max_count, POLL_WAIT).await?;
         let Some(ReturnedTree { checkpoint, .. }) = self.get_current_tree() else { return Ok(Some(batch)) };
         // The tree of a cursor from the middle of a batch ends after its position.
         let mut frontier = batch.frontiers[0].clone();

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     error::{ApiError, ApiResult},
+    indexer::SubscriptionRead,
     position::Position,
     state::ServerState,
 };
@@ -21,7 +22,7 @@ use axum::{
     },
 };
 use orbital_client::{ClientError, EntryLocation, Subscription, SubscriptionCursor, VerifiedBatch};
-use orbital_protocol::{AccessToken, BatchProof, NodeId};
+use orbital_protocol::{AccessToken, BatchProof, NodeId, ledger::MAX_BATCH_ENTRY_COUNT};
 use orbital_search::Filter;
 use serde::Serialize;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -34,6 +35,10 @@ const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// While the filter skips entries, an event with only an identifier moves the subscriber's cursor at this interval.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A subscription with a filter uses the search index while this many root-final entries are ahead of it.
+const MIN_INDEXED_BACKLOG: u64 = 2 * MAX_BATCH_ENTRY_COUNT as u64;
+const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An extension of the route.
 #[derive(Clone, Copy)]
@@ -91,9 +96,33 @@ struct EventSource {
 }
 
 impl EventSource {
+    /// Moves the subscription to the next match that the search index knows, and returns how many entries to read there.
+    /// Returns `None` while the index is worth waiting for.
+    async fn skip_to_next_match(&mut self) -> Option<u32> {
+        let EntryLocation { log, index } = self.subscription.get_position();
+        let anchor_size = self.state.client.get_session().get_root_final_size(log);
+        let filter = self.filter;
+        if filter == Filter::default() || anchor_size.saturating_sub(index) < MIN_INDEXED_BACKLOG {
+            return Some(MAX_BATCH_ENTRY_COUNT);
+        }
+        let Ok(indexer) = self.state.get_indexer(log) else { return Some(MAX_BATCH_ENTRY_COUNT) };
+        match crate::blocking::run_blocking(move || indexer.plan_subscription_read(&filter, index, anchor_size)).await {
+            SubscriptionRead::Wait => None,
+            SubscriptionRead::Range { first_index, entry_count } if self.subscription.skip_to_index(first_index) => {
+                Some(entry_count)
+            }
+            _ => Some(MAX_BATCH_ENTRY_COUNT),
+        }
+    }
+
     async fn receive_events(&mut self) -> ApiResult<Vec<Event>> {
+        let Some(max_count) = self.skip_to_next_match().await else {
+            sleep(INDEX_POLL_INTERVAL).await;
+            verify_token(&self.state, &self.token)?;
+            return Ok(Vec::new());
+        };
         let result = tokio::select! {
-            result = self.subscription.receive_batch() => result,
+            result = self.subscription.receive_limited_batch(max_count) => result,
             error = wait_until_invalid(&self.state, &self.token) => return Err(error),
         };
         match result {

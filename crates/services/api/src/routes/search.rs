@@ -53,7 +53,8 @@ pub(super) struct Page<T> {
     indexed_until: Position,
     /// `false` if the page passes over a part of the log that the server cannot read at present.
     is_current: bool,
-    /// Also `false` if it passes over an epoch without a closing entry, some of whose entries may survive nowhere.
+    /// Also `false` if it passes over an epoch without a closing entry, some of whose entries may survive nowhere,
+    /// or over entries that the index no longer retains.
     is_complete: bool,
 }
 
@@ -131,7 +132,9 @@ async fn find_batches(
             indexes.end = positions[limit - 1].position.index + 1;
         }
         let may_have_branches = indexer.branches.may_have_entries(&server.client);
-        may_have_lost_entries |= may_have_branches;
+        let passes_start = order == Order::Ascending || positions.len() < limit;
+        may_have_lost_entries |=
+            may_have_branches || (passes_start && indexer.index.may_omit_match(&filter, indexes.start));
         match state {
             _ if indexes.end <= indexed_size && !may_have_branches => {}
             IndexState::Current => {}
