@@ -19,6 +19,8 @@ pub enum Dispute {
     },
     /// A [`Ruling`] has set the checkpoint of the closed log. Only a final head proves it.
     Ruled,
+    /// The log has closed during a dispute, and its ruling spans several blocks.
+    PartlyRuled { committee_hash: Hash, progress: Box<RulingProgress> },
 }
 
 /// A [`Dispute`] as proofs state it.
@@ -35,7 +37,7 @@ impl Dispute {
     pub fn get_status(&self) -> DisputeStatus {
         match self {
             Self::Undisputed => DisputeStatus::Undisputed,
-            Self::Disputed { .. } => DisputeStatus::Disputed,
+            Self::Disputed { .. } | Self::PartlyRuled { .. } => DisputeStatus::Disputed,
             Self::Ruled => DisputeStatus::Ruled,
         }
     }
@@ -43,8 +45,20 @@ impl Dispute {
     pub fn get_claims(&self) -> &[AnchorCertificate] {
         match self {
             Self::Disputed { claims, .. } => claims,
-            Self::Undisputed | Self::Ruled => &[],
+            Self::Undisputed | Self::Ruled | Self::PartlyRuled { .. } => &[],
         }
+    }
+
+    /// Returns the hash of the committee whose members can hold locks on the log.
+    pub fn get_committee_hash(&self) -> Option<Hash> {
+        match self {
+            Self::Disputed { committee_hash, .. } | Self::PartlyRuled { committee_hash, .. } => Some(*committee_hash),
+            Self::Undisputed | Self::Ruled => None,
+        }
+    }
+
+    pub fn get_progress(&self) -> Option<&RulingProgress> {
+        if let Self::PartlyRuled { progress, .. } = self { Some(progress) } else { None }
     }
 }
 
@@ -123,16 +137,31 @@ pub enum DisputeError {
     WrongClaims(LogId),
     #[error("{0} has no undecided tail")]
     NoUndecidedTail(LogId),
-    #[error("the ruling on {0} lacks the committee of the dispute")]
+    #[error("the ruling on {0} lacks the committee of the dispute, or is of another finality mode")]
     WrongCommittee(LogId),
-    #[error("a denial is not of {0}, lists too many checkpoints, or lists one outside the log's tail")]
+    #[error(
+        "a denial is not of {0}, lists too many checkpoints, or names one that is outside the log's tail or not the endorsed one"
+    )]
     InvalidDenial(LogId),
+    #[error(
+        "the ruling on {0} has a step that no denial names, or keeps another checkpoint than that of its last step"
+    )]
+    InvalidRuling(LogId),
+    #[error("the ruling on {log} reaches denial_count {denial_count}, expected at least {expected_count}")]
+    TooFewDenials { log: LogId, denial_count: usize, expected_count: usize },
     #[error("the ruling on {0} orphans a checkpoint that fewer than a quorum of its denials deny")]
     UndeniedCheckpoint(LogId),
     #[error("the ruling on {0} has an anchor that none of its denials lists")]
     UnlistedAnchor(LogId),
     #[error("the ruling on {0} links its last anchor neither to a claim nor to the locks of enough satellites")]
     UnclaimedAnchor(LogId),
+}
+
+impl DisputeError {
+    /// Returns whether a [`Ruling`] with this error can be valid before or after a committee change or a part of a ruling.
+    pub fn depends_on_head(&self) -> bool {
+        matches!(self, Self::WrongCommittee(_) | Self::InvalidRuling(_) | Self::TooFewDenials { .. })
+    }
 }
 
 impl RootState {

@@ -98,6 +98,11 @@ pub enum GovernanceAction {
     },
     /// Starts a committee epoch with [`FinalityMode::TwoPhase`]. It needs format 4.
     DisableWitnessVotes {},
+    /// The locks that the same operation adopts cover every root-final checkpoint of these disputed logs, so the readmitted
+    /// satellites need no unknown lock on them. In a block it is only recorded. It needs format 4.
+    ConfirmLocks {
+        logs: Vec<LogId>,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -362,6 +367,9 @@ impl Draft {
                 self.registry.get_format().require_format(FleetFormat::V4, "disabling witness votes")?;
                 self.committee.endorsers = Endorsers::default();
                 self.committee.finality = FinalityMode::TwoPhase;
+            }
+            GovernanceAction::ConfirmLocks { .. } => {
+                self.registry.get_format().require_format(FleetFormat::V4, "confirming adopted locks")?;
             }
             GovernanceAction::Queue { .. }
             | GovernanceAction::AdoptLocks { .. }

@@ -240,6 +240,7 @@ impl GovernanceAction {
             | Self::EnableWitnessVotes {}
             | Self::EnableFormat { .. }
             | Self::AdoptLocks { .. }
+            | Self::ConfirmLocks { .. }
             | Self::RequireSigners { .. } => None,
         }
     }

@@ -55,6 +55,11 @@ impl GovernanceOperation {
         })
     }
 
+    pub fn confirms_locks(&self, log: LogId) -> bool {
+        (self.actions.iter())
+            .any(|action| matches!(action, GovernanceAction::ConfirmLocks { logs } if logs.contains(&log)))
+    }
+
     pub fn list_readmissions(&self) -> impl Iterator<Item = &Readmission> {
         self.actions.iter().filter_map(|action| match action {
             GovernanceAction::ReadmitSatellites(readmission) => Some(readmission),

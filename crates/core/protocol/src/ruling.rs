@@ -1,181 +1,145 @@
 //! How the root decides the tail of a log that closed during a dispute.
 //!
-//! A quorum that denies a checkpoint shares an honest satellite with any quorum of witness votes, so that checkpoint is
-//! not root-final. A [`Ruling`] keeps one branch, and shows that a quorum denies each checkpoint outside it. The quorums
-//! can differ from checkpoint to checkpoint. It also shows that the kept branch is no extension of the closed log that its
-//! validators have signed since.
+//! Each satellite's [`Denial`] names at most one checkpoint, which covers every root-final one that it has cosigned. A
+//! quorum of denials includes an honest cosigner of each root-final checkpoint, so a [`Ruling`] that links all their
+//! checkpoints keeps it. That needs no honest endorser. One honest endorser ensures that the links exist.
 
 use crate::{codec::Statement, derive::*, *};
-use std::collections::HashMap;
+use orbital_merkle::CompactRange;
 
-/// The most checkpoints that a denial lists beside its lock.
-pub const MAX_COSIGNED_COUNT: usize = 32;
-/// The same for the denials of a whole committee, so that a ruling fits in a block.
-const MAX_TOTAL_COSIGNED_COUNT: usize = 1024;
+/// A ruling without a quorum must add this many denials to the progress. As many ranges fit in any block.
+pub const MIN_PART_DENIAL_COUNT: usize = 8;
 
-/// A satellite's statement, after the closing of a disputed log is final, about what its witness votes can have made
-/// root-final beyond the closing checkpoint.
+/// An anchor with the endorsement of its checkpoint. In a denial or a ruling, its range starts at the closing checkpoint.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EndorsedAnchor {
+    pub anchor: Anchor,
+    pub endorsement: Endorsement,
+}
+
+impl EndorsedAnchor {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        self.anchor.get_checkpoint()
+    }
+
+    /// Checks that the anchor extends `log` in `state`, and that `endorsers` have endorsed it. Returns its frontier.
+    pub fn verify(
+        &self,
+        context: &CryptoContext,
+        state: &RootState,
+        log: LogId,
+        endorsers: &Endorsers,
+    ) -> Result<CompactRange, StateError> {
+        let (log_state, validators) = state.get_log(log)?;
+        let checkpoint = self.get_checkpoint();
+        if checkpoint.log != log
+            || checkpoint.size <= log_state.get_size()
+            || checkpoint != self.endorsement.get_checkpoint()
+        {
+            return Err(DisputeError::InvalidDenial(log).into());
+        }
+        let frontier = self.anchor.extend_frontier(&log_state.frontier)?;
+        self.anchor.certificate.verify(context, validators)?;
+        endorsers.verify_endorsement(context, &self.endorsement)?;
+        Ok(frontier)
+    }
+}
+
+/// A satellite's statement, after the closing of a disputed log is final, that its witness votes have made no entry of
+/// the tail root-final, except those under `exception`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Denial {
     pub log: LogId,
-    /// `None` denies the whole tail.
-    pub exception: Option<DenialException>,
+    pub exception: Option<Checkpoint>,
 }
 
 impl Statement for Denial {
-    const DOMAIN: &'static str = "orbital/1/tail-denial";
-}
-
-/// A checkpoint is denied unless it is a prefix of `lock` and is in `cosigned`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DenialException {
-    pub lock: AnchorCertificate,
-    /// The checkpoints that the satellite has witness-voted for, other than those that a final head has excluded since.
-    /// `None` if they exceed [`Denial::get_max_cosigned_count`].
-    pub cosigned: Option<Vec<AnchorCertificate>>,
-}
-
-impl Denial {
-    pub fn get_max_cosigned_count(committee: &Committee) -> usize {
-        MAX_COSIGNED_COUNT.min(MAX_TOTAL_COSIGNED_COUNT / committee.members.len())
-    }
-
-    pub fn get_lock(&self) -> Option<&AnchorCertificate> {
-        self.exception.as_ref().map(|exception| &exception.lock)
-    }
-
-    /// Lists the lock and the cosigned checkpoints.
-    pub fn list_certificates(&self) -> impl Iterator<Item = &AnchorCertificate> {
-        self.get_lock().into_iter().chain(self.get_cosigned())
-    }
-
-    /// Checks everything but the signatures, for `log` with a closing checkpoint of `closing_size`.
-    pub fn check_structure(&self, committee: &Committee, log: LogId, closing_size: u64) -> Result<(), DisputeError> {
-        let mut checkpoints = self.list_certificates().map(|certificate| &certificate.statement.checkpoint);
-        let cosigned = self.get_cosigned();
-        let is_valid = self.log == log
-            && cosigned.len() <= Self::get_max_cosigned_count(committee)
-            && cosigned.is_sorted_by(|left, right| dispute::get_claim_order(left) < dispute::get_claim_order(right))
-            && checkpoints.all(|checkpoint| checkpoint.log == log && checkpoint.size > closing_size);
-        is_valid.then_some(()).ok_or(DisputeError::InvalidDenial(log))
-    }
-
-    fn get_cosigned(&self) -> &[AnchorCertificate] {
-        self.exception.as_ref().and_then(|exception| exception.cosigned.as_deref()).unwrap_or_default()
-    }
+    const DOMAIN: &'static str = "orbital/1/denial";
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedDenial {
-    pub denial: Denial,
+    pub log: LogId,
+    /// The signature covers only its checkpoint. The rest shows that a ruling can keep it.
+    pub exception: Option<EndorsedAnchor>,
     pub signer: NodeId,
-    pub signature: Ed25519Signature,
+    pub signature: BlsSignature,
 }
 
 impl SignedDenial {
-    pub fn verify(&self, context: &CryptoContext, committee: &Committee) -> Result<(), CertificateError> {
-        committee.verify_member_signature(context, self.signer, &self.denial, &self.signature)
+    pub fn get_denial(&self) -> Denial {
+        Denial { log: self.log, exception: self.exception.as_ref().map(|exception| *exception.get_checkpoint()) }
+    }
+
+    /// Does not verify `exception`.
+    pub fn verify_signature(&self, context: &CryptoContext, committee: &Committee) -> Result<(), CertificateError> {
+        let keys = committee.get_keys(self.signer).ok_or(CertificateError::InvalidSigner)?;
+        let is_valid = context.verify_bls(&keys.bls, &self.get_denial(), &self.signature);
+        is_valid.then_some(()).ok_or(CertificateError::InvalidSignature)
     }
 }
 
-/// What the well-formed denials of distinct satellites show about the checkpoints outside one branch.
-pub struct DenialTally<'a> {
-    /// How many of them deny a checkpoint that none lists.
-    denial_count: usize,
-    /// Each listed checkpoint, with the number of those denials that do not deny it.
-    exceptions: HashMap<Checkpoint, (&'a AnchorCertificate, usize)>,
+/// The range to the next checkpoint of a ruling, and the satellites whose denials name that checkpoint.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RulingStep {
+    pub range: CompactRange,
+    /// Empty only for the checkpoint of a [`RulingProgress`].
+    pub signers: Bitmap,
 }
 
-impl<'a> DenialTally<'a> {
-    /// The branch consists of the consecutive `anchors`.
-    pub fn new(denials: impl IntoIterator<Item = &'a SignedDenial>, anchors: &[Anchor]) -> Self {
-        let is_on_branch = |certificate: &AnchorCertificate| {
-            anchors.iter().any(|anchor| *anchor.get_checkpoint() == certificate.statement.checkpoint)
-        };
-        let mut tally = Self { denial_count: 0, exceptions: HashMap::new() };
-        for signed in denials {
-            let exceptions: &[_] = match &signed.denial.exception {
-                None => &[],
-                Some(DenialException { lock, .. }) if is_on_branch(lock) => &[],
-                Some(DenialException { cosigned: Some(cosigned), .. }) => cosigned,
-                // Any checkpoint can be a prefix of its lock.
-                Some(DenialException { cosigned: None, .. }) => continue,
-            };
-            tally.denial_count += 1;
-            for certificate in exceptions.iter().filter(|certificate| !is_on_branch(certificate)) {
-                tally.exceptions.entry(certificate.statement.checkpoint).or_insert((certificate, 0)).1 += 1;
-            }
-        }
-        tally
-    }
-
-    /// Lists, in no order, the listed checkpoints that fewer than a quorum deny.
-    pub fn list_undenied(&self, committee: &Committee) -> impl Iterator<Item = &'a AnchorCertificate> {
-        let quorum_size = committee.get_quorum_size();
-        let undenied = self.exceptions.values().filter(move |(_, count)| self.denial_count - count < quorum_size);
-        undenied.map(|(certificate, _)| *certificate)
-    }
-
-    /// Returns whether no checkpoint outside the branch can be root-final.
-    pub fn is_decided(&self, committee: &Committee) -> bool {
-        self.denial_count >= committee.get_quorum_size() && self.list_undenied(committee).next().is_none()
-    }
-}
-
-/// Ends the undecided tail of a closed log: `anchors` become root-final, and every other entry is orphaned.
+/// Denials whose checkpoints lie on one branch. With a quorum, `kept` becomes root-final and every other entry is
+/// orphaned. With fewer it is a *part*, which only advances the [`RulingProgress`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ruling {
     pub log: LogId,
-    /// Consecutive from the closing checkpoint. Empty if the whole tail is orphaned.
-    pub anchors: Vec<Anchor>,
-    /// Consecutive from the last of `anchors`, which they link to a claim or to larger locks. Their entries are orphaned.
-    pub links: Vec<Anchor>,
-    /// In strictly ascending order of signer.
-    pub denials: Vec<SignedDenial>,
-    /// The committee of the dispute. It may be absent while that is the current one.
-    pub committee: Option<Hashed<Committee>>,
+    /// The satellites whose denials name no checkpoint. Every bitmap indexes the committee of the dispute.
+    pub signers: Bitmap,
+    /// Consecutive from the closing checkpoint.
+    pub steps: Vec<RulingStep>,
+    /// The checkpoint of the last step, if any.
+    pub kept: Option<EndorsedAnchor>,
+    /// The aggregate of all denials.
+    pub signature: BlsSignature,
+    /// From the current committee to that of the dispute, unless they are the same.
+    pub committee_difference: Option<Difference>,
+}
+
+/// What the parts of a ruling that exceeds a block have shown so far.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RulingProgress {
+    /// The denial of each of them names nothing, or a prefix of `kept`.
+    pub signers: Bitmap,
+    pub kept: Option<EndorsedAnchor>,
+}
+
+impl RulingProgress {
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
+        self.kept.as_ref().map(|kept| *kept.get_checkpoint())
+    }
 }
 
 impl Ruling {
-    /// Returns whether the last of `anchors`, if any, is a prefix of one of the closing's `claims`, or of a checkpoint that an
-    /// honest satellite has cosigned. Up to `f` denials can name checkpoints that were signed after the closing.
-    pub fn predates_closing(&self, committee: &Committee, claims: &[AnchorCertificate]) -> bool {
-        let Some(last_anchor) = self.anchors.last() else { return true };
-        let is_linked = |certificate: &AnchorCertificate| {
-            self.links
-                .iter()
-                .chain([last_anchor])
-                .any(|anchor| *anchor.get_checkpoint() == certificate.statement.checkpoint)
-        };
-        let cosigners = self.denials.iter().filter(|signed| signed.denial.list_certificates().any(is_linked));
-        claims.iter().any(is_linked) || cosigners.count() > committee.get_byzantine_count()
-    }
-
-    /// Checks everything but the signatures and the ranges.
-    fn check_support(&self, committee: &Committee, closing_size: u64) -> Result<(), StateError> {
-        if !self.denials.is_sorted_by(|left, right| left.signer < right.signer) {
-            return Err(CertificateError::InvalidSigner.into());
+    /// Returns each denial with its signers: first the one that names nothing, and then one for each step.
+    fn list_denials(&self, closing_frontier: &CompactRange) -> Result<Vec<(Denial, &Bitmap)>, StateError> {
+        let log = self.log;
+        let mut frontier = closing_frontier.clone();
+        let mut denials = vec![(Denial { log, exception: None }, &self.signers)];
+        for RulingStep { range, signers } in &self.steps {
+            if range.get_end() <= range.get_start() {
+                return Err(DisputeError::InvalidRuling(log).into());
+            }
+            frontier.append_range(range)?;
+            let checkpoint = Checkpoint { log, size: frontier.get_end(), root: frontier.compute_root()? };
+            denials.push((Denial { log, exception: Some(checkpoint) }, signers));
         }
-        self.denials.iter().try_for_each(|signed| signed.denial.check_structure(committee, self.log, closing_size))?;
-        if !DenialTally::new(&self.denials, &self.anchors).is_decided(committee) {
-            return Err(DisputeError::UndeniedCheckpoint(self.log).into());
-        }
-        let is_listed = |anchor: &Anchor| {
-            let mut certificates = self.denials.iter().flat_map(|signed| signed.denial.list_certificates());
-            certificates.any(|certificate| certificate.statement.checkpoint == *anchor.get_checkpoint())
-        };
-        if !self.anchors.iter().all(is_listed) {
-            return Err(DisputeError::UnlistedAnchor(self.log).into());
-        }
-        Ok(())
+        Ok(denials)
     }
 }
 
 impl RootSnapshot {
     /// Returns the committee of the dispute, if the tail of `log` is undecided.
     pub fn find_denying_committee(&self, verifier: &RootVerifier, log: LogId) -> Option<Hashed<Committee>> {
-        let state = self.state.chain.logs.get(&log).filter(|state| state.is_tail_undecided())?;
-        let Dispute::Disputed { committee_hash, .. } = state.dispute else { return None };
+        let committee_hash = self.state.get_undecided_tail(log).ok()?.1;
         if self.state.registry.committee.get_hash() == committee_hash {
             return Some(self.state.registry.committee.clone());
         }
@@ -191,29 +155,73 @@ impl RootSnapshot {
 
 impl RootState {
     pub fn apply_ruling(&mut self, context: &CryptoContext, ruling: &Ruling) -> Result<(), StateError> {
-        let (state, validators) = self.get_log(ruling.log)?;
-        let (Dispute::Disputed { committee_hash, claims }, false) = (&state.dispute, state.status.is_active()) else {
-            return Err(DisputeError::NoUndecidedTail(ruling.log).into());
+        let log = ruling.log;
+        let (state, committee_hash) = self.get_undecided_tail(log)?;
+        let committee = self.build_denying_committee(ruling).filter(|committee| committee.get_hash() == committee_hash);
+        let committee = committee.filter(|committee| committee.has_endorsers());
+        let committee = &committee.ok_or(DisputeError::WrongCommittee(log))?;
+        let progress = state.dispute.get_progress();
+        let earlier_checkpoint = progress.and_then(RulingProgress::get_checkpoint);
+
+        let denials = ruling.list_denials(&state.frontier)?;
+        let kept_checkpoint = ruling.kept.as_ref().map(|kept| *kept.get_checkpoint());
+        if denials.last().and_then(|(denial, _)| denial.exception) != kept_checkpoint {
+            return Err(DisputeError::InvalidRuling(log).into());
+        }
+        let mut signers = Bitmap::create_empty(committee.members.len());
+        let mut groups = Vec::new();
+        for (denial, group) in &denials {
+            let keys = Vec::from_iter(group.select_members(&committee.members)?.iter().map(|member| &member.keys.bls));
+            if group.list_indexes().any(|index| signers.contains_index(index)) {
+                return Err(CertificateError::InvalidSigner.into());
+            }
+            group.list_indexes().for_each(|index| signers.insert_index(index));
+            if !keys.is_empty() {
+                groups.push(BlsGroup { keys, message: context.compute_message(denial) });
+            } else if denial.exception.is_some_and(|checkpoint| Some(checkpoint) != earlier_checkpoint) {
+                return Err(DisputeError::InvalidRuling(log).into());
+            }
+        }
+        let covers_progress = denials.iter().any(|(denial, _)| denial.exception == earlier_checkpoint);
+        if let Some(progress) = progress.filter(|_| covers_progress) {
+            progress.signers.list_indexes().for_each(|index| signers.insert_index(index));
+        }
+        let denial_count = signers.count_indexes();
+        let earlier_count = progress.map_or(0, |progress| progress.signers.count_indexes());
+        let expected_count = committee.get_quorum_size().min(earlier_count + MIN_PART_DENIAL_COUNT);
+        if denial_count < expected_count {
+            return Err(DisputeError::TooFewDenials { log, denial_count, expected_count }.into());
+        }
+        if !context.scheme.verify_bls_aggregate(&groups, &ruling.signature) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+
+        let mut ruled = LogState { dispute: Dispute::Ruled, ..state.clone() };
+        if let Some(kept) = &ruling.kept {
+            ruled.frontier = kept.verify(context, self, log, &committee.endorsers)?;
+            ruled.certificate = Some(kept.anchor.certificate.clone());
+        }
+        let next = if denial_count >= committee.get_quorum_size() {
+            ruled
+        } else {
+            let progress = Box::new(RulingProgress { signers, kept: ruling.kept.clone() });
+            LogState { dispute: Dispute::PartlyRuled { committee_hash, progress }, ..state.clone() }
         };
-        let committee = ruling.committee.as_ref().unwrap_or(&self.registry.committee);
-        if committee.get_hash() != *committee_hash {
-            return Err(DisputeError::WrongCommittee(ruling.log).into());
-        }
-        ruling.check_support(committee, state.get_size())?;
-        if !ruling.predates_closing(committee, claims) {
-            return Err(DisputeError::UnclaimedAnchor(ruling.log).into());
-        }
-        ruling.denials.iter().try_for_each(|signed| signed.verify(context, committee))?;
-        let mut next = LogState { dispute: Dispute::Ruled, ..state.clone() };
-        for anchor in &ruling.anchors {
-            next.frontier = anchor.extend_frontier(&next.frontier)?;
-        }
-        ruling.links.iter().try_fold(next.frontier.clone(), |frontier, link| link.extend_frontier(&frontier))?;
-        if let Some(anchor) = ruling.anchors.last() {
-            anchor.certificate.verify(context, validators)?;
-            next.certificate = Some(anchor.certificate.clone());
-        }
-        self.chain.logs.insert(ruling.log, next);
+        self.chain.logs.insert(log, next);
         Ok(())
+    }
+
+    /// Returns the state of `log`, and the hash of the committee of its dispute.
+    pub(crate) fn get_undecided_tail(&self, log: LogId) -> Result<(&LogState, Hash), DisputeError> {
+        let state = self.chain.logs.get(&log).filter(|state| !state.status.is_active());
+        state
+            .and_then(|state| Some((state, state.dispute.get_committee_hash()?)))
+            .ok_or(DisputeError::NoUndecidedTail(log))
+    }
+
+    fn build_denying_committee(&self, ruling: &Ruling) -> Option<Hashed<Committee>> {
+        let current = &self.registry.committee;
+        let Some(difference) = &ruling.committee_difference else { return Some(current.clone()) };
+        codec::decode(&difference.apply(&codec::encode(current))?).ok()
     }
 }

@@ -58,10 +58,7 @@ impl LogState {
 
     /// Returns the anchor that a witness vote for a block with this state cosigns and locks, endorsed or not.
     pub fn get_cosigned_certificate(&self) -> Option<&AnchorCertificate> {
-        match self.dispute {
-            Dispute::Undisputed => self.certificate.as_ref(),
-            Dispute::Disputed { .. } | Dispute::Ruled => None,
-        }
+        self.certificate.as_ref().filter(|_| self.dispute == Dispute::Undisputed)
     }
 
     /// Returns the anchor that a witness certificate of `committee` for a block with this state makes root-final.

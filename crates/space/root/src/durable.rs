@@ -2,7 +2,7 @@
 
 use crate::{
     BlockError, SignedBlock, ViewCertificate,
-    safety::{VoteState, WitnessMarks},
+    safety::{TailMarks, VoteState, WitnessMarks},
 };
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use orbital_protocol::*;
@@ -17,6 +17,7 @@ pub struct DurableState {
     pub(crate) chain: TwoPhaseState,
     pub(crate) fast_path: FastPathState,
     pub(crate) witness: WitnessState,
+    pub(crate) tails: TailMarks,
 }
 
 /// The whole record of the first format.
@@ -77,12 +78,13 @@ impl StoredState {
 
 /// The disk format of [`StoredState`]. The order of the variants is part of it.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum StoredRecord<Chain, FastPath, Whole> {
+enum StoredRecord<Chain, FastPath, Witness, Whole> {
     Lost,
     Provisioned,
     WithoutFastPath(Chain),
     WithFastPath(Chain, FastPath),
-    WithWitnessState(Whole),
+    WithWitnessState(Chain, FastPath, Witness),
+    WithTailMarks(Whole),
 }
 
 impl BorshSerialize for StoredState {
@@ -90,7 +92,10 @@ impl BorshSerialize for StoredState {
         let record = match self {
             Self::Lost => StoredRecord::Lost,
             Self::Provisioned => StoredRecord::Provisioned,
-            Self::Restored(state) if state.witness != WitnessState::default() => StoredRecord::WithWitnessState(state),
+            Self::Restored(state) if state.tails != TailMarks::default() => StoredRecord::WithTailMarks(state),
+            Self::Restored(state) if state.witness != WitnessState::default() => {
+                StoredRecord::WithWitnessState(&state.chain, &state.fast_path, &state.witness)
+            }
             Self::Restored(state) if state.fast_path == FastPathState::default() => {
                 StoredRecord::WithoutFastPath(&state.chain)
             }
@@ -102,15 +107,18 @@ impl BorshSerialize for StoredState {
 
 impl BorshDeserialize for StoredState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let restore_state = |chain, fast_path| {
-            Self::Restored(Arc::new(DurableState { chain, fast_path, witness: WitnessState::default() }))
+        let restore_state = |chain, fast_path, witness| {
+            Self::Restored(Arc::new(DurableState { chain, fast_path, witness, tails: TailMarks::default() }))
         };
         Ok(match StoredRecord::deserialize_reader(reader)? {
             StoredRecord::Lost => Self::Lost,
             StoredRecord::Provisioned => Self::Provisioned,
-            StoredRecord::WithoutFastPath(chain) => restore_state(chain, FastPathState::default()),
-            StoredRecord::WithFastPath(chain, fast_path) => restore_state(chain, fast_path),
-            StoredRecord::WithWitnessState(state) => Self::Restored(state),
+            StoredRecord::WithoutFastPath(chain) => {
+                restore_state(chain, FastPathState::default(), WitnessState::default())
+            }
+            StoredRecord::WithFastPath(chain, fast_path) => restore_state(chain, fast_path, WitnessState::default()),
+            StoredRecord::WithWitnessState(chain, fast_path, witness) => restore_state(chain, fast_path, witness),
+            StoredRecord::WithTailMarks(state) => Self::Restored(state),
         })
     }
 }

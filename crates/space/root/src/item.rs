@@ -13,13 +13,14 @@ pub enum Item {
     /// The proposer creates it, so it is never pending.
     Claims(Arc<Claims>),
     Resolution(Arc<Resolution>),
-    Ruling(Arc<Ruling>),
+    PlainRuling(Arc<PlainRuling>),
     /// The proposer builds this item and the next from the signatures that it holds, so neither is ever pending.
     Admission(Arc<AdmissionCertificate>),
     /// An operation that retires or rekeys voters.
     ConfirmedGovernance(Arc<SignedGovernance>, Arc<OperationReadiness>),
     /// It applies while its checkpoint is the log's last anchor.
     Endorsement(Arc<Endorsement>),
+    Ruling(Arc<Ruling>),
 }
 
 /// Identifies a pending item other than an anchor. Of two items with one key, either makes the other obsolete.
@@ -67,6 +68,7 @@ impl Item {
                     claims_hash: codec::hash_value("orbital/1/claims", &claims),
                 })
             }
+            Self::PlainRuling(ruling) => Some(ItemKey::Ruling(ruling.log)),
             Self::Ruling(ruling) => Some(ItemKey::Ruling(ruling.log)),
             Self::Evidence(evidence) => Some(ItemKey::Evidence(evidence.get_log())),
             Self::Governance(signed) | Self::ConfirmedGovernance(signed, _) => {
@@ -99,6 +101,7 @@ impl Item {
             Self::Endorsement(endorsement) => state.apply_endorsement(context, endorsement),
             Self::Claims(claims) => state.apply_claims(context, claims),
             Self::Resolution(resolution) => state.apply_resolution(resolution),
+            Self::PlainRuling(ruling) => state.apply_plain_ruling(context, ruling),
             Self::Ruling(ruling) => state.apply_ruling(context, ruling),
         }
     }

@@ -22,6 +22,7 @@ mod chunk_transfer;
 mod config;
 mod cosigned;
 mod deadline;
+mod denial_table;
 mod durable;
 mod fleet;
 mod heartbeat;

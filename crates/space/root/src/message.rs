@@ -33,9 +33,10 @@ pub enum Message {
     Handover(Arc<Handover>),
     /// Tags 12 to 15 are reserved.
     LockReport(Arc<SignedLockReport>) = 16,
-    Denial(Arc<SignedDenial>),
+    PlainDenial(Arc<SignedPlainDenial>),
     Readiness(ReadinessBatch),
     /// A part of the state that a [`Self::Jump`] lists. It and the next need format 4.
     Chunk(StateChunk),
     ChunkRequest(ChunkRequest),
+    Denial(Arc<SignedDenial>) = 21,
 }

@@ -53,7 +53,7 @@ impl Pool {
         match (item, item.compute_key()) {
             (Item::Anchor(anchor), _) => self.insert_anchor(context, tree, now, anchor, is_from_block),
             // Its deadline would end every view.
-            (Item::Resolution(_) | Item::Ruling(_), _)
+            (Item::Resolution(_) | Item::PlainRuling(_) | Item::Ruling(_), _)
                 if codec::get_encoded_size(std::slice::from_ref(item)) > MAX_BODY_BYTES =>
             {
                 Verdict::Ignored
@@ -115,7 +115,7 @@ impl Pool {
         // A resolution must precede the closing of its log, and a ruling the change of its committee. New governance keys
         // invalidate the signatures of the other operations.
         items.sort_by_key(|(_, (item, _))| match item {
-            Item::Resolution(_) | Item::Ruling(_) => 0,
+            Item::Resolution(_) | Item::PlainRuling(_) | Item::Ruling(_) => 0,
             Item::Governance(signed) if signed.operation.is_taken_last() => 2,
             _ => 1,
         });
@@ -368,7 +368,14 @@ impl Pool {
             }
             _ => {}
         }
-        if !is_item_valid(context, head, item) {
+        if let Item::Ruling(ruling) = item {
+            // One for another head fails before any signature is verified, and does not show that the sender is faulty.
+            match head.clone().apply_ruling(context, ruling) {
+                Ok(()) => {}
+                Err(StateError::Dispute(error)) if error.depends_on_head() => return Verdict::Ignored,
+                Err(error) => return Verdict::Invalid(error.into()),
+            }
+        } else if !is_item_valid(context, head, item) {
             return Verdict::Invalid(CertificateError::Malformed("item does not apply to the final state").into());
         }
         let mut arrival = now;

@@ -1,7 +1,7 @@
 //! What gateways report about a stopped root, and the readmission that follows from their reports.
 
 use crate::{
-    CheckpointLock, Parent, SignedBlock, ViewCertificate, get_first_view,
+    CheckpointLock, Parent, SignedBlock, SignedLockReport, ViewCertificate, get_first_view,
     lock::LockCheck,
     tree::{BlockTree, Node},
 };
@@ -30,6 +30,9 @@ pub struct RecoveryReport {
     pub witnessed_anchors: Vec<RootAnchor>,
     /// Every block above the final head, parents first.
     pub blocks: Vec<Arc<SignedBlock>>,
+    /// The newest of each satellite, from format 4 on.
+    #[borsh(serialize_with = "codec::serialize_suffix", deserialize_with = "codec::deserialize_suffix")]
+    pub lock_reports: Vec<Arc<SignedLockReport>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -50,6 +53,8 @@ pub struct ReadmissionPlan {
     pub requests: Vec<ReadmittedRequest>,
     /// They replace the lost checkpoint locks.
     pub locked_anchors: Vec<AnchorCertificate>,
+    /// The logs that are disputed in `certified`, and whose root-final checkpoints `locked_anchors` are known to cover.
+    pub confirmed_logs: Vec<LogId>,
     /// The reported blocks that can be final too, but are neither `base` nor its ancestors.
     pub conflicting_blocks: Vec<BlockId>,
     /// The readmitted satellites are a quorum, so they can have finalized blocks that no other node has seen.
@@ -63,7 +68,7 @@ impl ReadmissionPlan {
     /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`, which
     /// `overrides_locks` repeats. The locks to adopt follow.
     pub fn create_actions(&self) -> Vec<GovernanceAction> {
-        let Self { base, certified, view, requests, locked_anchors, .. } = self.clone();
+        let Self { base, certified, view, requests, locked_anchors, confirmed_logs, .. } = self.clone();
         let mut readmissions = vec![Readmission { base: certified, view, requests, endorsement: None }];
         if base != certified {
             readmissions.push(Readmission { base, view, requests: Vec::new(), endorsement: None });
@@ -74,6 +79,9 @@ impl ReadmissionPlan {
         let mut actions = Vec::from_iter(readmissions.into_iter().map(GovernanceAction::ReadmitSatellites));
         if !locked_anchors.is_empty() {
             actions.push(GovernanceAction::AdoptLocks { anchors: locked_anchors });
+        }
+        if !confirmed_logs.is_empty() {
+            actions.push(GovernanceAction::ConfirmLocks { logs: confirmed_logs });
         }
         actions
     }
@@ -151,16 +159,56 @@ pub fn plan_readmission(
     let base = list_leaves(&tree, &usable_blocks).max_by_key(get_preference).unwrap_or(certified);
     // The lost disks can hold witness votes for any of the candidates.
     let voted_blocks = Vec::from_iter(list_leaves(&tree, &candidates).filter_map(|block| tree.get_parent(&block.hash)));
+    let locked_anchors = merge_locked_anchors(context, &head.state, &witnessed_locks, &voted_blocks, reports);
+    let confirmed_logs = (tree.get_parent(&certified.hash))
+        .map_or(Vec::new(), |certified| list_confirmed_logs(context, &head.state, certified, &locked_anchors, reports));
     Ok(ReadmissionPlan {
         base,
         certified,
         view,
-        locked_anchors: merge_locked_anchors(context, &head.state, &witnessed_locks, &voted_blocks, reports),
+        locked_anchors,
+        confirmed_logs,
         conflicting_blocks: candidates.into_iter().filter(|block| !tree.is_ancestor(block, &base)).collect(),
         is_quorum_wiped: group_by_satellite(&requests).count() >= committee.get_quorum_size(),
         requests,
         overrides_locks: false,
     })
+}
+
+/// Lists the logs that are disputed in `certified`, and for which a quorum has reported in its view or later that it has no
+/// lock beyond `adopted_anchors`.
+///
+/// No witness vote of such a view up to `certified` cosigns the log, and that quorum includes an honest cosigner of each
+/// checkpoint that earlier views have made root-final. Its lock covers that checkpoint.
+fn list_confirmed_logs(
+    context: &CryptoContext,
+    head: &RootState,
+    certified: Parent<'_>,
+    adopted_anchors: &[AnchorCertificate],
+    reports: &[RecoveryReport],
+) -> Vec<LogId> {
+    if head.registry.get_format() < FleetFormat::V4 {
+        return Vec::new();
+    }
+    let committee = &head.registry.committee;
+    let is_usable = |SignedLockReport { report, signer, signature }: &SignedLockReport| {
+        report.committee_epoch == committee.epoch
+            && report.version.view >= certified.id.view
+            && committee.verify_member_signature(context, *signer, report, signature).is_ok()
+    };
+    let lock_reports = reports.iter().flat_map(|report| &report.lock_reports);
+    let lock_reports = Vec::from_iter(lock_reports.filter(|signed| is_usable(signed)));
+    let is_covered = |lock: &CheckpointLock| {
+        !lock.is_larger_than(certified.state)
+            || adopted_anchors.iter().any(|anchor| lock.has_checkpoint(&anchor.statement.checkpoint))
+    };
+    let has_quorum = |log: &LogId| {
+        let is_supporting =
+            |locks: &[CheckpointLock]| locks.iter().filter(|lock| lock.get_log() == *log).all(is_covered);
+        let supporters = lock_reports.iter().filter(|signed| is_supporting(&signed.report.locks));
+        BTreeSet::from_iter(supporters.map(|signed| signed.signer)).len() >= committee.get_quorum_size()
+    };
+    certified.state.list_active_disputes().map(|(log, _)| log).filter(has_quorum).collect()
 }
 
 /// Returns the tree of the reported blocks up to `view` that execute and that their proposers have signed.

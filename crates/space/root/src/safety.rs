@@ -1,11 +1,12 @@
 //! The voting rules on which safety rests, and the state that they keep on disk.
 
 use crate::{
-    CheckpointLock, Parent, Position, cosigned::CosignedBranches, get_first_view, lock::LockCheck, tree::BlockTree,
+    CheckpointLock, Parent, Position, cosigned::EndorsedBranches, get_first_view, lock::LockCheck,
+    replica::PlainBranches, tree::BlockTree,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The high-water marks of a satellite's signatures.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,12 +30,48 @@ pub(crate) struct WitnessMarks {
     pub last_vote: Option<BlockId>,
     /// Only a later witness vote replaces a lock, and only a final head makes it obsolete.
     pub locks: BTreeMap<LogId, CheckpointLock>,
-    pub cosigned: CosignedBranches,
+    pub plain_branches: PlainBranches,
+    /// It is stored from format 4 on, by [`crate::DurableState`].
+    #[borsh(skip)]
+    pub tails: TailMarks,
+}
+
+/// What a satellite knows about its witness votes beyond the final checkpoints of disputed logs.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TailMarks {
+    pub branches: EndorsedBranches,
+    /// The logs that have been disputed in every final head since the satellite resumed, so that `branches` can lack some
+    /// of their checkpoints. A witness vote can replace the unknown lock earlier, and need not cosign an endorsed one.
+    pub incomplete_logs: BTreeSet<LogId>,
+    /// For each log that was disputed when a readmitted satellite rejoined: the locks that it had until then. They replace
+    /// the unknown lock in prepare votes and reports.
+    pub substitute_locks: BTreeMap<LogId, Vec<CheckpointLock>>,
 }
 
 impl WitnessMarks {
     pub fn insert_locks(&mut self, locks: impl Iterator<Item = CheckpointLock>) {
         self.locks.extend(locks.map(|lock| (lock.get_log(), lock)));
+    }
+
+    /// Keeps what the witness votes of `view` have cosigned. It precedes the end of that view, after which `tree` can lose
+    /// their blocks. If it has lost them before, they are final or can have no quorum.
+    pub fn store_cosigned_anchors(&mut self, tree: &BlockTree, view: View) {
+        let Some(block) = self.last_vote.filter(|block| block.view == view) else { return };
+        if tree.get_root().state.registry.committee.has_endorsers() {
+            self.tails.branches.insert_chain(tree, block);
+        } else {
+            self.plain_branches.insert_chain(tree, block);
+        }
+    }
+
+    /// Drops what can affect no vote or denial after the final `head`.
+    pub fn prune_marks(&mut self, head: Parent<'_>) {
+        let is_disputed = |log: &LogId| head.state.chain.logs.get(log).is_some_and(LogState::is_disputed);
+        self.locks.retain(|_, lock| !lock.is_obsolete(head));
+        self.plain_branches.prune_branches(head);
+        self.tails.branches.prune_branches(head);
+        self.tails.incomplete_logs.retain(is_disputed);
+        self.tails.substitute_locks.retain(|log, _| self.locks.contains_key(log));
     }
 }
 
@@ -142,6 +179,7 @@ impl VoteState {
         self.last_commit = self.last_commit.max(Some(head.id));
         self.raise_witness_mark(head, head.id);
         self.witness.insert_locks(CheckpointLock::list_unknown(head));
+        self.witness.tails.incomplete_logs.extend(CheckpointLock::list_unknown(head).map(|lock| lock.get_log()));
         self.is_rejoining = false;
         self.is_readmitted = false;
     }

@@ -219,7 +219,8 @@ impl Knowledge {
             | Message::ChunkRequest(_)
             | Message::Certificate(_) => {}
             Message::LockReport(signed) => self.report_versions.extend([(signed.signer, signed.report.version)]),
-            Message::Denial(signed) => self.denials.extend([(signed.denial.log, signed.signer)]),
+            Message::PlainDenial(signed) => self.denials.extend([(signed.denial.log, signed.signer)]),
+            Message::Denial(signed) => self.denials.extend([(signed.log, signed.signer)]),
             Message::Readiness(batch) => {
                 self.readiness.extend(batch.signatures.iter().map(|signature| (batch.readiness.subject, signature.0)));
             }

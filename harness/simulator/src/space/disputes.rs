@@ -33,7 +33,7 @@ impl DisputeRecorder {
         self.steps.extend(blocks.iter().flat_map(|signed| &signed.block.items).filter_map(|item| match item {
             Item::Claims(_) => Some(DisputeStep::Claims),
             Item::Resolution(_) => Some(DisputeStep::Resolution),
-            Item::Ruling(_) => Some(DisputeStep::Ruling),
+            Item::PlainRuling(_) | Item::Ruling(_) => Some(DisputeStep::Ruling),
             _ => None,
         }));
     }

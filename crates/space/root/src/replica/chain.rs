@@ -121,15 +121,14 @@ impl Replica {
         let previous_registry = self.get_final_state().registry.get_hash();
         let head = Parent::from_snapshot(&snapshot).id;
         if (head.committee_epoch, head.view) > (previous_epoch, self.view) {
-            self.store_cosigned_anchors();
+            self.vote_state.witness.store_cosigned_anchors(&self.tree, self.view);
         }
         self.pool.pruned_certificates.extend(self.tree.list_overtaken_certificates(&snapshot.state));
         let dropped_blocks = self.tree.advance_root(snapshot);
         tracing::debug!(node = %self.config.node, height = head.height, view = %head.view, "finalized a root block");
         self.prepare_certificate.take_if(|(block, _)| !self.tree.contains_block(block) || *block < head);
         self.witnessed.take_if(|(block, _)| !self.tree.contains_block(block));
-        self.vote_state.witness.locks.retain(|_, lock| !lock.is_obsolete(self.tree.get_root()));
-        self.vote_state.witness.cosigned.prune_branches(self.tree.get_root());
+        self.vote_state.witness.prune_marks(self.tree.get_root());
         self.lock_reports.retain(|_, signed| !signed.report.is_obsolete(self.tree.get_root(), self.view));
         if head.committee_epoch != previous_epoch {
             self.lock_reports.clear();
@@ -166,7 +165,7 @@ impl Replica {
             monitor.record_view_change(self.now, self.view);
         }
         self.view_change_count += 1;
-        self.store_cosigned_anchors();
+        self.vote_state.witness.store_cosigned_anchors(&self.tree, self.view);
         self.reset_view(view, certificate);
         self.select_tip(Vec::new());
     }
@@ -211,15 +210,6 @@ impl Replica {
         self.equivocation = Some(equivocation);
         self.monitor.iter_mut().for_each(|monitor| monitor.request_check(self.now));
         self.revision += 1;
-    }
-
-    /// Precedes the end of the view, after which the tree can lose the blocks of its witness votes. If it has lost them
-    /// before, they are final or can have no quorum.
-    fn store_cosigned_anchors(&mut self) {
-        let marks = &mut self.vote_state.witness;
-        if let Some(block) = marks.last_vote.filter(|block| block.view == self.view) {
-            marks.cosigned.insert_chain(&self.tree, block);
-        }
     }
 
     fn reset_view(&mut self, view: View, certificate: Option<Arc<ViewCertificate>>) {

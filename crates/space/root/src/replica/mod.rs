@@ -6,6 +6,7 @@ mod dispute;
 mod jump;
 mod monitor;
 mod pacing;
+mod plain_witness;
 mod probe;
 mod propose;
 mod readiness;
@@ -17,12 +18,14 @@ mod send;
 mod view_base;
 mod vote;
 
+pub(crate) use plain_witness::PlainBranches;
 pub use propose::{Proposal, ProposalError};
 
 use crate::{
     BlockError, Complaint, DurableState, Equivocation, Item, Parent, Proposer, ReplicaConfig, SessionKind,
     SignedLockReport, SignedReport, StoredState, Tuning, ViewCertificate,
     chunk_transfer::IncomingTransfer,
+    denial_table::DenialTable,
     get_first_view,
     heartbeat::HeartbeatTable,
     pool::Pool,
@@ -118,9 +121,6 @@ pub struct Replica {
     vote_state: VoteState,
     /// The locks that governance has assigned. They apply while the satellite is readmitted.
     adopted_locks: Vec<crate::CheckpointLock>,
-    /// For each log that was disputed when a readmitted satellite rejoined: the locks that it had until then. They replace
-    /// the stored unknown lock in prepare votes and reports, until a restart.
-    substitute_locks: BTreeMap<LogId, Vec<crate::CheckpointLock>>,
 
     /// By [`Phase`].
     votes: [VoteTable; PHASE_COUNT],
@@ -132,8 +132,10 @@ pub struct Replica {
     equivocation: Option<Arc<Equivocation>>,
     /// The newest of each satellite.
     lock_reports: BTreeMap<NodeId, Arc<SignedLockReport>>,
-    /// By log and signer, for the undecided tails of the final head.
-    denials: BTreeMap<LogId, BTreeMap<NodeId, Arc<SignedDenial>>>,
+    /// For the undecided tails of the final head.
+    denials: BTreeMap<LogId, DenialTable>,
+    /// The same by signer, for the tails of a committee without endorsers.
+    plain_denials: BTreeMap<LogId, BTreeMap<NodeId, Arc<SignedPlainDenial>>>,
     heartbeats: HeartbeatTable,
     pool: Pool,
     /// Submitted anchors that depend on a later final head, oldest first.
@@ -208,7 +210,6 @@ impl Replica {
             view_certificate: None,
             vote_state: VoteState::default(),
             adopted_locks: Vec::new(),
-            substitute_locks: BTreeMap::new(),
             votes: Default::default(),
             vote_count: 0,
             complaints: BTreeMap::new(),
@@ -216,6 +217,7 @@ impl Replica {
             equivocation: None,
             lock_reports: BTreeMap::new(),
             denials: BTreeMap::new(),
+            plain_denials: BTreeMap::new(),
             heartbeats: HeartbeatTable::default(),
             pool: Pool::default(),
             early_items: VecDeque::new(),

@@ -16,7 +16,9 @@ impl Replica {
         }
         let nodes = self.tree.list_chains(self.tree.list_nodes().map(|node| node.id.hash));
         let logs = self.get_final_state().chain.logs.keys();
+        let has_format_4 = self.get_final_state().registry.get_format() >= FleetFormat::V4;
         RecoveryReport {
+            lock_reports: self.lock_reports.values().filter(|_| has_format_4).cloned().collect(),
             witnessed_anchors: logs.filter_map(|&log| self.get_witnessed_block()?.get_anchor(log)).collect(),
             blocks: nodes.into_iter().map(|node| Arc::clone(&node.signed)).collect(),
             locked_anchors,
@@ -69,11 +71,19 @@ impl Replica {
         self.revision += 1;
     }
 
-    /// A later draft can name locks that the one which readmitted this satellite lacked.
+    /// A later draft can name locks that the one which readmitted this satellite lacked, or confirm that none is missing.
     fn adopt_pending_locks(&mut self) {
         let mut locks = self.list_readmitted_locks();
         locks.retain(|lock| !self.adopted_locks.contains(lock));
-        self.adopted_locks.extend(locks);
+        let naming_operations = (self.list_readmitting_operations())
+            .filter(|operation| operation.list_readmissions().any(|readmission| self.is_named_in(readmission)));
+        let naming_operations = Vec::from_iter(naming_operations);
+        let is_replaced = |lock: &CheckpointLock| {
+            lock.get_certificate().is_none()
+                && naming_operations.iter().any(|operation| operation.confirms_locks(lock.get_log()))
+        };
+        let kept_locks = self.adopted_locks.iter().filter(|lock| !is_replaced(lock)).cloned();
+        self.adopted_locks = kept_locks.chain(locks).collect();
     }
 
     /// Precedes the end of the rejoin. The adopted locks may be the cause of a dispute at the final head, which no quorum
@@ -85,7 +95,7 @@ impl Replica {
             let locks = Vec::from_iter(locks.filter(|lock| lock.get_log() == log && !lock.is_obsolete(head)).cloned());
             // A lock of the current view would not bind.
             if locks.iter().all(|lock| lock.get_certificate().is_some() && lock.get_block().view < self.view) {
-                self.substitute_locks.insert(log, locks);
+                self.vote_state.witness.tails.substitute_locks.insert(log, locks);
             }
         }
     }
@@ -93,7 +103,7 @@ impl Replica {
     /// Returns the locks that replace the `stored` one, if that is unknown.
     pub(super) fn find_substitute_locks(&self, stored: &CheckpointLock) -> Option<&[CheckpointLock]> {
         let CheckpointLock::Unknown { log, .. } = stored else { return None };
-        self.substitute_locks.get(log).map(Vec::as_slice)
+        self.vote_state.witness.tails.substitute_locks.get(log).map(Vec::as_slice)
     }
 
     /// Lists the locks that pending readmissions assign, as if witness votes at the end of their views had set them.

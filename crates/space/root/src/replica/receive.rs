@@ -160,6 +160,7 @@ impl Replica {
             Message::Heartbeat(signed) => self.receive_heartbeat(signed),
             Message::Item(item) => Ok(self.receive_item(item)),
             Message::LockReport(signed) => self.receive_lock_report(signed),
+            Message::PlainDenial(signed) => self.receive_plain_denial(signed),
             Message::Denial(signed) => self.receive_denial(signed),
             Message::Readiness(batch) => self.receive_readiness(batch),
         };

@@ -4,7 +4,7 @@ use super::Replica;
 use crate::{
     DurableState, Item, RestoreError, SignedReport,
     durable::{FastPathState, TwoPhaseState, WitnessState},
-    safety::VoteState,
+    safety::{TailMarks, VoteState, WitnessMarks},
     tree::BlockTree,
 };
 use orbital_protocol::{codec::Statement, *};
@@ -28,16 +28,19 @@ impl Replica {
             prepare_certificate: self.prepare_certificate.as_ref().map(|(_, certificate)| Arc::clone(certificate)),
         };
         let fast_path = FastPathState::default();
-        let witness = WitnessState {
-            marks: self.vote_state.witness.clone(),
-            certificate: self.get_witness_certificate().cloned(),
-        };
-        DurableState { chain, fast_path, witness }
+        let mut marks = self.vote_state.witness.clone();
+        let mut tails = std::mem::take(&mut marks.tails);
+        // A fallback image of the previous format could not decode them.
+        if self.get_final_state().registry.get_format() < FleetFormat::V4 {
+            tails = TailMarks::default();
+        }
+        let witness = WitnessState { marks, certificate: self.get_witness_certificate().cloned() };
+        DurableState { chain, fast_path, witness, tails }
     }
 
     /// Checks every hash again, but only the final head's signatures.
     pub(super) fn restore_state(&mut self, stored: Arc<DurableState>) -> Result<(), RestoreError> {
-        let DurableState { chain: stored, fast_path, witness } = Arc::unwrap_or_clone(stored);
+        let DurableState { chain: stored, fast_path, witness, tails } = Arc::unwrap_or_clone(stored);
         if (stored.genesis_hash, stored.node) != (self.context.genesis_hash, self.config.node) {
             return Err(RestoreError::WrongOwner { node: stored.node, genesis_hash: stored.genesis_hash });
         }
@@ -45,7 +48,7 @@ impl Replica {
         self.tree = BlockTree::new(stored.snapshot);
         self.view = stored.view;
         self.view_certificate = stored.view_certificate;
-        self.vote_state = VoteState { witness: witness.marks, ..stored.votes };
+        self.vote_state = VoteState { witness: WitnessMarks { tails, ..witness.marks }, ..stored.votes };
         for signed in stored.blocks {
             let parent_hash = signed.block.parent_hash;
             let parent = self.tree.get_parent(&parent_hash).ok_or(RestoreError::MissingBlock(parent_hash))?;
@@ -76,7 +79,7 @@ impl Replica {
         self.draw_rejoin_nonce();
         self.vote_state.is_rejoining = true;
         self.vote_state.is_readmitted = false;
-        self.substitute_locks.clear();
+        self.vote_state.witness.tails.substitute_locks.clear();
         self.needs_sync = true;
     }
 

@@ -192,11 +192,14 @@ impl Replica {
     }
 
     fn create_summary_extension(&self) -> SummaryExtension {
-        let witness = self.has_witness_votes().then(|| WitnessHoldings {
+        let deniers = self.list_deniers();
+        // A tail can stay undecided after a change to two phases.
+        let witness = (self.has_witness_votes() || !deniers.is_empty()).then(|| WitnessHoldings {
             witnessed: self.get_certified(Phase::Witness).into(),
             report_versions: self.lock_reports.values().map(|signed| (signed.signer, signed.report.version)).collect(),
-            denials: (self.denials.iter())
-                .map(|(log, denials)| (*log, create_signer_bitmap(denials.keys().copied())))
+            denials: deniers
+                .into_iter()
+                .map(|(log, signers)| (log, create_signer_bitmap(signers.into_iter())))
                 .collect(),
         });
         let signers = self.pool.readiness.list_signers();

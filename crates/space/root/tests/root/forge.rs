@@ -53,7 +53,38 @@ impl Forge {
 
     /// Four satellites, of which number 4 proposes in every view.
     pub fn create_small(lock_rule: LockRule) -> Self {
-        Self::new(&FleetSpec { proposers: vec![NodeId(4)], ..crate::network::create_spec(4, 8, lock_rule) })
+        Self::without_first_endorser(&Self::create_small_spec(lock_rule))
+    }
+
+    pub fn create_small_spec(lock_rule: LockRule) -> FleetSpec {
+        FleetSpec { proposers: vec![NodeId(4)], ..crate::network::create_spec(4, 8, lock_rule) }
+    }
+
+    /// The first center endorses nothing, so the closing of its log keeps the committee, as a closing by evidence does.
+    pub fn without_first_endorser(spec: &FleetSpec) -> Self {
+        let mut fleet = TestFleet::create_stand_in(spec);
+        let mut registry = Registry::clone(&fleet.genesis.registry);
+        if registry.committee.has_endorsers() {
+            let endorsers = Endorsers::new(&registry, 0, &[get_log(1).center, get_log(2).center], 2).unwrap();
+            registry.committee = Hashed::new(Committee { endorsers, ..Committee::clone(&registry.committee) });
+            fleet.genesis.registry = Hashed::new(registry);
+            fleet.context = fleet.genesis.create_context(fleet.context.scheme);
+        }
+        Self::from_fleet(fleet)
+    }
+
+    /// Returns the endorsement of `checkpoint` for a child of a block with `state`, if its committee has endorsers.
+    pub fn endorse_checkpoint(&self, state: &RootState, checkpoint: Checkpoint) -> Option<Item> {
+        let committee = &state.registry.committee;
+        let sign_endorsement =
+            || Item::Endorsement(self.fleet.sign_endorsement(&committee.endorsers, checkpoint).into());
+        committee.has_endorsers().then(sign_endorsement)
+    }
+
+    /// Returns `anchor` and its endorsement.
+    pub fn endorse_anchor(&self, state: &RootState, anchor: Anchor) -> Vec<Item> {
+        let endorsement = self.endorse_checkpoint(state, *anchor.get_checkpoint());
+        [Item::Anchor(anchor.into())].into_iter().chain(endorsement).collect()
     }
 
     pub fn create_signer(&self, node: NodeId) -> Arc<dyn Signer> {

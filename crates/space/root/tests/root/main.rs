@@ -5,6 +5,7 @@ mod deadlines;
 mod earlier_release;
 mod forge;
 mod governance;
+mod large_ruling;
 mod large_state;
 mod limits;
 mod membership;

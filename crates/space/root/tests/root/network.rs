@@ -117,7 +117,7 @@ pub fn generate_plan(spec: &FleetSpec, hours: u64, seed: u64) -> ContactPlan {
 pub fn create_spec(satellite_count: u16, center_count: u16, lock_rule: LockRule) -> FleetSpec {
     let mut spec = FleetSpec::new(satellite_count, center_count);
     spec.parameters = Parameters { lock_rule, has_sequencer: false, ..spec.parameters };
-    spec.finality = if lock_rule == LockRule::Unlock { FinalityMode::Witness } else { FinalityMode::TwoPhase };
+    spec.finality = if lock_rule == LockRule::Unlock { FinalityMode::Endorsed } else { FinalityMode::TwoPhase };
     spec
 }
 

@@ -1,5 +1,5 @@
 //! Seeded runs in which one center forks its log while every proposer equivocates, with restarts, lost disks, a closing
-//! and a committee change.
+//! and a committee change. Byzantine satellites vote for every block. Either one endorser is honest, or none.
 
 use crate::{branch::*, forge::*, network::*, random_faults::run_seeds};
 use orbital_protocol::*;
@@ -18,6 +18,8 @@ struct ForkedRun {
     /// Every branch that has been anchored, by root.
     branches: BTreeMap<Hash, String>,
     has_had_dispute: bool,
+    /// The last branch that the honest endorser has endorsed. Absent if every endorser is hacked.
+    endorsed_branch: Option<String>,
 }
 
 impl ForkedRun {
@@ -31,8 +33,15 @@ impl ForkedRun {
         let checkpoint = parent.state.chain.logs[&self.log].get_checkpoint(self.log);
         let branch = self.branches[&checkpoint.root].clone() + suffixes.choose(&mut self.rng).unwrap();
         let anchor = forge.anchor_branch(self.log, checkpoint.size, &branch);
+        let is_endorsable = self.endorsed_branch.as_ref().is_none_or(|endorsed| is_consistent(endorsed, &branch));
+        let items = if is_endorsable && self.rng.random_bool(0.8) {
+            self.endorsed_branch.iter_mut().for_each(|endorsed| *endorsed = branch.clone().max(endorsed.clone()));
+            forge.endorse_anchor(parent.state, anchor.clone())
+        } else {
+            vec![Item::Anchor(anchor.clone().into())]
+        };
         self.branches.insert(anchor.get_checkpoint().root, branch);
-        let block = forge.extend_parent(parent, replica.get_view(), vec![Item::Anchor(anchor.into())]);
+        let block = forge.extend_parent(parent, replica.get_view(), items);
         parents.insert(block.get_id().hash, block.header.parent_hash);
         let votes = Phase::ALL.map(|phase| forge.sign_votes(phase, &block, byzantine_voters)).concat();
         for message in [forge.sign_block(&block, None), Message::Votes(votes)] {
@@ -40,12 +49,23 @@ impl ForkedRun {
         }
     }
 
-    /// Runs for an hour, after which a validator on every branch answers the gateway's requests.
+    /// Runs for an hour, after which the gateway's requests are answered: by a validator on every branch while the log is
+    /// active, and then only by the endorsers.
     fn run_for_hour(&mut self) {
         self.network.run_for_hours(1);
         let gateway = self.network.replicas.get_mut(&PEER).unwrap();
         self.has_had_dispute |= gateway.get_tip().state.chain.logs[&self.log].is_disputed();
+        let final_state = gateway.get_final_state().chain.logs[&self.log].clone();
+        let final_branch = &self.branches[&final_state.get_checkpoint(self.log).root];
+        if let Some(endorsed) = self.endorsed_branch.as_mut().filter(|endorsed| endorsed.len() <= final_branch.len()) {
+            endorsed.clone_from(final_branch);
+        }
         for request in gateway.list_resolution_requests() {
+            if request.claims.log == self.log && final_state.is_tail_undecided() {
+                let answers = list_pairwise_links(&request, |checkpoint| &self.branches[&checkpoint.root]);
+                answers.into_iter().for_each(|answer| gateway.submit_resolution(self.network.now, answer));
+                continue;
+            }
             let mut trees = vec![create_branch("")];
             match self.network.log_sizes.get(&request.claims.log) {
                 Some(&size) => trees[0].fill_to_size(size),
@@ -57,6 +77,23 @@ impl ForkedRun {
         }
     }
 
+    /// Lets each of `signers` deny an undecided tail, with the largest checkpoint that the endorsers endorse.
+    fn inject_denials(&mut self, signers: &[u16]) {
+        let Network { forge, replicas, now, .. } = &mut self.network;
+        let gateway = replicas.get_mut(&PEER).unwrap();
+        let head = gateway.get_snapshot();
+        let Some(committee) = head.find_denying_committee(&forge.fleet.create_verifier(), self.log) else { return };
+        let closing_branch = &self.branches[&head.state.chain.logs[&self.log].get_checkpoint(self.log).root];
+        let branch = self.endorsed_branch.clone().unwrap_or(format!("{closing_branch}late"));
+        let exception = (branch.len() > closing_branch.len() && branch.starts_with(closing_branch))
+            .then(|| forge.endorse_branch(&committee.endorsers, self.log, closing_branch.len() as u64, &branch));
+        self.branches.insert(compute_checkpoint(self.log, &branch).root, branch);
+        for &signer in signers {
+            let signed = forge.sign_denial(signer, self.log, exception.clone());
+            gateway.handle_message(*now, NodeId(998), Message::Denial(signed.into()));
+        }
+    }
+
     fn submit_action(&mut self, action: GovernanceAction) {
         let signed = self.network.forge.fleet.sign_queued_governance(0, 0, vec![action]);
         self.network.submit_item(PEER, &Item::Governance(signed.into()));
@@ -64,27 +101,6 @@ impl ForkedRun {
 
     fn get_final_log(&self, log: LogId) -> &LogState {
         &self.network.replicas[&PEER].get_final_state().chain.logs[&log]
-    }
-
-    fn is_tail_undecidable(&self) -> bool {
-        let mut locks = Vec::new();
-        for replica in self.network.replicas.values().filter(|replica| replica.is_voting()) {
-            match replica.get_checkpoint_lock(self.log).map(CheckpointLock::get_certificate) {
-                None => locks.push(""),
-                Some(Some(certificate)) => locks.push(&self.branches[&certificate.statement.checkpoint.root]),
-                Some(None) => {}
-            }
-        }
-        let closing_branch = &self.branches[&self.get_final_log(self.log).get_checkpoint(self.log).root];
-        let claims = self.get_final_log(self.log).dispute.get_claims().iter();
-        let claims = Vec::from_iter(claims.map(|claim| self.branches[&claim.statement.checkpoint.root].as_str()));
-        println!("the tail beyond {closing_branch:?} is undecided with the claims {claims:?} and the locks {locks:?}");
-        is_tail_undecidable(
-            self.network.forge.genesis.registry.committee.members.len(),
-            closing_branch,
-            &claims,
-            &locks,
-        )
     }
 
     /// Checks that the root-final checkpoints lie on one branch, and that the closing has orphaned none.
@@ -99,12 +115,12 @@ impl ForkedRun {
     }
 }
 
-/// Returns whether the forked log was disputed, and its final dispute status.
-fn run_seed(seed: u64) -> (bool, DisputeStatus) {
+/// Returns whether the forked log was disputed, and its final dispute status. A quarter of the seeds has no honest endorser.
+fn run_seed(seed: u64, satellite_counts: std::ops::RangeInclusive<u16>) -> (bool, DisputeStatus) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let satellite_count = rng.random_range(4..=7);
+    let satellite_count = rng.random_range(satellite_counts);
     let rekeyed = NodeId(satellite_count);
-    let mut spec = FleetSpec { proposers: vec![PEER, rekeyed], ..create_spec(satellite_count, 2, LockRule::Unlock) };
+    let mut spec = FleetSpec { proposers: vec![PEER, rekeyed], ..create_spec(satellite_count, 3, LockRule::Unlock) };
     spec.parameters.has_sequencer = rng.random();
     spec.parameters.block_window = *[32, 256].choose(&mut rng).unwrap();
     let faulty: Vec<u16> = (1..=(satellite_count - 1) / 3).collect();
@@ -122,7 +138,9 @@ fn run_seed(seed: u64) -> (bool, DisputeStatus) {
     network.extra_signers.insert(rekeyed, next_signer.clone());
     network.start_nodes(&[rekeyed]);
     let branches = BTreeMap::from([(compute_checkpoint(log, "").root, String::new())]);
-    let mut run = ForkedRun { network, rng, log, branches, has_had_dispute: false };
+    let endorsed_branch = (seed % 4 != 3).then(String::new);
+    let deniers = if rng.random() { byzantine } else { &[] };
+    let mut run = ForkedRun { network, rng, log, branches, has_had_dispute: false, endorsed_branch };
 
     for hour in 0..FAULTY_HOURS {
         let injection_count = *[0, 0, 0, 0, 0, 0, 0, 0, 1, 3].choose(&mut run.rng).unwrap();
@@ -130,6 +148,7 @@ fn run_seed(seed: u64) -> (bool, DisputeStatus) {
             (0..injection_count).for_each(|_| run.inject_block(satellite, suffixes));
         }
         run.run_for_hour();
+        run.inject_denials(deniers);
         let node = *nodes.choose(&mut run.rng).unwrap();
         match run.rng.random_range(0..6) {
             0 if node.is_center() || wiped.contains(&node.0) => run.network.start_node(node, StoredState::Lost),
@@ -162,15 +181,26 @@ fn run_seed(seed: u64) -> (bool, DisputeStatus) {
             run.network.submit_item(PEER, &run.network.forge.create_anchor(honest_log, final_size, size));
         }
         run.run_for_hour();
+        run.inject_denials(deniers);
     }
     run.check_root_final_checkpoints();
-    assert!(!run.get_final_log(log).is_disputed() || run.is_tail_undecidable(), "a decidable tail has no ruling");
+    let is_undecided = run.get_final_log(log).is_disputed();
+    assert!(!is_undecided || run.endorsed_branch.is_none(), "the tail has no ruling despite an honest endorser");
     (run.has_had_dispute, run.get_final_log(log).dispute.get_status())
 }
 
 #[test]
 fn keep_witnessed_checkpoints_under_random_forks_and_recover() {
-    let outcomes = run_seeds("0..24", run_seed);
+    check_coverage(&run_seeds("0..24", |seed| run_seed(seed, 4..=7)));
+}
+
+#[test]
+#[ignore = "takes CPU-minutes; run after a change to the rules"]
+fn rule_on_random_forks_with_ten_faulty_satellites_of_31() {
+    check_coverage(&run_seeds("0..16", |seed| run_seed(seed, 31..=31)));
+}
+
+fn check_coverage(outcomes: &[(bool, DisputeStatus)]) {
     let dispute_count = outcomes.iter().filter(|outcome| outcome.0).count();
     let [ruled_count, undecided_count] = [DisputeStatus::Ruled, DisputeStatus::Disputed]
         .map(|status| outcomes.iter().filter(|outcome| outcome.1 == status).count());

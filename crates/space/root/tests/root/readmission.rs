@@ -187,6 +187,7 @@ fn plan_from_the_highest_valid_report() {
     let create_report = |index: usize, signers: &[u16]| {
         let Message::View(certificate) = forge.certify_view(2 + index as u16, signers) else { unreachable!() };
         RecoveryReport {
+            lock_reports: Vec::new(),
             prepare_certificate: Some(forge.certify_block(Phase::Prepare, &chain[index], signers)),
             view_certificate: Some(Arc::unwrap_or_clone(certificate)),
             rejoins: rejoins.clone(),

@@ -6,24 +6,72 @@ mod checkpoint_lock;
 mod claims;
 mod closing;
 mod new_view;
+mod plain_closing;
 mod prepare_vote;
 mod readmission;
 mod readmitted_rejoin;
 mod rejoin_and_committee;
 mod resolution;
+mod ruling;
 mod witness_vote;
 
 use crate::{branch::*, forge::*};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_root::*;
-use std::sync::{Arc, LazyLock};
+use std::{
+    cell::Cell,
+    ops::Deref,
+    sync::{Arc, LazyLock},
+};
 
 const QUORUM: &[u16] = &[2, 3, 4];
 const LOG: LogId = TestFleet::LOG;
-static FORGE: LazyLock<Forge> = LazyLock::new(|| Forge::create_small(LockRule::Unlock));
+static FORGE: SelectedForge = SelectedForge;
 
+thread_local! {
+    static IS_PLAIN_MODE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A fleet with endorsers, unless the test holds a [`PlainMode`].
+struct SelectedForge;
+
+impl Deref for SelectedForge {
+    type Target = Forge;
+
+    fn deref(&self) -> &Forge {
+        static ENDORSED: LazyLock<Forge> = LazyLock::new(|| Forge::create_small(LockRule::Unlock));
+        static PLAIN: LazyLock<Forge> = LazyLock::new(|| {
+            Forge::new(&FleetSpec { finality: FinalityMode::Witness, ..Forge::create_small_spec(LockRule::Unlock) })
+        });
+        if IS_PLAIN_MODE.get() { &PLAIN } else { &ENDORSED }
+    }
+}
+
+struct PlainMode;
+
+impl PlainMode {
+    fn select_mode() -> Self {
+        IS_PLAIN_MODE.set(true);
+        Self
+    }
+}
+
+impl Drop for PlainMode {
+    fn drop(&mut self) {
+        IS_PLAIN_MODE.set(false);
+    }
+}
+
+/// The block also endorses the anchor.
 fn build_anchor(parent: &TestBlock, rank: u16, branch: &str) -> TestBlock {
+    let anchor = FORGE.anchor_branch(LOG, parent.state.get_log_size(LOG), branch);
+    let block = FORGE.build_block(parent, rank, FORGE.endorse_anchor(&parent.state, anchor));
+    assert_eq!(block.state.get_log_size(LOG), branch.len() as u64, "the anchor must apply");
+    block
+}
+
+fn build_unendorsed_anchor(parent: &TestBlock, rank: u16, branch: &str) -> TestBlock {
     build_item(parent, rank, Item::Anchor(FORGE.anchor_branch(LOG, parent.state.get_log_size(LOG), branch).into()))
 }
 
@@ -122,7 +170,21 @@ fn find_reported_locks(replica: &Replica) -> Option<Vec<CheckpointLock>> {
 
 fn find_own_denial(replica: &Replica) -> Option<Denial> {
     list_messages(replica).into_iter().find_map(|message| match message {
-        Message::Denial(signed) if signed.signer == NodeId(1) => Some(signed.denial.clone()),
+        Message::Denial(signed) if signed.signer == NodeId(1) => Some(signed.get_denial()),
         _ => None,
     })
+}
+
+/// Returns the denial that names `branch`, or nothing if that is empty.
+fn create_denial(branch: &str) -> Denial {
+    Denial { log: LOG, exception: (!branch.is_empty()).then(|| compute_checkpoint(LOG, branch)) }
+}
+
+fn endorse_branch(branch: &str) -> Option<EndorsedAnchor> {
+    (!branch.is_empty()).then(|| FORGE.endorse_branch(&FORGE.genesis.registry.committee.endorsers, LOG, 0, branch))
+}
+
+/// The closing checkpoint is empty.
+fn sign_denial(signer: u16, branch: &str) -> SignedDenial {
+    FORGE.sign_denial(signer, LOG, endorse_branch(branch))
 }

@@ -130,6 +130,9 @@ impl<'a> Automaton<'a> {
             match message {
                 Message::Reports(reports) => history.reports.extend(reports.iter().map(|signed| signed.report)),
                 Message::Denial(signed) => {
+                    history.denials.insert(codec::encode(&signed.get_denial()));
+                }
+                Message::PlainDenial(signed) => {
                     history.denials.insert(codec::encode(&signed.denial));
                 }
                 _ => {}
@@ -327,6 +330,7 @@ fn summarize_replica(replica: &Replica) -> (Hash, Vec<Message>) {
     // The summary shows whether there is a proof, and which one it is has no effect either.
     messages.retain(|message| !matches!(message, Message::Equivocation(_)));
     let locks = Vec::from_iter(replica.list_checkpoint_locks());
-    let cosigned = Vec::from_iter(replica.list_cosigned_branches(get_log(FORKED_CENTER_INDEX)));
+    let log = get_log(FORKED_CENTER_INDEX);
+    let cosigned = (Vec::from_iter(replica.list_cosigned_branches(log)), replica.has_lost_witness_votes(log));
     (Hash::compute(&codec::encode(&(&messages, replica.get_voting_status() as u8, locks, cosigned))), messages)
 }

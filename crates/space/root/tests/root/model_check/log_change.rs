@@ -1,7 +1,7 @@
 //! What a block can do to a log whose checkpoints satellites lock. A checkpoint is named by its branch.
 
 use crate::{branch::*, forge::*};
-use LogItem::{Anchor, Claims, Resolution};
+use LogItem::{Anchor, Claims, Endorsement, Resolution, UnendorsedAnchor};
 use orbital_protocol::*;
 use orbital_root::Item;
 use std::sync::LazyLock;
@@ -15,7 +15,11 @@ pub const FORKED_BRANCHES: [&str; 4] = ["a", "aa", "ab", "b"];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LogItem {
+    /// With its endorsement, if the committee has endorsers.
     Anchor(&'static str),
+    UnendorsedAnchor(&'static str),
+    /// Of the log's checkpoint.
+    Endorsement,
     Claims(&'static [&'static str]),
     Resolution,
 }
@@ -54,6 +58,19 @@ pub const FORKED_CHANGES: &[LogChange] = &[
     &[Resolution],
     &[Resolution, Claims(&["ab"])],
 ];
+/// The changes in which endorsed and unendorsed checkpoints differ.
+pub const ENDORSEMENT_CHANGES: &[LogChange] = &[
+    &[],
+    &[Anchor("a")],
+    &[Anchor("aa")],
+    &[Anchor("b")],
+    &[UnendorsedAnchor("a")],
+    &[UnendorsedAnchor("aa")],
+    &[UnendorsedAnchor("b")],
+    &[Endorsement],
+    &[Claims(&["b"])],
+    &[Resolution],
+];
 pub const HONEST_CHANGES: &[LogChange] = &[
     &[],
     &[Anchor("a")],
@@ -66,9 +83,13 @@ pub const HONEST_CHANGES: &[LogChange] = &[
 
 impl LogItem {
     /// Returns `None` if the item is not larger than `state`. The production code decides whether it applies.
-    pub fn create_item(self, forge: &Forge, log: LogId, state: &LogState) -> Option<Item> {
-        Some(match self {
-            Anchor(branch) => Item::Anchor(link_branches(forge, log, state.get_size(), [branch])?.remove(0).into()),
+    pub fn create_items(self, forge: &Forge, log: LogId, root: &RootState) -> Option<Vec<Item>> {
+        let state = &root.chain.logs[&log];
+        let link_branch = |branch| link_branches(forge, log, state.get_size(), [branch])?.pop();
+        Some(vec![match self {
+            Anchor(branch) => return Some(forge.endorse_anchor(root, link_branch(branch)?)),
+            UnendorsedAnchor(branch) => Item::Anchor(link_branch(branch)?.into()),
+            Endorsement => forge.endorse_checkpoint(root, state.get_checkpoint(log))?,
             Claims(branches) => {
                 let certificates = branches.iter().map(|branch| forge.anchor_branch(log, 0, branch).certificate);
                 Item::Claims(orbital_protocol::Claims::new(log, certificates).into())
@@ -78,7 +99,7 @@ impl LogItem {
                 let anchors = link_branches(forge, log, state.get_size(), branches)?;
                 Item::Resolution(orbital_protocol::Resolution { log, anchors }.into())
             }
-        })
+        }])
     }
 }
 

@@ -4,18 +4,21 @@
 //! - Safety: no two conflicting blocks are final. With witness votes, at most one branch of a log is root-final, no
 //!   closing or ruling orphans a root-final checkpoint, and each final head of a later view covers or disputes it.
 //! - Resumption: once the adversary falls silent, an honest proposer finalizes every pending item. If its first view
-//!   fails, a deadline makes every honest satellite complain.
+//!   fails, a deadline makes every honest satellite complain. It also rules on a closed log, if the endorsed checkpoints
+//!   beyond the closing lie on one branch, as one honest endorser ensures.
 //!
 //! The honest satellites and that proposer run the production state machine. The adversary may deliver any block,
 //! restart any replica from its disk, and present any certificate or justification with as many signers as the
 //! signatures so far allow; the replica decides whether that is enough. In a tree with a rejoin request it may also
-//! wipe the disk of one satellite, at any time. With witness votes it holds the keys of one center's validators.
+//! wipe the disk of one satellite, at any time. With witness votes it holds the keys of one center's validators,
+//! and those of every endorser.
 
 mod automaton;
 mod log_change;
 mod readmission;
 mod resumption;
 mod root_finality;
+mod ruling;
 mod search;
 mod shape;
 mod tree;

@@ -47,10 +47,14 @@ pub fn resume_root(
     has_false_report: bool,
 ) -> Result<ResumedRoot, Vec<Status>> {
     // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead. So does one with
-    // an unknown lock on the honest log, and under `Reports` one that has its disk back while its request is not final.
+    // an unknown lock, and under `Reports` one that has its disk back while its request is not final.
     let has_open_request = tree.forge.genesis.registry.parameters.lock_rule == LockRule::Reports
         && tree.shape.has_any_kind(&[BlockKind::EarlierRejoin]);
-    if has_open_request || replicas.iter().any(|(_, replica)| lacks_lock(replica, get_log(HONEST_CENTER_INDEX))) {
+    let is_faulty = |replica: &Replica| {
+        lacks_lock(replica, get_log(HONEST_CENTER_INDEX))
+            || replica.has_lost_witness_votes(get_log(FORKED_CENTER_INDEX))
+    };
+    if has_open_request || replicas.iter().any(|(_, replica)| is_faulty(replica)) {
         replicas.push(replicas.iter().find(|(node, _)| *node == INTACT_SATELLITE).unwrap().clone());
     }
     let mut aliases = list_other_satellites(WIPED_SATELLITE);
@@ -199,6 +203,15 @@ impl<'a> Resumption<'a> {
         if !state.is_tail_undecided() {
             return state.is_disputed();
         }
+        if self.tree.has_endorsers() {
+            let is_in_tail = |block: &&TestBlock| block.state.get_log_size(log) > state.get_size();
+            let blocks = self.tree.blocks.iter().filter(is_in_tail);
+            let endorsed_blocks = blocks.filter(|block| block.state.chain.logs[&log].is_endorsed);
+            let branches = Vec::from_iter(endorsed_blocks.map(|block| get_branch(&block.state, log)));
+            let is_linked = branches.iter().all(|left| branches.iter().all(|right| is_consistent(left, right)));
+            let deniers = self.list_replicas().filter(|replica| !replica.has_lost_witness_votes(log));
+            return is_linked && deniers.count() >= QUORUM_SIZE;
+        }
         let find_locked_branch = |replica: &Replica| {
             let lock = replica.list_checkpoint_locks().find(|lock| lock.get_log() == log);
             let certificate = lock.and_then(CheckpointLock::get_certificate);
@@ -208,7 +221,7 @@ impl<'a> Resumption<'a> {
         let locks = Vec::from_iter(replicas.filter(|replica| !lacks_lock(replica, log)).map(find_locked_branch));
         let claims =
             Vec::from_iter(state.dispute.get_claims().iter().map(|claim| find_branch(&claim.statement.checkpoint)));
-        !is_tail_undecidable(SATELLITE_COUNT, find_branch(&state.get_checkpoint(log)), &claims, &locks)
+        !is_plain_tail_undecidable(SATELLITE_COUNT, find_branch(&state.get_checkpoint(log)), &claims, &locks)
     }
 
     fn run_honest_validators(&mut self) {
@@ -221,11 +234,17 @@ impl<'a> Resumption<'a> {
     }
 
     /// The forked center supplies no range, which must not stop the honest log. After that, governance closes the forked
-    /// log, and a mirror of each branch answers.
+    /// log, and the endorsers answer. Without endorsers, a mirror of each branch does.
     fn close_forked_log(&mut self) {
         let log = get_log(FORKED_CENTER_INDEX);
         let state = &self.gateway.get_final_state().chain.logs[&log];
-        if state.is_tail_undecided() {
+        if state.is_tail_undecided() && self.tree.has_endorsers() {
+            let requests =
+                self.gateway.list_resolution_requests().into_iter().filter(|request| request.claims.log == log);
+            for answer in requests.flat_map(|request| list_pairwise_links(&request, find_branch)) {
+                self.gateway.submit_resolution(MissionTime::ZERO, answer);
+            }
+        } else if state.is_tail_undecided() {
             FORKED_BRANCHES.into_iter().for_each(|branch| self.answer_resolution_request(log, branch));
         } else if state.is_disputed() && self.is_honest_log_settled() {
             self.gateway.submit_item(MissionTime::ZERO, create_closing(self.tree.forge));
@@ -261,7 +280,12 @@ impl<'a> Resumption<'a> {
 fn convert_for_satellite(tree: &ModelTree<'_>, receiver: NodeId, message: &Message) -> Option<Message> {
     let mut message = message.clone();
     let certificate = match &mut message {
-        Message::Summary(_) | Message::Votes(_) | Message::Reports(_) | Message::Complaints(_) | Message::Denial(_) => {
+        Message::Summary(_)
+        | Message::Votes(_)
+        | Message::Reports(_)
+        | Message::Complaints(_)
+        | Message::PlainDenial(_)
+        | Message::Denial(_) => {
             return None;
         }
         Message::LockReport(signed) if signed.signer == receiver => return None,
@@ -297,6 +321,12 @@ fn convert_for_gateway(tree: &ModelTree<'_>, sender: &Participant, mut message: 
             signed.signature = tree.sign_ed25519(signed.report.committee_epoch, alias, &signed.report);
         }
         Message::Denial(signed) => {
+            let signed = Arc::make_mut(signed);
+            let epoch = tree.find_denying_committee(sender.replica.get_final_state()).epoch;
+            signed.signer = alias;
+            signed.signature = tree.sign_statement(epoch, alias, &signed.get_denial());
+        }
+        Message::PlainDenial(signed) => {
             let signed = Arc::make_mut(signed);
             let epoch = tree.find_denying_committee(sender.replica.get_final_state()).epoch;
             signed.signer = alias;

@@ -5,17 +5,12 @@
 use super::{
     automaton::{History, count_signers},
     log_change::*,
+    ruling::{Denials, list_rulings},
     tree::*,
 };
 use crate::{branch::is_consistent, forge::*};
 use orbital_protocol::*;
 use std::collections::{BTreeSet, HashMap};
-
-/// The encoded denials that each honest satellite has signed.
-type Denials = [BTreeSet<Vec<u8>>; 3];
-
-/// The anchors that a ruling can have, valid or not.
-const RULING_PATHS: &[&[&str]] = &[&[], &["a"], &["aa"], &["ab"], &["b"], &["a", "aa"], &["a", "ab"], &["b", "aa"]];
 
 pub struct FinalityCheck<'a> {
     tree: &'a ModelTree<'a>,
@@ -153,43 +148,4 @@ fn list_anchor_proofs(tree: &ModelTree<'_>) -> Vec<AnchorProof> {
         }
     }
     proofs
-}
-
-/// Lists the branches at which any selection of the honest denials, with any Byzantine one, ends the forked log.
-fn list_rulings(tree: &ModelTree<'_>, state: &RootState, denials: &Denials) -> BTreeSet<&'static str> {
-    let log = get_log(FORKED_CENTER_INDEX);
-    let committee = tree.find_denying_committee(state);
-    let sign_denial = |signer: u16, denial: Denial| {
-        let signature = tree.sign_ed25519(committee.epoch, NodeId(signer), &denial);
-        SignedDenial { denial, signer: NodeId(signer), signature }
-    };
-    let mut selections = vec![Vec::new()];
-    for (signer, denials) in (1..).zip(denials) {
-        let earlier_selections = selections.clone();
-        for denial in denials.iter().map(|denial| [sign_denial(signer, codec::decode(denial).unwrap())]) {
-            selections.extend(earlier_selections.iter().map(|denials| [&denials[..], &denial].concat()));
-        }
-    }
-    let mut branches = BTreeSet::new();
-    for path in RULING_PATHS {
-        let Some(anchors) = link_branches(tree.forge, log, state.get_log_size(log), path.iter().copied()) else {
-            continue;
-        };
-        let byzantine_denial = [sign_denial(SATELLITE_COUNT as u16, tree.forge.create_denial(log, path))];
-        for honest_denials in &selections {
-            let denials = [&honest_denials[..], &byzantine_denial].concat();
-            let ruling = Ruling {
-                log,
-                anchors: anchors.clone(),
-                links: Vec::new(),
-                denials,
-                committee: Some(committee.clone()),
-            };
-            let mut ruled_state = state.clone();
-            if ruled_state.apply_ruling(&tree.forge.fleet.context, &ruling).is_ok() {
-                branches.insert(get_branch(&ruled_state, log));
-            }
-        }
-    }
-    branches
 }

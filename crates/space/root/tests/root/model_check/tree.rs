@@ -21,7 +21,7 @@ pub const QUORUM_SIZE: usize = 3;
 /// Each rank belongs to another gateway.
 pub fn create_forge(spec: &FleetSpec) -> Forge {
     let proposers = (0..spec.center_count).map(|index| get_log(index).center).collect();
-    Forge::new(&FleetSpec { proposers, ..spec.clone() })
+    Forge::without_first_endorser(&FleetSpec { proposers, ..spec.clone() })
 }
 
 /// Lists the keys under which `receiver` is shown the signatures of others. Its own is not among them, so it never
@@ -76,7 +76,7 @@ impl<'a> ModelTree<'a> {
         for (change, log) in spec.changes.into_iter().zip((0..).map(get_log)) {
             for log_item in change {
                 let state = apply_items(&items)?.state;
-                items.push(log_item.create_item(self.forge, log, &state.chain.logs[&log])?);
+                items.extend(log_item.create_items(self.forge, log, &state)?);
             }
         }
         items.extend(self.create_item(spec.kind));
@@ -87,13 +87,22 @@ impl<'a> ModelTree<'a> {
         self.forge.genesis.registry.committee.has_witness_votes()
     }
 
+    pub fn has_endorsers(&self) -> bool {
+        self.forge.genesis.registry.committee.has_endorsers()
+    }
+
+    /// Returns whether a block closes the forked log during a dispute, below an endorsed checkpoint of another block.
+    pub fn has_contested_tail(&self) -> bool {
+        let states = || self.blocks.iter().map(|block| &block.state.chain.logs[&get_log(FORKED_CENTER_INDEX)]);
+        let mut closed_states = states().filter(|state| state.is_tail_undecided());
+        closed_states.any(|closed| states().any(|state| state.is_endorsed && state.get_size() > closed.get_size()))
+    }
+
     /// Returns the committee in which the forked log of `state` was disputed.
     pub fn find_denying_committee<'s>(&'s self, state: &'s RootState) -> &'s Hashed<Committee> {
         let current = &state.registry.committee;
-        match state.chain.logs[&get_log(FORKED_CENTER_INDEX)].dispute {
-            Dispute::Disputed { committee_hash, .. } if committee_hash == current.get_hash() => current,
-            _ => &self.forge.genesis.registry.committee,
-        }
+        let committee_hash = state.chain.logs[&get_log(FORKED_CENTER_INDEX)].dispute.get_committee_hash();
+        if committee_hash == Some(current.get_hash()) { current } else { &self.forge.genesis.registry.committee }
     }
 
     pub fn find_block(&self, id: BlockId) -> usize {

@@ -5,10 +5,10 @@ use super::{
     log_change::{LogItem::*, *},
     search::{Coverage, Properties},
     shape::{BlockKind, BlockKind::*, BlockSpec, Shape, ShapeSpace},
-    tree::create_forge,
+    tree::{ModelTree, create_forge},
 };
 use crate::{forge::Forge, network::create_spec};
-use orbital_protocol::LockRule;
+use orbital_protocol::{FinalityMode, FleetSpec, LockRule};
 use std::sync::LazyLock;
 
 const ALL_KINDS: &[BlockKind] = &[Closing, Rejoin, CommitteeChange, EpochStart];
@@ -18,13 +18,16 @@ static FORGE: LazyLock<Forge> = LazyLock::new(|| create_forge(&create_spec(4, CE
 type BlockRow = (usize, u16, BlockKind, LogChange);
 
 fn check_listed_trees(center_index: u16, properties: Properties, trees: &[&[BlockRow]]) -> Coverage {
+    check_shapes(properties, &create_shapes(center_index, trees))
+}
+
+fn create_shapes(center_index: u16, trees: &[&[BlockRow]]) -> Vec<Shape> {
     let create_spec = |&(parent, view_number, kind, change): &BlockRow| {
         let mut changes: [LogChange; 2] = Default::default();
         changes[usize::from(center_index)] = change;
         BlockSpec { parent, view_number, kind, changes }
     };
-    let shapes = Vec::from_iter(trees.iter().map(|rows| Shape(rows.iter().map(create_spec).collect())));
-    check_shapes(properties, &shapes)
+    trees.iter().map(|rows| Shape(rows.iter().map(create_spec).collect())).collect()
 }
 
 fn check_shapes(properties: Properties, shapes: &[Shape]) -> Coverage {
@@ -76,6 +79,39 @@ fn keep_root_final_checkpoint_across_rejoin_in_dispute() {
         &[(0, 1, Plain, &[Anchor("a")]), (0, 2, Rejoin, &[Claims(&["b"])]), (2, 2, Closing, &[])],
     ];
     check_listed_trees(FORKED_CENTER_INDEX, Properties::Safety, trees);
+}
+
+/// These are the smallest trees in which a wrong proof, denial or ruling orphans a root-final checkpoint.
+#[test]
+fn keep_endorsed_checkpoint_in_every_ruling() {
+    const CLAIMS: LogChange = &[Claims(&["ab"])];
+    let trees: &[&[BlockRow]] = &[
+        &[(0, 1, Plain, &[UnendorsedAnchor("a")]), (1, 1, Plain, &[Endorsement]), (0, 2, Closing, CLAIMS)],
+        &[(0, 1, Plain, &[Anchor("a")]), (1, 1, Plain, &[UnendorsedAnchor("aa")]), (0, 2, Closing, CLAIMS)],
+        &[(0, 1, Plain, &[Anchor("aa")]), (0, 2, Plain, &[Anchor("b")]), (0, 3, Closing, CLAIMS)],
+        &[(0, 1, Plain, &[Anchor("a")]), (1, 2, Plain, &[UnendorsedAnchor("aa")]), (0, 3, Closing, CLAIMS)],
+    ];
+    assert_eq!(check_listed_trees(FORKED_CENTER_INDEX, Properties::Safety, trees).ruled_tree_count, trees.len());
+}
+
+/// One honest endorser leaves the rival branch unendorsed. No claim covers the endorsed one.
+#[test]
+fn rule_on_every_fork_with_one_honest_endorser() {
+    const CLAIMS: LogChange = &[Claims(&["ab"])];
+    let trees: &[&[BlockRow]] = &[
+        &[(0, 1, Plain, &[Anchor("aa")]), (0, 1, Plain, &[UnendorsedAnchor("b")]), (0, 2, Closing, CLAIMS)],
+        &[(0, 1, Plain, &[Anchor("a")]), (0, 1, Plain, &[Anchor("aa")]), (0, 2, Closing, CLAIMS)],
+    ];
+    let coverage = check_listed_trees(FORKED_CENTER_INDEX, Properties::SafetyAndSampledResumption, trees);
+    assert_eq!(coverage.ruled_tree_count, trees.len());
+}
+
+#[test]
+fn keep_root_final_checkpoint_across_closing_without_endorsers() {
+    let spec = FleetSpec { finality: FinalityMode::Witness, ..create_spec(4, CENTER_COUNT, LockRule::Unlock) };
+    let trees: &[&[BlockRow]] = &[&[(0, 1, Plain, &[Anchor("a")]), (0, 2, Closing, &[Claims(&["a", "b"])])]];
+    let shapes = create_shapes(FORKED_CENTER_INDEX, trees);
+    assert_eq!(check_model(&create_forge(&spec), Properties::SafetyAndResumption, &shapes).ruled_tree_count, 1);
 }
 
 /// These are the smallest trees in which a wrong rule halts the root or the honest log.
@@ -134,6 +170,16 @@ fn check_complaints_and_witness_certificates_in_two_blocks() {
 fn check_forked_log_in_three_blocks() {
     let space = ShapeSpace { block_count: 3, view_count: 3, kinds: &[], changes: [BASIC_FORKED_CHANGES, NO_CHANGES] };
     check_shapes(Properties::Safety, &space.list_forked_shapes(&FORGE));
+}
+
+#[test]
+#[ignore = "takes many CPU-minutes; run after a change to the rules"]
+fn check_rulings_in_three_blocks() {
+    let space =
+        ShapeSpace { block_count: 3, view_count: 3, kinds: &[Closing], changes: [ENDORSEMENT_CHANGES, NO_CHANGES] };
+    let mut shapes = space.list_forked_shapes(&FORGE);
+    shapes.retain(|shape| ModelTree::build(&FORGE, shape.clone()).is_some_and(|tree| tree.has_contested_tail()));
+    check_shapes(Properties::SafetyAndSampledResumption, &shapes);
 }
 
 #[test]

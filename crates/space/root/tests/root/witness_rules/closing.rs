@@ -1,31 +1,24 @@
-//! Denials and rulings on a closed log.
+//! Which checkpoint a satellite's denial names.
 
 use super::*;
 
-/// `branches` lists what the signer has cosigned, up to its lock.
-fn sign_denial(signer: u16, branches: &[&str]) -> SignedDenial {
-    sign_statement(signer, FORGE.create_denial(LOG, branches))
+/// Returns a final head of view `rank` that has closed the log at size 0, during a dispute about another branch.
+fn build_closed_head(rank: u16) -> TestBlock {
+    build_closing(&build_dispute(rank, &["c"]), rank)
 }
 
-fn sign_statement(signer: u16, denial: Denial) -> SignedDenial {
-    let signature = FORGE.fleet.context.sign_ed25519(&*FORGE.create_signer(NodeId(signer)), &denial);
-    SignedDenial { denial, signer: NodeId(signer), signature }
+/// Returns the denial of `replica` after `head` and a restart.
+fn find_denial_after(mut replica: Replica, head: &TestBlock) -> Option<Denial> {
+    deliver(&mut replica, FORGE.create_jump(head, QUORUM));
+    find_own_denial(&restart_satellite(&mut replica))
 }
 
-/// Returns the size that a gateway's ruling gives the log after the denials of the satellites from 1 on, and the
-/// answers of validators on the branches `aa`, `b` and `c`.
-fn compute_ruled_size(head: &TestBlock, exceptions: &[&[&str]]) -> Option<u64> {
-    let mut gateway = FORGE.start_node(get_log(1).center, StoredState::Lost);
-    deliver(&mut gateway, FORGE.create_jump(head, QUORUM));
-    for (signer, exception) in (1..).zip(exceptions) {
-        deliver(&mut gateway, Message::Denial(sign_denial(signer, exception).into()));
-    }
-    for request in gateway.list_resolution_requests() {
-        let answers = ["aa", "b", "c"].map(|branch| request.read_resolution(&create_branch(branch)));
-        answers.into_iter().flatten().for_each(|answer| gateway.submit_resolution(MissionTime::ZERO, answer));
-    }
-    let state = FORGE.build_block(head, 2, gateway.list_pending_items()).state;
-    state.chain.logs[&LOG].is_tail_orphaned().then(|| state.get_log_size(LOG))
+/// Lets `replica` witness-vote for the last of `blocks`, which are of a later view than the first.
+fn cosign_blocks(replica: &mut Replica, blocks: &[&TestBlock]) {
+    let last = blocks.last().unwrap();
+    deliver_blocks(replica, blocks);
+    deliver_certificate(replica, Phase::Prepare, last);
+    assert!(has_voted(replica, Phase::Witness, last));
 }
 
 #[test]
@@ -33,164 +26,87 @@ fn deny_only_after_the_closing_is_final() {
     let (mut replica, _) = start_locked("a");
     let dispute = build_dispute(2, &["a", "b"]);
     let closing = build_closing(&dispute, 2);
-    assert!(closing.state.chain.logs[&LOG].is_tail_undecided());
     deliver_blocks(&mut replica, &[&dispute, &closing]);
     deliver_certificate(&mut replica, Phase::Prepare, &closing);
     assert_eq!(find_own_denial(&replica), None);
     deliver_certificate(&mut replica, Phase::Commit, &closing);
-    assert_eq!(find_own_denial(&replica), Some(sign_denial(1, &["a"]).denial));
+    assert_eq!(find_own_denial(&replica), Some(create_denial("a")));
 }
 
 #[test]
-fn rule_once_a_quorum_denies_all_branches_but_one() {
-    let head = build_closing(&build_dispute(2, &["aa", "b"]), 2);
-    let cases: [(&[&[&str]], Option<u64>); 12] = [
-        (&[&[], &[]], None),
-        (&[&[], &[], &[], &["b"]], Some(0)),
-        (&[&[], &["a"], &["aa"]], Some(2)),
-        (&[&["aa"], &["b"], &["b"], &[]], Some(1)),
-        (&[&["aa"], &["aa"], &["b"], &["b"]], None),
-        (&[&[], &["aa"], &["b"]], None),
-        (&[&[], &[], &["c"]], None),
-        (&[&[], &["c"], &["c"]], Some(1)),
-        (&[&[], &[], &["a"]], Some(1)),
-        (&[&["aa"], &["b"], &["c"], &["d"]], Some(0)),
-        (&[&["aa"], &["aa"], &["b"], &["c"]], Some(2)),
-        (&[&["a", "ab"], &["a", "ac"], &["a", "ad"], &[]], Some(1)),
-    ];
-    for (exceptions, expected) in cases {
-        assert_eq!(compute_ruled_size(&head, exceptions), expected, "{exceptions:?}");
-    }
+fn name_the_last_endorsed_checkpoint_below_an_unendorsed_vote() {
+    let (mut replica, first) = start_locked("a");
+    let second = build_anchor(&first, 1, "aa");
+    cosign_blocks(&mut replica, &[&second, &build_unendorsed_anchor(&second, 1, "aaa")]);
+    assert_eq!(find_denial_after(replica, &build_closed_head(2)), Some(create_denial("aa")));
 }
 
 #[test]
-fn reject_ruling_without_a_quorum_of_matching_denials() {
-    let dispute = build_dispute(2, &["a", "b"]);
-    let closing = build_closing(&dispute, 2);
-    let is_applied = |block: &TestBlock, last_denial: Option<SignedDenial>| {
-        let denials = [1, 2].map(|signer| sign_denial(signer, &[])).into_iter().chain(last_denial).collect();
-        let ruling = Ruling { log: LOG, anchors: Vec::new(), links: Vec::new(), denials, committee: None };
-        block.state.clone().apply_ruling(&FORGE.fleet.context, &ruling).is_ok()
-    };
-    let forged = SignedDenial { signer: NodeId(3), ..sign_denial(2, &[]) };
-    let exception = Some(DenialException { lock: certify_branch("a"), cosigned: None });
-    let unlisted = sign_statement(3, Denial { log: LOG, exception });
-    for last_denial in [None, Some(unlisted), Some(sign_denial(2, &[])), Some(sign_denial(3, &["a"])), Some(forged)] {
-        assert!(!is_applied(&closing, last_denial.clone()), "{last_denial:?}");
-    }
-    assert!(!is_applied(&dispute, Some(sign_denial(3, &[]))));
-    assert!(is_applied(&closing, Some(sign_denial(3, &[]))));
+fn name_only_a_checkpoint_that_a_voted_block_has_endorsed() {
+    let mut replica = FORGE.start_voter(StoredState::Provisioned);
+    let block = build_unendorsed_anchor(&FORGE.get_genesis_block(), 1, "a");
+    cosign_blocks(&mut replica, &[&block]);
+    assert_eq!(find_denial_after(replica.clone(), &build_closed_head(2)), Some(create_denial("")));
+    let endorsement = FORGE.endorse_checkpoint(&block.state, compute_checkpoint(LOG, "a")).unwrap();
+    cosign_blocks(&mut replica, &[&build_item(&block, 1, endorsement)]);
+    assert_eq!(find_denial_after(replica, &build_closed_head(2)), Some(create_denial("a")));
 }
 
 #[test]
-fn vote_for_a_ruling_against_the_own_lock() {
-    let (mut replica, _) = start_locked("a");
-    let head = build_closing(&build_dispute(2, &["a", "b"]), 2);
-    deliver(&mut replica, FORGE.create_jump(&head, QUORUM));
-    QUORUM.iter().for_each(|&signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
-    assert!(accepts_chain(&replica, &[&build_item(&head, 2, replica.list_pending_items().remove(0))]));
+fn lock_an_unendorsed_checkpoint() {
+    let genesis = FORGE.get_genesis_block();
+    let mut replica = FORGE.start_voter(StoredState::Provisioned);
+    deliver_blocks(&mut replica, &[&build_unendorsed_anchor(&genesis, 1, "a")]);
+    assert!(!accepts_chain(&replica, &[&build_anchor(&genesis, 2, "b")]));
 }
 
 #[test]
-fn keep_locks_and_count_denials_of_the_former_committee() {
-    let (mut replica, _) = start_locked("a");
-    let dispute = build_dispute(2, &["a", "b"]);
-    let closing = build_closing(&dispute, 2);
-    let change = build_item(&closing, 2, create_committee_change());
-    deliver_blocks(&mut replica, &[&dispute, &closing, &change]);
-    deliver_certificate(&mut replica, Phase::Commit, &change);
-    assert_eq!(find_own_denial(&replica), Some(sign_denial(1, &["a"]).denial));
-    QUORUM.iter().for_each(|&signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
-    let ruled = FORGE.extend_parent(replica.get_tip(), create_view(1), replica.list_pending_items());
-    assert!(ruled.state.chain.logs[&LOG].is_tail_orphaned());
-}
-
-#[test]
-fn reject_ruling_for_an_anchor_that_no_denial_lists() {
-    let mut state = build_closing(&build_dispute(2, &["a", "b"]), 2).state;
-    let denials = QUORUM.iter().map(|&signer| sign_denial(signer, &[])).collect();
-    let ruling = Ruling {
-        log: LOG,
-        anchors: vec![FORGE.anchor_branch(LOG, 0, "a")],
-        links: Vec::new(),
-        denials,
-        committee: None,
-    };
-    assert_eq!(state.apply_ruling(&FORGE.fleet.context, &ruling), Err(DisputeError::UnlistedAnchor(LOG).into()));
-}
-
-#[test]
-fn reject_ruling_for_an_anchor_that_can_be_newer_than_the_closing() {
-    let closing = build_closing(&build_dispute(2, &["aa", "b"]), 2);
-    let apply_ruling = |branch: &str, link: Option<&str>, other_lock: &[&str]| {
-        let locks = [&[], &[], other_lock, &[branch]];
-        let denials = (1..).zip(locks).map(|(signer, lock)| sign_denial(signer, lock));
-        let ruling = Ruling {
-            log: LOG,
-            anchors: vec![FORGE.anchor_branch(LOG, 0, branch)],
-            links: Vec::from_iter(link.map(|link| FORGE.anchor_branch(LOG, branch.len() as u64, link))),
-            denials: denials.collect(),
-            committee: None,
-        };
-        let mut state = closing.state.clone();
-        state.apply_ruling(&FORGE.fleet.context, &ruling).map(|()| state.get_log_size(LOG))
-    };
-    for (branch, link) in [("c", None), ("c", Some("cc")), ("aaa", None)] {
-        assert_eq!(apply_ruling(branch, link, &[]), Err(DisputeError::UnclaimedAnchor(LOG).into()), "{branch}");
-    }
-    assert!(apply_ruling("c", Some("aa"), &[]).is_err(), "the claim does not extend the branch");
-    assert_eq!(apply_ruling("a", Some("aa"), &[]), Ok(1));
-    assert_eq!(apply_ruling("c", Some("cc"), &["cc"]), Ok(1));
-}
-
-#[test]
-fn rule_on_distinct_unclaimed_locks_without_cosigned_lists() {
-    let mut replica = start_cosigner("aaaa", &build_closing(&build_dispute(2, &["b"]), 2));
-    for (signer, branch) in (2..).zip(["a", "aa", "aaa"]) {
-        let exception = Some(DenialException { lock: certify_branch(branch), cosigned: None });
-        deliver(&mut replica, Message::Denial(sign_statement(signer, Denial { log: LOG, exception }).into()));
-    }
-    let ruled = FORGE.extend_parent(replica.get_tip(), create_view(2), replica.list_pending_items());
-    assert_eq!(ruled.state.get_log_size(LOG), 3);
-}
-
-/// Returns a satellite that has witness-voted in view 1 for one block per entry of `branch`, and then learned of `head`.
-fn start_cosigner(branch: &str, head: &TestBlock) -> Replica {
-    let (mut replica, mut block) = start_locked(&branch[..1]);
-    for size in 2..=branch.len() {
-        block = build_anchor(&block, 1, &branch[..size]);
-        deliver_blocks(&mut replica, &[&block]);
-    }
-    deliver(&mut replica, FORGE.create_jump(head, QUORUM));
-    restart_satellite(&mut replica)
-}
-
-#[test]
-fn list_every_cosigned_checkpoint_in_a_denial() {
-    let head = build_closing(&build_dispute(2, &["b"]), 2);
-    assert_eq!(find_own_denial(&start_cosigner("ab", &head)), Some(FORGE.create_denial(LOG, &["a", "ab"])));
-}
-
-#[test]
-fn rule_for_a_branch_that_its_center_withholds() {
-    for size in [2, MAX_COSIGNED_COUNT + 1] {
-        let head = build_closing(&build_dispute(2, &["b", &"a".repeat(size)]), 2);
-        let mut replica = start_cosigner(&"a".repeat(size), &head);
-        [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
-        let state = FORGE.build_block(&head, 2, replica.list_pending_items()).state;
-        assert_eq!(state.get_log_size(LOG), size as u64);
-    }
-}
-
-#[test]
-fn deny_a_lock_that_does_not_continue_the_closing_checkpoint() {
-    let rival = build_anchor(&FORGE.get_genesis_block(), 1, "b");
-    let head = build_closing(&build_item(&rival, 2, Item::Claims(create_claims(&["aa"]).into())), 2);
+fn name_the_latest_checkpoint_although_an_earlier_one_is_larger() {
     let (mut replica, _) = start_locked("aa");
+    cosign_blocks(&mut replica, &[&build_anchor(&FORGE.get_genesis_block(), 2, "b")]);
+    assert_eq!(find_denial_after(replica, &build_closed_head(3)), Some(create_denial("b")));
+}
+
+#[test]
+fn keep_the_name_after_a_later_view_has_cosigned_an_unendorsed_extension() {
+    let (mut replica, first) = start_locked("a");
+    cosign_blocks(&mut replica, &[&build_unendorsed_anchor(&first, 2, "aa")]);
+    assert_eq!(find_denial_after(replica, &build_closed_head(3)), Some(create_denial("a")));
+}
+
+#[test]
+fn name_no_ancestor_of_an_earlier_view() {
+    let (mut replica, first) = start_locked("a");
+    deliver_blocks(&mut replica, &[&build_anchor(&first, 1, "aa")]);
+    cosign_blocks(&mut replica, &[&build_unendorsed_anchor(&first, 2, "aa")]);
+    assert_eq!(find_denial_after(replica, &build_closed_head(3)), Some(create_denial("aa")));
+}
+
+#[test]
+fn name_the_latest_checkpoint_that_continues_the_closing_checkpoint() {
+    let (mut replica, first) = start_locked("a");
+    deliver_blocks(&mut replica, &[&build_anchor(&first, 1, "aa")]);
+    cosign_blocks(&mut replica, &[&build_anchor(&FORGE.get_genesis_block(), 2, "bbb")]);
+    let rival = build_anchor(&FORGE.get_genesis_block(), 1, "c");
+    for (base, expected) in [(first, "aa"), (rival, "")] {
+        let head = build_closing(&build_item(&base, 3, Item::Claims(create_claims(&["dd"]).into())), 3);
+        assert_eq!(find_denial_after(replica.clone(), &head), Some(create_denial(expected)));
+    }
+}
+
+#[test]
+fn deny_nothing_after_a_rejoin_in_the_dispute_although_a_vote_has_replaced_the_unknown_lock() {
+    let mut replica = FORGE.start_voter(StoredState::Lost);
+    let head = build_item(&build_dispute(2, &["a"]), 2, replica.list_pending_items().remove(0));
     deliver(&mut replica, FORGE.create_jump(&head, QUORUM));
-    [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, &[]).into())));
-    let state = FORGE.build_block(&head, 2, replica.list_pending_items()).state;
-    assert!(state.chain.logs[&LOG].is_tail_orphaned() && state.get_log_size(LOG) == 1);
+    let resolved = build_item(&head, 2, Item::Resolution(create_resolution(&["a"]).into()));
+    cosign_blocks(&mut replica, &[&resolved]);
+    assert!(replica.get_checkpoint_lock(LOG).unwrap().get_certificate().is_some());
+    assert_eq!(find_denial_after(replica.clone(), &build_closing(&head, 3)), None);
+
+    deliver_certificate(&mut replica, Phase::Commit, &resolved);
+    let next_dispute = build_item(&resolved, 3, Item::Claims(create_claims(&["aa"]).into()));
+    assert_eq!(find_denial_after(replica, &build_closing(&next_dispute, 3)), Some(create_denial("")));
 }
 
 #[test]
@@ -202,5 +118,5 @@ fn deny_after_leaving_the_committee() {
     deliver_blocks(&mut replica, &[&dispute, &closing, &change]);
     deliver_certificate(&mut replica, Phase::Commit, &change);
     assert_eq!(replica.get_voting_status(), VotingStatus::Relaying);
-    assert_eq!(find_own_denial(&replica), Some(FORGE.create_denial(LOG, &["a"])));
+    assert_eq!(find_own_denial(&replica), Some(create_denial("a")));
 }

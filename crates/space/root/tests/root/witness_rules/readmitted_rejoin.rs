@@ -1,6 +1,6 @@
 //! The locks of a readmitted satellite whose rejoin becomes final while a log is disputed.
 
-use super::readmission::{report_blocks, start_readmitted};
+use super::readmission::start_readmitted;
 use super::*;
 
 /// Finalizes the rejoin of `replica` in a child of `parent`, and returns that block.
@@ -60,23 +60,54 @@ fn sign_no_witness_vote_or_denial_for_an_uncertified_resolution_after_the_rejoin
     assert_eq!(find_own_denial(&replica), None);
 }
 
-/// See `journal/bug-readmission-leaves-log-disputed.md`.
 #[test]
-#[should_panic(expected = "the log stays disputed")]
 fn resolve_the_dispute_of_adopted_locks_after_the_rejoin_and_a_restart() {
     let (mut replica, head) = rejoin_in_dispute(&["a"], &["a"]);
     let replica = restart_satellite(&mut replica);
     assert!(accepts_chain(&replica, &[&build_resolution(&head, 2, &["a"])]), "the log stays disputed");
 }
 
-/// See `journal/bug-readmission-leaves-log-disputed.md`.
-#[test]
-#[should_panic(expected = "the log stays disputed")]
-fn resolve_a_dispute_from_before_the_readmission_after_the_rejoin() {
+/// Returns a satellite that was wiped after a dispute about `a` in view 2, and the head with its rejoin. Before the wipe,
+/// the gateway has received `lock_reports`.
+fn rejoin_after_dispute(lock_reports: &[Message]) -> (Replica, TestBlock) {
     let dispute = build_dispute(2, &["a"]);
-    let (mut replica, _) = start_readmitted(&[report_blocks(Phase::Prepare, &[&dispute])]);
+    let mut gateway = FORGE.start_node(get_log(1).center, StoredState::Lost);
+    deliver(&mut gateway, FORGE.certify_view(1, QUORUM));
+    lock_reports.iter().for_each(|report| deliver(&mut gateway, report.clone()));
+    deliver_blocks(&mut gateway, &[&dispute]);
+    deliver_certificate(&mut gateway, Phase::Prepare, &dispute);
+    lock_reports.iter().for_each(|report| deliver(&mut gateway, report.clone()));
+    let report = codec::decode(&codec::encode(&gateway.create_recovery_report())).unwrap();
+    let (mut replica, _) = start_readmitted(&[report]);
     deliver(&mut replica, FORGE.certify_view(3, QUORUM));
     assert_eq!(replica.get_voting_status(), VotingStatus::Readmitted);
     let head = finalize_rejoin(&mut replica, &dispute, 3);
+    (replica, head)
+}
+
+fn report_lock(signer: u16, rank: u16, branch: &str) -> Message {
+    sign_lock_report(signer, rank, vec![create_lock(&build_anchor(&FORGE.get_genesis_block(), 1, branch))])
+}
+
+/// Each satellite that votes for a dispute reports its locks.
+#[test]
+fn resolve_a_dispute_from_before_the_readmission_after_the_rejoin() {
+    let (replica, head) = rejoin_after_dispute(&[1, 2, 3].map(|signer| report_lock(signer, 2, "a")));
     assert!(accepts_chain(&replica, &[&build_resolution(&head, 3, &["a"])]), "the log stays disputed");
+}
+
+#[test]
+fn refuse_to_resolve_an_earlier_dispute_that_can_omit_a_root_final_checkpoint() {
+    let unknown_lock = CheckpointLock::Unknown { block: build_dispute(2, &["a"]).get_id(), log: LOG };
+    let last_reports = [
+        report_lock(2, 2, "a"),
+        report_lock(3, 1, "a"),
+        report_lock(3, 2, "aa"),
+        sign_lock_report(3, 2, vec![unknown_lock]),
+    ];
+    for last_report in last_reports {
+        let reports = [report_lock(1, 2, "a"), report_lock(2, 2, "a"), last_report];
+        let (replica, head) = rejoin_after_dispute(&reports);
+        assert!(!accepts_chain(&replica, &[&build_resolution(&head, 3, &["a"])]), "{:?}", reports[2]);
+    }
 }
