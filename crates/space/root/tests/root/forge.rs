@@ -65,7 +65,8 @@ impl Forge {
         let mut fleet = TestFleet::create_stand_in(spec);
         let mut registry = Registry::clone(&fleet.genesis.registry);
         if registry.committee.has_endorsers() {
-            let endorsers = Endorsers::new(&registry, 0, &[get_log(1).center, get_log(2).center], 2).unwrap();
+            let centers = Vec::from_iter(registry.list_active_centers().skip(1).take(MAX_ENDORSER_COUNT));
+            let endorsers = Endorsers::new(&registry, 0, &centers, centers.len() as u8).unwrap();
             registry.committee = Hashed::new(Committee { endorsers, ..Committee::clone(&registry.committee) });
             fleet.genesis.registry = Hashed::new(registry);
             fleet.context = fleet.genesis.create_context(fleet.context.scheme);
