@@ -21,8 +21,7 @@ It still stores the unknown lock and signs no denial, and it casts no witness vo
 
 **Cost.** The resolved entries take two sweeps instead of one. No format changes.
 
-**Open.** The log still stays disputed if more than `f` readmitted satellites restart before the resolution, since the adopted locks are in memory, or run an earlier release. So it does if the dispute
-precedes the loss: the blocks of the lost locks may then be pruned, so no report shows them. `close-epoch` lets the center continue. The expected failures are
-`resolve_the_dispute_of_adopted_locks_after_the_rejoin_and_a_restart` and `resolve_a_dispute_from_before_the_readmission_after_the_rejoin`.
+**Later.** The log still stayed disputed if the readmitted satellites restarted, or if the dispute preceded the loss. Format 4
+[fixes both](endorsed-rulings.md#readmission).
 
 **Tests,** in `orbital-root`: `witness_rules::readmitted_rejoin`. At 9db36c07, the seed passes with only this fix applied.

@@ -1,7 +1,7 @@
 //! What a block can do to a log whose checkpoints satellites lock. A checkpoint is named by its branch.
 
 use crate::{branch::*, forge::*};
-use LogItem::{Anchor, Claims, Endorsement, Resolution, UnendorsedAnchor};
+use LogItem::{Anchor, Claims, Endorsement, Resolution, UnendorsedAnchor, UnendorsedResolution};
 use orbital_protocol::*;
 use orbital_root::Item;
 use std::sync::LazyLock;
@@ -21,7 +21,9 @@ pub enum LogItem {
     /// Of the log's checkpoint.
     Endorsement,
     Claims(&'static [&'static str]),
+    /// With an endorsement, like `Anchor`.
     Resolution,
+    UnendorsedResolution,
 }
 
 /// The items of one block for one log.
@@ -69,7 +71,7 @@ pub const ENDORSEMENT_CHANGES: &[LogChange] = &[
     &[UnendorsedAnchor("b")],
     &[Endorsement],
     &[Claims(&["b"])],
-    &[Resolution],
+    &[UnendorsedResolution],
 ];
 pub const HONEST_CHANGES: &[LogChange] = &[
     &[],
@@ -94,10 +96,12 @@ impl LogItem {
                 let certificates = branches.iter().map(|branch| forge.anchor_branch(log, 0, branch).certificate);
                 Item::Claims(orbital_protocol::Claims::new(log, certificates).into())
             }
-            Resolution => {
+            Resolution | UnendorsedResolution => {
                 let branches = state.dispute.get_claims().iter().map(|claim| find_branch(&claim.statement.checkpoint));
                 let anchors = link_branches(forge, log, state.get_size(), branches)?;
-                Item::Resolution(orbital_protocol::Resolution { log, anchors }.into())
+                let endorsement = forge.endorse_checkpoint(root, *anchors.last()?.get_checkpoint());
+                let resolution = Item::Resolution(orbital_protocol::Resolution { log, anchors }.into());
+                return Some([resolution].into_iter().chain(endorsement.filter(|_| self == Resolution)).collect());
             }
         }])
     }

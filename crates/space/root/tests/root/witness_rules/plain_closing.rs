@@ -245,3 +245,24 @@ fn rule_on_an_earlier_tail_after_the_migration() {
         assert_eq!((ruled.header.committee_epoch, ruled.state.get_log_size(LOG)), (1, 1));
     }
 }
+
+#[test]
+fn sign_no_denial_with_an_unknown_lock() {
+    let _mode = PlainMode::select_mode();
+    let mut replica = FORGE.start_voter(StoredState::Lost);
+    let head = build_item(&build_dispute(2, &["a"]), 2, replica.list_pending_items().remove(0));
+    deliver(&mut replica, FORGE.create_jump(&build_closing(&head, 2), QUORUM));
+    assert_eq!((replica.get_voting_status(), find_own_denial(&replica)), (VotingStatus::Voting, None));
+}
+
+#[test]
+fn prove_no_disputed_log_without_endorsers() {
+    let _mode = PlainMode::select_mode();
+    let (_, anchored) = start_locked("a");
+    let dispute = build_item(&anchored, 2, Item::Claims(create_claims(&["aa"]).into()));
+    for (block, is_proven) in [(anchored, true), (dispute, false)] {
+        let certificate = Some(FORGE.certify_block(Phase::Witness, &block, QUORUM));
+        let head = RootSnapshot::new(Vec::new(), CertifiedHeader { header: block.header, certificate }, block.state);
+        assert_eq!(head.prove_record(LOG).unwrap().verify_anchor(&FORGE.fleet.create_verifier()).is_ok(), is_proven);
+    }
+}

@@ -81,10 +81,12 @@ fn adopt_reported_locks_on_readmission() {
 }
 
 /// Returns a report with two branches above a certified block, the last block of the shorter, and that of the longer.
+/// Only the shorter is endorsed.
 fn report_two_branches() -> (RecoveryReport, TestBlock, TestBlock) {
     let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
-    let [shorter, rival] = ["aa", "ab"].map(|branch| build_anchor(&certified, 1, branch));
-    let longer = build_anchor(&rival, 1, "abb");
+    let shorter = build_anchor(&certified, 1, "aa");
+    let rival = build_unendorsed_anchor(&certified, 1, "ab");
+    let longer = build_unendorsed_anchor(&rival, 1, "abb");
     (report_blocks(Phase::Prepare, &[&certified, &rival, &longer, &shorter]), shorter, longer)
 }
 

@@ -111,3 +111,12 @@ fn refuse_to_resolve_an_earlier_dispute_that_can_omit_a_root_final_checkpoint() 
         assert!(!accepts_chain(&replica, &[&build_resolution(&head, 3, &["a"])]), "{:?}", reports[2]);
     }
 }
+
+/// The adopted locks do not show which of the two branches is endorsed. See `journal/endorsed-rulings.md`.
+#[test]
+#[should_panic(expected = "the tail stays undecided")]
+fn deny_the_tail_of_a_forked_log_after_a_readmission() {
+    let (mut replica, head) = rejoin_in_dispute(&["a", "bb"], &["a", "bb"]);
+    deliver(&mut replica, FORGE.create_jump(&build_closing(&head, 2), QUORUM));
+    assert!(find_own_denial(&replica).is_some(), "the tail stays undecided");
+}

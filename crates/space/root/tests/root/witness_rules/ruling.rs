@@ -181,3 +181,15 @@ fn rule_with_the_voters_and_endorsers_of_the_dispute_after_a_committee_change() 
         assert_eq!((replica.get_status().committee_epoch, find_ruled_size(&replica)), (1, Some(1)));
     }
 }
+
+/// Satellite 4 is Byzantine, satellite 3 is slow, and the hacked endorsers sign after the closing. The same messages arrive
+/// if satellite 1 is the Byzantine one, and has made the checkpoint root-final with 3 and 4. See `journal/endorsed-rulings.md`.
+#[test]
+#[should_panic(expected = "the closed log has grown")]
+fn extend_no_closed_log_with_every_endorser_hacked() {
+    let mut gateway = start_gateway(&build_closed_head());
+    for (signer, branch) in [(1, ""), (2, ""), (4, "late")] {
+        deliver(&mut gateway, Message::Denial(sign_denial(signer, branch).into()));
+    }
+    assert_ne!(find_ruled_size(&gateway), Some(4), "the closed log has grown");
+}

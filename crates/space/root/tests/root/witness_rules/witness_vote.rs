@@ -71,3 +71,13 @@ fn keep_a_witnessed_revocation_across_a_restart() {
     let replica = FORGE.start_voter(StoredState::Restored(replica.take_durable_state().unwrap_or(state_at_vote)));
     assert!(replica.get_witnessed_block().is_some_and(|block| block.state.registry.get_client(id).is_none()));
 }
+
+#[test]
+fn prove_an_endorsed_log_beside_an_unendorsed_one() {
+    let (mut replica, endorsed) = start_locked("a");
+    let block = FORGE.build_child(&endorsed, 1, 1);
+    deliver_blocks(&mut replica, &[&block]);
+    deliver(&mut replica, Message::Votes(FORGE.sign_votes(Phase::Witness, &block, &[2, 3])));
+    let witnessed = replica.get_witnessed_block().unwrap();
+    assert_eq!([LOG, get_log(1)].map(|log| witnessed.get_anchored_size(log)), [1, 0]);
+}
