@@ -66,8 +66,8 @@ impl Branch {
         Self { view, burn, header, state, recipients }
     }
 
-    /// Returns the burn under a witness certificate with every vote that exists for the branch, which only its target gets.
-    fn prove_burn(&self, fleet: &VirtualFleet) -> CommandBundle {
+    /// Sends the target of the burn a witness certificate with every vote that exists for the branch, and the burn under it.
+    fn send_burn(&self, fleet: &mut VirtualFleet) {
         let keys = &fleet.keys;
         let replicas = self.recipients.clone().map(|number| fleet.get_replica(NodeId(number)));
         let mut votes = Vec::from_iter(replicas.flat_map(|replica| replica.list_newest_votes(Phase::Witness).copied()));
@@ -75,9 +75,13 @@ impl Branch {
         votes.extend(BYZANTINE_SATELLITES.map(|number| keys.sign_vote(NodeId(number), Phase::Witness, &self.header)));
         let committee = &keys.genesis.registry.committee;
         let certificate = QuorumCertificate::aggregate(&keys.context, committee, [&self.header], &votes);
+        let message = PassMessage::Root(Message::Certificate(certificate.clone().unwrap().into()));
+        fleet.send_message(PROPOSER, self.burn.satellite, message);
         let head = CertifiedHeader { header: self.header.clone(), certificate };
         let record = RootSnapshot::new(Vec::new(), head, self.state.clone()).prove_record(LOG).unwrap();
-        TestFleet::create_bundle(&self.view, self.view.get_size() - 1, CommandFinality::RootFinal(record.into()))
+        let finality = CommandFinality::RootFinal(record.into());
+        let bundle = TestFleet::create_bundle(&self.view, self.view.get_size() - 1, finality);
+        fleet.send_bundle(PROPOSER, self.burn.satellite, &bundle);
     }
 }
 
@@ -100,9 +104,7 @@ impl ClosedFork {
         // Equal sizes would be evidence that any node can see.
         let branches = [(1000, 1..=first_count, true), (2000, first_count + 1..=HONEST_COUNT, is_second_endorsed)]
             .map(|(size, recipients, is_endorsed)| Branch::propose_block(&mut fleet, size, recipients, is_endorsed));
-        for (branch, bundle) in branches.iter().zip(branches.each_ref().map(|branch| branch.prove_burn(&fleet))) {
-            fleet.send_bundle(PROPOSER, branch.burn.satellite, &bundle);
-        }
+        branches.iter().for_each(|branch| branch.send_burn(&mut fleet));
         fleet.run_until(24, |fleet| fleet.ground.head.state.chain.logs[&LOG].is_disputed());
         fleet.apply_governance(vec![GovernanceAction::CloseEpoch { log: LOG }]);
         assert!(fleet.ground.head.state.chain.logs[&LOG].is_tail_undecided());
@@ -142,6 +144,7 @@ impl ClosedFork {
 #[test]
 fn keep_the_branch_of_an_executed_burn_with_one_honest_endorser() {
     let mut fork = ClosedFork::run_fork(11, false);
+    assert_eq!(fork.count_burns(), [1, 0], "the witness certificate releases the burn");
     assert_eq!((fork.wait_for_ruling(), fork.count_burns()), (1000, [1, 0]));
 }
 

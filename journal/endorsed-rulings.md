@@ -1,0 +1,84 @@
+# Ruling on every fork after one sweep
+
+**Problem.** Witness votes halve a burn's wait, but a forked center and one faulty proposer could leave a tail
+[contested for good](bug-undecided-tail.md). Among the satellites alone that cannot be fixed, so the default was two phases.
+
+**Decision.** Witness votes prove only checkpoints that the endorsing centers have cosigned. One honest endorser then makes two conflicting
+candidates unobtainable, and holds the ranges between the others. Safety still rests on the satellites alone. This entry covers the root's side.
+
+## Where an endorsement lives
+
+| Option | Result |
+|---|---|
+| A field of the anchor | The first design. An anchor would wait for its shares, a relay could strip them unseen by summaries, and an idle log could not be endorsed late. |
+| **A block item that marks the log's last anchor** | Anchors keep their bytes and never wait, so an absent endorser cannot delay the second phase. |
+
+The committee repeats the endorsers' BLS keys, 4 kB for six centers. A ruling then verifies against the committee of its dispute, whatever the
+registry has kept. A share signs the endorsers' epoch too: a rebuilt center may reuse its keys without its records, and its old shares must not count.
+
+## Following the centers
+
+The operation that replaces or closes a center first changed the endorsers itself. But a committee change waits until no active log is disputed, so with
+two disputed logs each `close-epoch` would wait for the other. The change now happens at the end of the first block without such a log, with no item that a
+proposer could omit. Evidence changes nothing: a committee change stops new blocks for two sweeps, and a hacked center could cause that at will.
+
+**Cost.** `replace-validators`, `add-center`, `close-epoch` and a retirement now have that pause, if they concern an endorser.
+
+## A ruling of 648 satellites
+
+| Option | Result |
+|---|---|
+| One signature and anchor per denial | Exceeds a block of 192 KiB from about 60 satellites on. |
+| Aggregate equal denials | Enough for one chain of blocks. An equivocating proposer can give each satellite another checkpoint, with a range of up to 4 kB. |
+| Satellites sign again for the largest checkpoint | One more sweep, and each needs a range of its own first. |
+| **Aggregate, and span blocks** | The state keeps the signers so far and their largest checkpoint. A part counts them only if its ranges pass that checkpoint. |
+
+With ranges of about 50 hashes (`large_ruling.rs`), 433 denials of 40 checkpoints take 70 kB in one block. If each names another checkpoint, they take 765 kB
+in 8 blocks, each after the last is final.
+
+Parts have no order, so a Byzantine proposer's part cannot strand the others: its checkpoint is endorsed, and so can be linked. A part adds at least 8
+denials, which bounds the rounds. The former committee travels as a difference; whole, it would take 136 kB.
+
+## A closed log can grow
+
+With every endorser hacked, or cut off from the news of the closing, one Byzantine denial can name a checkpoint that was signed after it. No rule
+excludes that. Take 20 denials that name nothing, one that names X, and 10 silent satellites.
+
+1. The silent ones are honest and have cosigned X, as have its denier and 10 Byzantine satellites among the 20. X is root-final, and must be kept.
+2. The silent ones are Byzantine, and X's denier is honest. An honest endorser has endorsed X in time, so the root must rule.
+3. X's denier is Byzantine, the silent ones are slow, and hacked endorsers have signed X after the closing.
+
+The messages are the same. The first two force a ruling for X, so the third gets it too. Witness votes without endorsers gave up the second case instead.
+The entries were never reported as orphaned, and a burn among them still needs two operators. Honest nodes rule for the smallest checkpoint that their denials allow.
+
+## Readmission
+
+More than `f` wiped satellites left an honest log [disputed for good](bug-readmission-leaves-log-disputed.md) in two cases. Both are fixed in format 4.
+
+- **A restart** lost the adopted locks. They are now stored.
+- **The dispute preceded the loss,** so the blocks of the lost locks were gone. Every satellite reports its locks when it sees a dispute, and any `q` reports include
+  an honest cosigner of each root-final checkpoint. If the draft adopts the locks of `q` such reports, it says so, and the readmitted satellites need no unknown lock.
+  Simply trusting the claims would orphan a checkpoint that a Byzantine proposer has omitted, which two phases would have kept.
+  A satellite that was readmitted earlier in the same dispute reports only one of its locks that the claims omit; a second loss can drop the others.
+
+**Open: a forked log after a readmission.** The readmitted satellites sign no denial, so its tail stays contested.
+
+| Option | Why not |
+|---|---|
+| Name the largest endorsed checkpoint in the reported blocks | A witnessed block that no gateway has seen is orphaned, although a later head in two phases would have held it. |
+| Name the endorsers' last checkpoint | Each center reports only its own share. A hacked one and the honest one then name rivals, and either may be fully endorsed. |
+| Lock reports carry the endorsed anchor, and gateways link `q` of them before the draft | Sound, by reading. It is a second ruling protocol, for a fork, a faulty proposer and over 10 wiped satellites at once. Not built. |
+
+**Open: `--override-locks`.** Endorsers do not change [its counterexample](bug-readmission-halts-root.md). The honest endorser signs Y and refuses X, but X needs
+no endorsement to become final in two phases. Every remaining disk is the same whether X was final or Y witnessed. The test now has exactly these endorsements.
+Two phases resume on X in that execution too, so the readmission loses no entry that they would keep; but Y's entries can have been reported as root-final.
+
+## What remains of witness votes without endorsers
+
+A fleet of a96668e5 keeps them until its format is 4, and a tail from before its migration follows its own committee. So their denials and rulings
+stay, in `plain_witness.rs` of `core/protocol` and of `space/root`. Nothing else depends on the mode.
+
+## Checks
+
+The model check gives the adversary every endorser's keys for safety, and requires a ruling whenever the endorsed checkpoints of the tail lie on one branch.
+`endorsed_forks.rs` in `harness/byzantine` runs 21 whole satellites against 10 Byzantine ones. `mutants/root-endorsed-*.patch` are the wrong rules.
