@@ -24,3 +24,7 @@ signed it. Refusing all commands of an operator whose cancellations overflow: it
 **Cost.** One more write of the courier's record per batch of cancellations. Up to 4,096 signed orders per operator in a satellite's memory, and 65,536 in a gateway's. No format changes.
 
 **Tests.** `quotas::`, `cancellation_delivery::`, `earlier_images::` and `random_delivery::` in `orbital-command`, and `cancellation::` in `orbital-byzantine`.
+
+**The exemption was too wide.** An entry for one waiting command and 89 unseen ones was exempt too, so 80 of them filled the outcome chain for all operators. An entry is now exempt only if it
+adds no record but its own. Any other cancels its waiting commands at once, and is recorded later, within its share. Its admission reserves a record for each target, which also bounds an entry that expires.
+Cancellations have their own part of the chain, because the exempt ones can still exceed a share.

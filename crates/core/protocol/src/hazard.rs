@@ -5,7 +5,9 @@ use crate::{derive::*, *};
 /// The size of a CCSDS space packet before its data field.
 pub const PRIMARY_HEADER_BYTES: usize = 6;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum CommandClass {
     Routine,

@@ -3,14 +3,14 @@
 use crate::reporter::{Reporter, is_rejoining};
 use orbital_command::courier::{self, OutcomeChainState, Source};
 use orbital_command::{
-    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateError, GateInputs, GateState, GateStateV1, GateWrite,
+    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateStateV1, GateWrite,
 };
 use orbital_protocol::*;
 use orbital_relay::{
     NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, UnreadableRecord, Write,
 };
 use orbital_root::VotingStatus;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The format version of [`VoteRecord`].
@@ -191,7 +191,7 @@ impl SatelliteNode {
         provide_gate_inputs(&self.relay, revision, &self.past_executions, |inputs| self.gate.poll_request(inputs))
     }
 
-    /// A command stays in the courier while the outcome chain has no capacity for it.
+    /// A command stays in the courier while the gate or the outcome chain has no capacity for it.
     fn admit_bundles(&mut self, revision: InputRevision) {
         let satellite = self.relay.get_setup().node;
         let courier = self.relay.get_courier();
@@ -203,26 +203,11 @@ impl SatelliteNode {
         let is_control =
             |bundle: &CommandBundle| bundle.get_command().is_ok_and(|signed| signed.order.action.is_control());
         new_bundles.sort_by_key(|(_, bundle)| (is_control(bundle), bundle.leaf.time, bundle.index));
-        // Verifying a flood that the gate has no space for, at each poll, would take longer than the link's timeouts.
-        let mut full_signers = BTreeSet::new();
         for (command, bundle) in new_bundles {
-            let signed = bundle.get_command().ok().filter(|signed| signed.order.action.is_control());
-            let signers = signed.map(|signed| Vec::from_iter(signed.signatures.iter().map(|(signer, _)| *signer)));
-            let is_exempt = |inputs: &GateInputs| self.gate.is_exempt_from_limits(inputs, &bundle);
-            let is_full =
-                signers.as_ref().is_some_and(|signers| full_signers.contains(&(bundle.leaf.client, signers.clone())));
-            if (is_full || !self.relay.get_courier_mut().has_chain_capacity(&command))
-                && !provide_gate_inputs(&self.relay, revision, &self.past_executions, is_exempt)
-            {
-                tracing::debug!(%command, "postponed a command until the gate and the outcome chain have space");
-                continue;
-            }
-            let admit_bundle = |inputs: &GateInputs| self.gate.handle_bundle(inputs, &bundle);
+            let has_chain_capacity = self.relay.get_courier_mut().has_chain_capacity(&command);
+            let admit_bundle = |inputs: &GateInputs| self.gate.handle_bundle(inputs, &bundle, has_chain_capacity);
             match provide_gate_inputs(&self.relay, revision, &self.past_executions, admit_bundle) {
                 Ok(()) => self.relay.get_courier_mut().record_admission(&bundle),
-                Err(GateError::Full) if signers.is_some() => {
-                    full_signers.extend(signers.map(|signers| (bundle.leaf.client, signers)))
-                }
                 Err(error) => tracing::debug!(%command, %error, "the gate ignored a command"),
             }
         }

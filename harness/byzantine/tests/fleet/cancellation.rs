@@ -135,3 +135,39 @@ fn apply_cancellation_whose_key_was_registered_and_replaced_while_its_target_was
     let outcomes = fleet.ground.list_outcomes(TARGET, command);
     assert_eq!(outcomes, [Accepted, Cancelled], "the cancelled command has the outcomes {outcomes:?}");
 }
+
+#[test]
+fn admit_commands_although_entries_of_one_operator_name_thousands_of_unseen_commands() {
+    let mut fleet = VirtualFleet::start();
+    let create_order = |fleet: &mut VirtualFleet| {
+        let mut order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+        order.execute_at = Some(fleet.now.add_ms(20 * HOUR_MS));
+        order.extensions.owner = Some(OWNER);
+        order
+    };
+    CENTERS.into_iter().chain([1, 2, 4].map(NodeId)).for_each(|node| fleet.stop_node(node));
+    let send_order = |fleet: &mut VirtualFleet, order: &CommandOrder, signer: PrincipalId| {
+        let bundle = fleet.log_order(order, &[signer]);
+        fleet.send_bundle(CENTERS[0], TARGET, &bundle);
+    };
+    let waiting_orders = Vec::from_iter((0..80).map(|_| create_order(&mut fleet)));
+    waiting_orders.iter().for_each(|order| send_order(&mut fleet, order, OWNER));
+    fleet.run_for(1000);
+    for waiting in &waiting_orders {
+        let unseen = Vec::from_iter((0..89).map(|_| create_order(&mut fleet)));
+        let targets = unseen.iter().chain([waiting]).map(CancellationTarget::from_order).collect();
+        send_order(&mut fleet, &CommandOrder::create_cancellations([0; 16], TARGET, targets)[0], OWNER);
+        fleet.run_for(1000);
+    }
+    let other_order = fleet.create_order(TARGET, HOUSEKEEPING_APID);
+    send_order(&mut fleet, &other_order, BOTH_OPERATORS[1]);
+    fleet.run_for(1000);
+    assert_eq!(fleet.count_executions(other_order.compute_id()), 1);
+    let is_cancelled = |order: &CommandOrder| {
+        let expected = (order.compute_id(), Cancelled);
+        fleet.events.iter().any(
+            |event| matches!(event, (.., NodeEvent::Outcome(outcome)) if (outcome.command, outcome.kind) == expected),
+        )
+    };
+    assert!(waiting_orders.iter().all(is_cancelled));
+}

@@ -2,6 +2,7 @@
 //!
 //! No clock and no bound removes a link. Memory is bounded because a full share admits no further command.
 
+use super::bundles::Priority;
 use super::report::{Report, ReportKey};
 use super::shares::{Share, ShareUsage};
 use crate::HOUR_MS;
@@ -10,6 +11,7 @@ use orbital_protocol::{codec::Statement, *};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+/// For commands, and as much again for cancellations, which can exceed their share and must not keep out any command.
 pub const MAX_CHAIN_BYTES: usize = 8 << 20;
 /// Only root finality frees capacity, and a recovery command may be meant to restore it.
 const RECOVERY_RESERVE_BYTES: usize = MAX_CHAIN_BYTES * 3 / 4;
@@ -73,8 +75,8 @@ pub struct OutcomeChain {
     context: CryptoContext,
     signer: Option<Arc<dyn Signer>>,
     state: Arc<OutcomeChainState>,
-    /// `None` after a change of `state`.
-    usage: Option<ShareUsage>,
+    /// That of commands and that of cancellations. `None` after a change of `state`.
+    usage: Option<[ShareUsage; 2]>,
     is_dirty: bool,
     /// Whether a link was released since the last heartbeat.
     has_released_link: bool,
@@ -117,23 +119,23 @@ impl OutcomeChain {
     }
 
     pub fn has_capacity(&mut self, share: Share) -> bool {
-        self.get_usage().has_capacity(share)
+        self.get_usage(share).has_capacity(share)
     }
 
     /// No other command is admitted beyond [`MAX_CHAIN_BYTES`], or beyond half of it in one share, so none can use up the reserve.
     pub fn has_recovery_capacity(&mut self, share: Share) -> bool {
-        self.get_usage().has_capacity_with_reserve(share, RECOVERY_RESERVE_BYTES)
+        self.get_usage(share).has_capacity_with_reserve(share, RECOVERY_RESERVE_BYTES)
     }
 
     pub fn admit_command(&mut self, command: CommandId, share: Share, copy: CommandCopy) {
         self.get_state_mut().admitted.insert(command, (share, Box::new(copy)));
     }
 
-    /// `cancellation_share` is charged if the command was never admitted.
-    pub fn queue_outcome(&mut self, now: MissionTime, outcome: Outcome, cancellation_share: Option<Share>) {
+    /// `default_share` is charged unless this is the first outcome of an admitted command.
+    pub fn queue_outcome(&mut self, now: MissionTime, outcome: Outcome, default_share: Option<Share>) {
         assert_eq!(outcome.satellite, self.satellite, "a chain holds only outcomes of its own satellite");
         let (share, copy) = self.get_state_mut().admitted.remove(&outcome.command).unzip();
-        self.queue_event(now, ChainEvent::Outcome { outcome, copy }, share.or(cancellation_share));
+        self.queue_event(now, ChainEvent::Outcome { outcome, copy }, share.or(default_share));
     }
 
     /// Signs again each unproven link that has another key's signature. Returns the old key and new report of each.
@@ -319,16 +321,20 @@ impl OutcomeChain {
         self.state.unproven.binary_search_by_key(&key, |link| link.key).ok()
     }
 
-    fn get_usage(&mut self) -> &ShareUsage {
-        self.usage.get_or_insert_with(|| {
+    fn get_usage(&mut self, share: Share) -> &ShareUsage {
+        let is_cancellation = |share: Share| matches!(share, Share::Operator(_, Priority::Cancellation));
+        let usage = self.usage.get_or_insert_with(|| {
             let links = self.state.unproven.iter().map(|link| (link.share, link.charge_bytes));
             let events = self.state.unsigned.iter().map(|unsigned| (unsigned.share, compute_charge(&unsigned.event)));
             let copies = self.state.admitted.values().map(|(share, copy)| {
                 let target_count = copy.command.order.list_cancellation_targets().len();
                 (*share, compute_charge(copy) + target_count * MIN_LINK_CHARGE_BYTES)
             });
-            ShareUsage::new(MAX_CHAIN_BYTES, links.chain(events).chain(copies))
-        })
+            let (cancellations, commands): (Vec<_>, _) =
+                links.chain(events).chain(copies).partition(|(share, _)| is_cancellation(*share));
+            [commands, cancellations].map(|charges| ShareUsage::new(MAX_CHAIN_BYTES, charges))
+        });
+        &usage[usize::from(is_cancellation(share))]
     }
 
     fn get_state_mut(&mut self) -> &mut OutcomeChainState {

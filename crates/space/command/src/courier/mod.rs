@@ -430,9 +430,12 @@ impl Courier {
 
     /// A command that the store no longer holds is charged to this node.
     fn get_command_share(&self, command: &CommandId) -> Share {
+        self.find_command_share(command).unwrap_or(Share::Satellite(self.config.node))
+    }
+
+    fn find_command_share(&self, command: &CommandId) -> Option<Share> {
         (self.bundles.find_bundle(*command).map(HeldBundle::get_share))
             .or_else(|| self.cancellations.list_by_id(*command).next().map(|held| held.get_share()))
-            .unwrap_or(Share::Satellite(self.config.node))
     }
 
     /// See [`PrincipalKeyHistory::resolve_registry`].

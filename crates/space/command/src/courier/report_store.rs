@@ -18,7 +18,7 @@ const MAX_SETTLED_COUNT: usize = 2048;
 /// Older settled reports are reduced to their summaries.
 const MAX_SETTLED_BYTES: usize = 256 * 1024;
 /// More than an honest satellite's chain holds.
-const MAX_UNSETTLED_BYTES: usize = MAX_CHAIN_BYTES * 3 / 2;
+const MAX_UNSETTLED_BYTES: usize = MAX_CHAIN_BYTES * 5 / 2;
 const MAX_CLAIM_COUNT: usize = 16;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

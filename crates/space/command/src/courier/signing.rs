@@ -35,7 +35,8 @@ impl Courier {
     }
 
     pub fn record_outcome(&mut self, now: MissionTime, outcome: Outcome) {
-        let share = self.cancellations.list_for_command(outcome.command).next().map(|held| held.get_share());
+        let share = (self.find_command_share(&outcome.command))
+            .or_else(|| self.cancellations.list_for_command(outcome.command).next().map(|held| held.get_share()));
         self.get_chain_mut().queue_outcome(now, outcome, share);
     }
 

@@ -1,6 +1,6 @@
 //! Selects the reserves of the gate that a new command may use.
 
-use super::state::get_order;
+use super::state::{Category, get_command, get_order};
 use super::{Gate, GateInputs};
 use crate::HOUR_MS;
 use orbital_protocol::*;
@@ -13,7 +13,7 @@ const MAX_BLOCKED_RESERVE_MS: u64 = 2 * ADMISSION_LEAD_MS;
 const CONFIRMATION_LEAD_MS: u64 = 24 * HOUR_MS;
 
 /// Each priority has a reserve of pending records that no lower one can fill.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum AdmissionPriority {
     Normal,
     /// The command is due soon, or its hold must be reported.
@@ -23,6 +23,23 @@ pub(super) enum AdmissionPriority {
     /// The command is due soon, and waits for no confirmation, predecessor or image.
     Ready,
     Recovery,
+}
+
+/// The unverified fields of a bundle that select its limits. It has the submitter, whom nobody else can name in a bundle that
+/// verifies, so a forged signature excludes no order of another operator.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct CapacityClaim {
+    category: Category,
+    priority: AdmissionPriority,
+    submitter: PrincipalId,
+    signers: Vec<PrincipalId>,
+}
+
+impl CapacityClaim {
+    pub fn new(bundle: &CommandBundle, category: Category, priority: AdmissionPriority) -> Self {
+        let signers = get_command(bundle).signatures.iter().map(|(signer, _)| *signer).collect();
+        Self { category, priority, submitter: bundle.leaf.client, signers }
+    }
 }
 
 impl Gate {

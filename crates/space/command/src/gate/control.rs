@@ -52,10 +52,13 @@ impl Gate {
         if has_authority { Authority::Sufficient } else { Authority::Insufficient }
     }
 
-    /// Returns whether `bundle` is the first order that cancels a pending command, or that releases a held one. No limit
-    /// applies to such an order; the limits on commands bound their number.
-    pub fn is_exempt_from_limits(&self, inputs: &GateInputs, bundle: &CommandBundle) -> bool {
-        let Ok(SignedCommand { order, .. }) = bundle.get_command() else { return false };
+    /// Returns whether `bundle` is the first order that cancels a pending command or releases a held one, and adds no record
+    /// but its own. No limit applies to such an order; the limits on commands bound their number.
+    pub(super) fn is_exempt_from_limits(&self, inputs: &GateInputs, bundle: &CommandBundle) -> bool {
+        let order = get_order(bundle);
+        if !order.action.is_control() || order.list_cancellation_targets().iter().any(|target| self.is_unseen(target)) {
+            return false;
+        }
         let list_affected = |bundle: &CommandBundle| {
             let order = get_order(bundle);
             let has_effect = |target: &CommandId| match order.action {
@@ -76,6 +79,23 @@ impl Gate {
             }
         }
         !targets.is_empty()
+    }
+
+    /// Cancels the pending commands over which the cancellation entry in `bundle` has authority, without a record of the entry.
+    pub(super) fn cancel_pending_targets(&mut self, inputs: &GateInputs, id: CommandId, bundle: &CommandBundle) {
+        let order = get_order(bundle);
+        let CommandAction::CancelCommands { targets } = &order.action else { return };
+        let has_pending_target = order.list_cancelled_ids().iter().any(|command| self.is_cancellable(command));
+        if !has_pending_target || inputs.verify_bundle(id, bundle).is_err() {
+            return;
+        }
+        let authorized = self.list_authorized_targets(inputs, bundle);
+        for target in targets {
+            let command = target.compute_id(order.satellite);
+            if authorized.contains(&command) && self.is_cancellable(&command) {
+                self.refuse_command(command, self.select_cancellation_kind(inputs.root, target));
+            }
+        }
     }
 
     /// Applies the pending cancellation or confirmation `id`, and returns its own decision.
@@ -130,24 +150,18 @@ impl Gate {
         let record = &self.state.records[&id];
         let has_timed_out =
             record.get_acceptance_time().is_some_and(|time| self.clock.get_time() >= time.add_ms(TARGET_TIMEOUT_MS));
-        // An entry that is exempt from the limits must not add any number of records for commands that never existed.
-        let has_capacity =
-            authorized.len() <= 1 || self.state.count_operator_records(record) < self.config.limits.max_record_count;
         let mut kinds = Vec::new();
         for target in order.list_cancellation_targets() {
             let command = target.compute_id(order.satellite);
-            // The target is blocked in any incarnation, because a recovery command would run in any.
-            let is_obsolete = root.is_incarnation_obsolete(order.satellite, target.incarnation);
-            let kind = if is_obsolete { OutcomeKind::WrongIncarnation } else { OutcomeKind::Cancelled };
+            let kind = self.select_cancellation_kind(root, &target);
             // Only the target itself can show that no boot whose records are lost could have run it. It may never arrive.
-            let needs_target = !is_obsolete && self.may_lack_records_at(target.not_before.add_ms(1));
-            match self.state.get_pending_bundle(&command) {
-                _ if !authorized.contains(&command) => {}
-                Some(pending) if !get_order(pending).action.is_control() => self.refuse_command(command, kind),
-                None if has_capacity && (!needs_target || has_timed_out) => {
-                    self.refuse_unseen_target(id, &target, kind)
+            let needs_target = kind == OutcomeKind::Cancelled && self.may_lack_records_at(target.not_before.add_ms(1));
+            if authorized.contains(&command) {
+                if self.is_cancellable(&command) {
+                    self.refuse_command(command, kind);
+                } else if !needs_target || has_timed_out {
+                    self.refuse_unseen_target(id, &target, kind);
                 }
-                _ => {}
             }
             kinds.push(match self.state.get_stage(&command) {
                 None => (target.not_after <= self.state.pruned_until).then_some(OutcomeKind::EffectUnknown),
@@ -160,11 +174,26 @@ impl Gate {
         kinds.into_iter().max_by_key(|kind| (*kind == OutcomeKind::CancelledTooLate, kind.is_effect_unknown()))
     }
 
-    /// Blocks `target` of the cancellation `id` for its whole window, unless it has a record. One whose record may have been
-    /// pruned may have run, and the gate rejects it anyway.
+    /// The target is blocked in any incarnation, because a recovery command would run in any.
+    fn select_cancellation_kind(&self, root: &RootState, target: &CancellationTarget) -> OutcomeKind {
+        let is_obsolete = root.is_incarnation_obsolete(self.config.satellite, target.incarnation);
+        if is_obsolete { OutcomeKind::WrongIncarnation } else { OutcomeKind::Cancelled }
+    }
+
+    fn is_cancellable(&self, command: &CommandId) -> bool {
+        self.state.get_pending_bundle(command).is_some_and(|pending| !get_order(pending).action.is_control())
+    }
+
+    /// A target whose record may have been pruned may have run, and the gate rejects it anyway.
+    fn is_unseen(&self, target: &CancellationTarget) -> bool {
+        self.state.get_stage(&target.compute_id(self.config.satellite)).is_none()
+            && target.not_after > self.state.pruned_until
+    }
+
+    /// Blocks `target` of the cancellation `id` for its whole window, if it is unseen. The record of `id` has reserved the space.
     fn refuse_unseen_target(&mut self, id: CommandId, target: &CancellationTarget, kind: OutcomeKind) {
-        let command = target.compute_id(self.config.satellite);
-        if self.state.get_stage(&command).is_none() && target.not_after > self.state.pruned_until {
+        if self.is_unseen(target) {
+            let command = target.compute_id(self.config.satellite);
             let (runnable_from, not_after) = (target.not_before.add_ms(1), target.not_after);
             self.insert_record(command, Record { runnable_from, not_after, ..self.state.records[&id].clone() });
             self.refuse_command(command, kind);

@@ -28,6 +28,14 @@ impl GateInputs<'_> {
         self.key_history.resolve_registry(self.verifier.get_context(), &state.registry, signed)
     }
 
+    pub(super) fn verify_bundle(
+        &self,
+        command: CommandId,
+        bundle: &CommandBundle,
+    ) -> Result<CommandClass, CommandError> {
+        bundle.verify_with_key_history(self.verifier, self.root, self.key_history, (self.holds_bundle)(command, bundle))
+    }
+
     /// Keys, classes and the fleet may have changed since `bundle` verified. The end of its epoch voids nothing: the
     /// outcome chain logs the command again, and its operator's signature does not depend on any validator.
     pub(super) fn is_authorized(&self, state: &RootState, bundle: &CommandBundle) -> bool {

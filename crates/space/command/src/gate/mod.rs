@@ -22,6 +22,7 @@ pub(crate) use state::{get_command, get_order};
 
 use crate::courier::{Briefing, ChainConfig, Tag};
 use crate::{ExecutionRequest, ExecutionResult};
+use admission::CapacityClaim;
 use clock::GateClock;
 use control::{Authority, TARGET_TIMEOUT_MS};
 use decision::Decision;
@@ -43,7 +44,7 @@ pub enum GateError {
     Forgotten(MissionTime),
     #[error("command is not valid before {0}, which is more than max_command_validity_ms ahead")]
     TooEarly(MissionTime),
-    #[error("the gate holds too many pending or unexpired commands of this class or operator")]
+    #[error("the gate or the outcome chain holds too many commands of this class or operator")]
     Full,
     #[error("the signers of this copy have no authority, or no more than those of the pending copy")]
     NoAuthority,
@@ -131,6 +132,9 @@ pub struct Gate {
     last_started: Option<(CommandId, Record)>,
     /// The registry under which all pending commands were last authorized.
     registry_hash: Option<Hash>,
+    /// The claims that have exceeded a limit since the last poll. To verify each further bundle of a flood, at each poll, would
+    /// take longer than the link's timeouts.
+    refused_claims: BTreeSet<CapacityClaim>,
     new_outcomes: Vec<Outcome>,
 }
 
@@ -163,6 +167,7 @@ impl Gate {
             poll_time: MissionTime::ZERO,
             last_started: None,
             registry_hash: None,
+            refused_claims: BTreeSet::new(),
             new_outcomes: Vec::new(),
         };
         let first_write = gate.create_write(true);
@@ -235,18 +240,41 @@ impl Gate {
     }
 
     /// Verifies `bundle` and records its command as pending. It replaces a pending copy that has less [`Authority`].
-    pub fn handle_bundle(&mut self, inputs: &GateInputs, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
-        let root = inputs.root;
+    /// `has_chain_capacity`: the outcome chain can keep the outcomes of this order.
+    ///
+    /// A cancellation entry that is not admitted still cancels its pending commands. It gets its own outcome once it is admitted.
+    pub fn handle_bundle(
+        &mut self,
+        inputs: &GateInputs,
+        bundle: &Arc<CommandBundle>,
+        has_chain_capacity: bool,
+    ) -> Result<(), GateError> {
         let signed = bundle.get_command()?;
-        let order = &signed.order;
-        let command = order.compute_id();
-        let bounds = self.clock.get_bounds();
-        if order.satellite != self.config.satellite {
-            return Err(GateError::WrongSatellite(order.satellite));
+        let command = signed.order.compute_id();
+        if signed.order.satellite != self.config.satellite {
+            return Err(GateError::WrongSatellite(signed.order.satellite));
         }
         if !self.is_new_copy(&command, signed) {
             return Ok(());
         }
+        let result = self.admit_bundle(inputs, command, bundle, has_chain_capacity);
+        if result.is_err() {
+            self.cancel_pending_targets(inputs, command, bundle);
+        }
+        result
+    }
+
+    fn admit_bundle(
+        &mut self,
+        inputs: &GateInputs,
+        command: CommandId,
+        bundle: &Arc<CommandBundle>,
+        has_chain_capacity: bool,
+    ) -> Result<(), GateError> {
+        let root = inputs.root;
+        let signed = get_command(bundle);
+        let order = &signed.order;
+        let bounds = self.clock.get_bounds();
         let is_recovery = root.registry.is_recovery_order(order);
         let is_exempt = self.is_exempt_from_limits(inputs, bundle);
         if !is_recovery && !is_exempt {
@@ -262,32 +290,35 @@ impl Gate {
         if order.not_after <= self.state.pruned_until && !is_exempt {
             return Err(GateError::Forgotten(order.not_after));
         }
-        let class = bundle.verify_with_key_history(
-            inputs.verifier,
-            root,
-            inputs.key_history,
-            (inputs.holds_bundle)(command, bundle),
-        )?;
+        let category = Category::from_order(order, &root.registry);
+        let priority = self.compute_admission_priority(inputs, command, bundle);
+        let claim = CapacityClaim::new(bundle, category, priority);
+        let needs_capacity = !is_exempt && !self.state.records.contains_key(&command);
+        if (!is_exempt && !has_chain_capacity) || (needs_capacity && self.refused_claims.contains(&claim)) {
+            return Err(GateError::Full);
+        }
+        inputs.verify_bundle(command, bundle)?;
         let known = self.state.records.get(&command);
         let known_authority = self.state.get_pending_bundle(&command).map(|known| self.check_authority(inputs, known));
         if self.check_authority(inputs, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {
             return Err(GateError::NoAuthority);
         }
         let runnable_from = compute_runnable_time(bundle, is_recovery);
+        let operator = signed.find_operator(inputs.verifier.get_context(), &inputs.resolve_registry(root, signed))?;
         let record = Record {
             center: bundle.get_checkpoint().log.center,
-            category: if order.action.is_control() { Category::Control } else { Category::Command(class) },
-            operator: Some(
-                signed.find_operator(inputs.verifier.get_context(), &inputs.resolve_registry(root, signed))?,
-            ),
+            category,
+            operator: Some(operator),
             not_after: order.not_after,
             stage: Stage::Pending { bundle: bundle.clone(), accepted_at: known.and_then(Record::get_acceptance_time) },
             runnable_from: known.map_or(runnable_from, |known| known.runnable_from.min(runnable_from)),
         };
         // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
         let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
-        let limits = self.config.limits.add_reserves(self.compute_admission_priority(inputs, command, bundle));
-        if known.is_none() && !is_exempt && !self.state.reserve_capacity(agreed_time, &record, limits) {
+        if needs_capacity
+            && !self.state.reserve_capacity(agreed_time, &record, self.config.limits.add_reserves(priority))
+        {
+            self.refused_claims.insert(claim);
             return Err(GateError::Full);
         }
         self.insert_record(command, record);
@@ -325,6 +356,7 @@ impl Gate {
 
     /// Applies cancellations and confirmations, refuses what can no longer run, and starts the next command that is due.
     pub fn poll_request(&mut self, inputs: &GateInputs) -> Option<ExecutionRequest> {
+        self.refused_claims.clear();
         self.end_void_commands(inputs);
         let mut request = self.interrupted_command.take().map(ExecutionRequest::Recover);
         let is_idle = self.state.find_started_command().is_none();

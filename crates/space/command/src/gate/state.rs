@@ -71,7 +71,7 @@ pub(super) struct Record {
     pub runnable_from: MissionTime,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Category {
     /// A cancellation or confirmation, which the gate applies itself.
     Control,
@@ -92,6 +92,16 @@ pub(super) enum Stage {
         kind: OutcomeKind,
         time: MissionTime,
     },
+}
+
+impl Category {
+    pub fn from_order(order: &CommandOrder, registry: &Registry) -> Self {
+        if order.action.is_control() {
+            Self::Control
+        } else {
+            Self::Command(registry.hazard_table.classify_action(&order.action))
+        }
+    }
 }
 
 impl GateStateV1 {
@@ -148,21 +158,15 @@ impl GateState {
             {
                 return false;
             }
-            if charged.clone().count() >= limits.max_record_count / divisor {
+            if charged.clone().map(|(_, record)| record.count_reserved_records()).sum::<usize>()
+                >= limits.max_record_count / divisor
+            {
                 let oldest = charged.filter(is_obsolete).min_by_key(|(_, record)| record.not_after);
                 let Some((&command, _)) = oldest else { return false };
                 self.prune_record(command);
             }
         }
         true
-    }
-
-    /// Counts the records with the category and the operator of `record`.
-    pub(super) fn count_operator_records(&self, record: &Record) -> usize {
-        self.records
-            .values()
-            .filter(|other| (other.category, other.operator) == (record.category, record.operator))
-            .count()
     }
 
     fn prune_record(&mut self, command: CommandId) {
@@ -219,6 +223,14 @@ impl GateState {
 }
 
 impl Record {
+    /// A pending cancellation entry may yet add a record for each of its targets.
+    fn count_reserved_records(&self) -> usize {
+        match self.get_pending_bundle().map(|bundle| &get_order(bundle).action) {
+            Some(CommandAction::CancelCommands { targets }) => 1 + targets.len(),
+            _ => 1,
+        }
+    }
+
     pub fn get_acceptance_time(&self) -> Option<MissionTime> {
         match self.stage {
             Stage::Pending { accepted_at, .. } => accepted_at,

@@ -116,11 +116,42 @@ fn cancel_pending_burn_beyond_the_limit_of_records_and_add_none_for_unseen_comma
     cancel_orders(&mut satellite, &orders[..20], &[OWNER]);
     let entry = satellite.ledger.log_cancellation(&orders[20..39], &[OWNER]);
     satellite.assert_ignored(&entry, GateError::Full);
-    cancel_orders(&mut satellite, &orders[20..], &[OWNER]);
+    let entry = satellite.ledger.log_cancellation(&orders[20..], &[OWNER]);
+    assert_eq!(satellite.uplink_bundle(&entry), Err(GateError::Full));
     assert_eq!(
         [burn, orders[20].compute_id()].map(|id| satellite.list_outcomes(id)),
         [vec![Accepted, Cancelled], vec![]]
     );
+}
+
+/// The signer has no authority over these burns, so each entry waits until it expires.
+#[test]
+fn count_the_targets_of_waiting_entries_toward_the_limit_of_records() {
+    let limits = GateLimits { max_pending_count: 64, max_record_count: 64 };
+    let mut satellite = TestSatellite::with_limits(limits);
+    for first_nonce in (0..400).step_by(20) {
+        let mut orders = Vec::from_iter((first_nonce..first_nonce + 19).map(create_burn));
+        orders.push(create_owned_burn(first_nonce + 19, None));
+        let entry = satellite.ledger.log_cancellation(&orders, &[OWNER]);
+        assert!(matches!(satellite.uplink_bundle(&entry), Ok(()) | Err(GateError::Full)));
+    }
+    satellite.run_gate_at(create_burn(0).not_after.add_ms(1000));
+    satellite.open_ground_pass();
+    assert_eq!(satellite.outcomes.last().map(|outcome| outcome.kind), Some(Expired));
+    assert!(satellite.gate.list_outcomes().count() <= limits.max_record_count / 2 + 21);
+}
+
+#[test]
+fn verify_no_further_bundle_of_full_signers_until_the_next_poll() {
+    let mut satellite = TestSatellite::with_limits(GateLimits { max_pending_count: 2, max_record_count: 64 });
+    let [first, second, third] =
+        [0, 1, 2].map(|nonce| satellite.ledger.log_order(&create_burn(nonce).create_cancellation([0; 16]), &[OWNER]));
+    let forged = std::sync::Arc::new(CommandBundle { index: 0, ..(*third).clone() });
+    let results = [&first, &second, &forged].map(|bundle| satellite.receive_bundle(bundle));
+    assert_eq!(results, [Ok(()), Err(GateError::Full), Err(GateError::Full)]);
+    let other = satellite.ledger.log_order(&create_burn(3).create_cancellation([0; 16]), &[APPROVER]);
+    assert_eq!(satellite.uplink_bundle(&other), Ok(()));
+    assert!(matches!(satellite.receive_bundle(&forged), Err(GateError::Command(_))));
 }
 
 #[test]

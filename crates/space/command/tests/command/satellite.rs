@@ -150,7 +150,7 @@ impl TestSatellite {
 
     pub fn receive_bundle(&mut self, bundle: &Arc<CommandBundle>) -> Result<(), GateError> {
         self.update_clock();
-        self.call_gate(|gate, inputs| gate.handle_bundle(inputs, bundle))
+        self.call_gate(|gate, inputs| gate.handle_bundle(inputs, bundle, true))
     }
 
     /// Gives the gate what its own `courier` holds, as the satellite node does.

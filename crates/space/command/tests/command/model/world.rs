@@ -343,7 +343,7 @@ impl World {
                 has_unproven_success: &|_| false,
             };
             for name in &self.inbox {
-                let _ignored = gate.handle_bundle(&inputs, &fixture.bundles[name]);
+                let _ignored = gate.handle_bundle(&inputs, &fixture.bundles[name], true);
             }
             let is_poll_due = self.first_write.is_none() && (self.has_new_input || reading >= gate.get_deadline());
             self.has_new_input = false;
