@@ -122,7 +122,7 @@ async fn log_uplink_and_outcome_at_other_center_after_gateway_kill() {
     wait_until("the other center has both entries", async || {
         for leaf in subscription.receive_batch().await.map(|batch| batch.leaves).unwrap_or_default() {
             has_uplink |= matches!(&leaf.entry, Entry::Delivery(delivery) if delivery.command == order.compute_id());
-            has_outcome |= leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind == OutcomeKind::Executed);
+            has_outcome |= leaf.entry.list_outcomes().iter().any(|outcome| outcome.kind == OutcomeKind::Executed);
         }
         has_uplink && has_outcome
     })

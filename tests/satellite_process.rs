@@ -175,7 +175,7 @@ impl Fixture {
                 let _ = modem.send(&FromModem::Datagram { peer: GATEWAY, datagram: transmit.datagram }.encode_packet());
             }
             for request in effects.log_requests {
-                let outcome = request.entry.get_outcome().filter(|outcome| outcome.command == self.order.compute_id());
+                let outcome = request.entry.find_outcome(self.order.compute_id());
                 match outcome.map(|outcome| outcome.kind) {
                     Some(OutcomeKind::Held) => {
                         run.was_held = true;

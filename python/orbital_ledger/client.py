@@ -29,6 +29,8 @@ from .transport import RETRY_DELAY_S, Json, Transport, create_http_client, is_te
 
 TOKEN_LIFETIME_S = 900
 LONG_POLL_S = 20
+# The outcomes of sequences share links, which are entries of the second kind.
+OUTCOME_ENTRY_KINDS = ("outcome", "chain-link")
 DEFAULT_VALIDITY_MS = 48 * 3_600_000
 
 
@@ -59,7 +61,7 @@ class CommandStatus:
     @property
     def order(self) -> Json:
         """The signed fields, such as "satellite", "reason" and "owner"."""
-        return dict(_extract_command(self.command)["order"])
+        return dict(_extract_command(self.command, self.id)["order"])
 
 
 class OrderOptions(TypedDict, total=False):
@@ -196,7 +198,7 @@ class Client:
         orders, images = self._orders.draft_campaign(path, self.principal)
         for image in images:
             self._upload_image(image)
-        self._submit_commands("commands", [{"order": order, "signatures": []} for order in orders])
+        self._submit_signed("commands", self._orders.sign_orders(self._genesis, self._key, self.principal, orders))
         return compute_command_id(orders[-1])
 
     def get_campaign(self, campaign_id: str) -> Campaign:
@@ -211,14 +213,14 @@ class Client:
     def approve_campaign(self, campaign_id: str) -> int:
         """Sign each command that awaits approval, and return their number. Read them with get_campaign first."""
         _, reviews = self._select_campaign_commands(campaign_id, "approve", empty_reason="already-approved")
-        commands = [{"order": review.order, "signatures": review.report["command"]["signatures"]} for review in reviews]
+        commands = [{**review.report["command"], "order": review.order} for review in reviews]
         self._submit_commands(f"campaigns/{campaign_id}/approvals", commands)
         return len(commands)
 
     def cancel_campaign(self, campaign_id: str) -> int:
         """Log a cancellation of each command that has not ended and has none yet, and return their number."""
         action, reviews = self._select_campaign_commands(campaign_id, "cancel", empty_reason="nothing-to-cancel")
-        targets = [{"order": review.order, "signatures": review.report["command"]["signatures"]} for review in reviews]
+        targets = [{**review.report["command"], "order": review.order} for review in reviews]
         commands = [{"order": order, "signatures": []} for order in self._plan_cancellations(action, targets)]
         self._submit_commands(f"campaigns/{campaign_id}/cancellations", commands)
         self._copy_cancellations([review.report for review in reviews], commands)
@@ -226,7 +228,7 @@ class Client:
 
     def approve_command(self, command_id: str) -> VerifiedEntry:
         """Add this principal's signature. Read the order with get_command first."""
-        command = _extract_command(self.get_command(command_id).command)
+        command = _extract_command(self.get_command(command_id).command, command_id)
         return self._submit_approval(command_id, command)
 
     def cancel_command(self, command_id: str) -> str:
@@ -238,7 +240,7 @@ class Client:
         path = f"commands/{command_id}/cancellations"
         if action["request"] is not None or action["effect"] != "cancel":
             return self._submit_request(path, action, _create_cancellation(target))
-        [order] = self._plan_cancellations(action, [{"order": target, "signatures": report["command"]["signatures"]}])
+        [order] = self._plan_cancellations(action, [{**report["command"], "order": target}])
         self._submit_command(path, order, [])
         self._copy_cancellations([report], [{"order": order, "signatures": []}])
         return compute_command_id(order)
@@ -342,7 +344,7 @@ class Client:
         """Return the server's permission, its report, and the verified order."""
         report = self._fetch_report(command_id)
         action = _require_permission(report["actions"][action_name])
-        return action, report, _extract_command(self._fetch_command(command_id, report))["order"]
+        return action, report, _extract_command(self._fetch_command(command_id, report), command_id)["order"]
 
     def _submit_request(self, path: str, action: Json, order: Json) -> str:
         """Approve the request that `action` names, or else issue `order`."""
@@ -351,7 +353,7 @@ class Client:
             order = order | {"needs_approver": action["effect"].startswith("request-")}
             self._submit_command(path, order, [])
             return compute_command_id(order)
-        request = _extract_command(self._fetch_command(request_id, self._fetch_report(request_id)))
+        request = _extract_command(self._fetch_command(request_id, self._fetch_report(request_id)), request_id)
         # The server chose the request, so it must be the order that this call would have signed.
         free_fields = {name: request["order"].get(name) for name in ("nonce", "issued_at")}
         expected_id = compute_command_id(order | free_fields | {"needs_approver": True})
@@ -361,7 +363,8 @@ class Client:
 
     def _submit_approval(self, command_id: str, command: Json) -> VerifiedEntry:
         order, signatures = command["order"], command["signatures"]
-        entry = self._submit_command(f"commands/{command_id}/approvals", order, signatures)
+        copy = {"order": order, "signatures": signatures, "sequence": command.get("sequence")}
+        [entry] = self._submit_commands(f"commands/{command_id}/approvals", [copy])
         with contextlib.suppress(httpx.TransportError, ApiError):
             targets = [self._fetch_report(target_id) for target_id in _native.list_cancelled_ids(json.dumps(order))]
             self._copy_cancellations(targets, [{"order": order, "signatures": signatures}])
@@ -375,8 +378,8 @@ class Client:
         reader, position = self._get_reader(log["center"]), Position(log["epoch"], index)
         if report["status"] in ("contested", "orphaned"):
             # A read by position would return the entry of the winning branch.
-            kind = "outcome" if report["claimed_location"] else "command"
-            for entry in reader.search_entries({"kind": kind, "satellite": report["command"]["order"]["satellite"]}):
+            kinds = OUTCOME_ENTRY_KINDS if report["claimed_location"] else ("command",)
+            for entry in _search_kinds(reader, kinds, report["command"]["order"]["satellite"]):
                 if entry.position == position and _holds_command(entry, command_id):
                     return entry
         command = reader.get_entry(position)
@@ -385,7 +388,7 @@ class Client:
 
     def _verify_report(self, command_id: str, report: Json) -> CommandStatus:
         command = self._fetch_command(command_id, report)
-        order = _extract_command(command)["order"]
+        order = _extract_command(command, command_id)["order"]
         kind = report["outcomes"][-1]["kind"] if report["outcomes"] else None
         replaced_key_kind = None
         if kind is not None:
@@ -418,12 +421,10 @@ class Client:
         centers = [item["center"] for item in overview["centers"] + overview.get("retired_centers", [])]
         for center in dict.fromkeys([self.center, *centers]):
             try:
-                for entry in self._get_reader(center).search_entries(
-                    {"kind": "outcome", "satellite": expected["satellite"]}
-                ):
-                    if expected.items() <= entry.entry["outcome"].items():
+                for entry in _search_kinds(self._get_reader(center), OUTCOME_ENTRY_KINDS, expected["satellite"]):
+                    if any(expected.items() <= outcome.items() for outcome in _list_outcomes(entry)):
                         try:
-                            self.verifier.verify_outcome(entry)
+                            self.verifier.verify_outcome(entry, expected["command"])
                             return
                         except ReplacedKeyError as error:
                             key_error = error
@@ -514,7 +515,11 @@ class Client:
     ) -> list[VerifiedEntry]:
         """Return the last entry of each submission."""
         entries = (self._key.sign_command(self._genesis, self.principal, json.dumps(command)) for command in commands)
-        submissions = json.loads(_native.split_submissions(f"[{','.join(entries)}]"))
+        return self._submit_signed(path, f"[{','.join(entries)}]", submitter)
+
+    def _submit_signed(self, path: str, entries_json: str, submitter: Submitter | None = None) -> list[VerifiedEntry]:
+        submissions = json.loads(_native.split_submissions(entries_json))
+        total_count = sum(map(len, submissions))
         results: list[VerifiedEntry] = []
         for submission in submissions:
             try:
@@ -523,7 +528,7 @@ class Client:
                 if not results:
                     raise
                 logged_count = sum(map(len, submissions[: len(results)]))
-                message = f"the first {logged_count} of {len(commands)} orders are logged, and can take effect"
+                message = f"the first {logged_count} of {total_count} orders are logged, and can take effect"
                 result = "may be logged too" if is_temporary(error) else "failed"
                 raise ApiError("partly-logged", f"{message}; the next ones {result}: {error}") from error
         return results
@@ -551,14 +556,27 @@ def _create_cancellation(target: Json) -> Json:
     return dict(json.loads(_native.create_cancellation(json.dumps(target), secrets.token_bytes(16))))
 
 
+def _search_kinds(reader: LogReader, kinds: tuple[str, ...], satellite: int) -> Iterator[VerifiedEntry]:
+    for kind in kinds:
+        yield from reader.search_entries({"kind": kind, "satellite": satellite})
+
+
+def _list_outcomes(entry: VerifiedEntry) -> list[Json]:
+    return [entry.entry["outcome"]] if "outcome" in entry.entry else list(entry.entry.get("outcomes", []))
+
+
+def _find_command(entry: VerifiedEntry, command_id: str) -> Json | None:
+    """Return the order and the signatures of a command entry, or of a copy in a satellite's link."""
+    copies = [entry.entry.get("copy"), *entry.entry.get("copies", [])]
+    commands = [entry.entry] if entry.entry["kind"] == "command" else [copy["command"] for copy in copies if copy]
+    return next((command for command in commands if compute_command_id(command["order"]) == command_id), None)
+
+
 def _holds_command(entry: VerifiedEntry, command_id: str) -> bool:
-    has_order = entry.entry["kind"] == "command" or entry.entry.get("copy") is not None
-    return has_order and compute_command_id(_extract_command(entry)["order"]) == command_id
+    return _find_command(entry, command_id) is not None
 
 
-def _extract_command(entry: VerifiedEntry) -> Json:
-    """Return the order and the signatures of a command entry, or of the copy in a satellite's outcome."""
-    if entry.entry["kind"] == "command":
-        return entry.entry
-    require(entry.entry.get("copy") is not None, "entry holds no command")
-    return dict(entry.entry["copy"]["command"])
+def _extract_command(entry: VerifiedEntry, command_id: str) -> Json:
+    command = _find_command(entry, command_id)
+    require(command is not None, f"entry is not command {command_id}")
+    return dict(command or {})

@@ -72,6 +72,10 @@ class OrderCodec:
         text = read_text_file(file)
         return json.loads(self._native.draft_campaign(file.name, text, owner, now_ms, read_image)), images
 
+    def sign_orders(self, genesis: _native.Genesis, key: _native.SigningKey, principal: int, orders: list[Json]) -> str:
+        """Return the JSON of the signed entries. Consecutive routine packets for one satellite share a signature."""
+        return self._native.sign_orders(genesis, key, principal, json.dumps(orders))
+
     def _download_dictionary(self, digest: str) -> str | None:
         try:
             return str(self._transport.send_request("GET", f"v1/dictionaries/{digest}")["text"])

@@ -6,7 +6,7 @@ from typing import Any, Self
 
 from . import _native
 from .entries import Position, VerifiedEntry
-from .errors import ProofError, ReplacedKeyError
+from .errors import ProofError, ReplacedKeyError, require
 from .genesis import Genesis
 
 # Decoding a few rows at a time keeps them out of the garbage collector's older generations.
@@ -54,16 +54,19 @@ class Verifier:
         """Return the entries of a batch proof. Raise ProofError unless it is valid and all of them match `filters`."""
         return _list_entries(self._native.verify_batch(batch_base64, json.dumps(filters or {})), is_descending)
 
-    def verify_outcome(self, entry: VerifiedEntry) -> dict[str, Any]:
+    def verify_outcome(self, entry: VerifiedEntry, command_id: str | None = None) -> dict[str, Any]:
         """Return the outcome in the entry if its satellite has signed it, or raise ProofError.
 
+        `command_id` selects one of the outcomes of a sequence, which share an entry.
         The error is a ReplacedKeyError if a verified committee has a newer key for the satellite.
         """
-        outcome_json, is_key_replaced = self._native.verify_outcome(bytes.fromhex(entry.proof["entry_hex"]))
-        outcome: dict[str, Any] = json.loads(outcome_json)
+        outcomes_json, is_key_replaced = self._native.verify_outcomes(bytes.fromhex(entry.proof["entry_hex"]))
+        outcomes: list[dict[str, Any]] = json.loads(outcomes_json)
+        outcomes = [outcome for outcome in outcomes if command_id in (None, outcome["command"])]
+        require(len(outcomes) == 1, f"entry has {len(outcomes)} outcomes for command_id {command_id}, expected 1")
         if is_key_replaced:
-            raise ReplacedKeyError(f"outcome is signed with a replaced key of satellite {outcome['satellite']}")
-        return outcome
+            raise ReplacedKeyError(f"outcome is signed with a replaced key of satellite {outcomes[0]['satellite']}")
+        return outcomes[0]
 
 
 def _list_entries(batch: _native.Batch, is_descending: bool) -> Iterator[VerifiedEntry]:

@@ -262,7 +262,7 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
     (OutcomeIsLogged, remove_outcomes),
     (OutcomeIsRootFinal, |run| {
         let entries = run.logs.values_mut().flat_map(|log| &mut log.control_entries);
-        let outcomes = entries.filter(|(_, entry)| entry.get_outcome().is_some());
+        let outcomes = entries.filter(|(_, entry)| !entry.list_outcomes().is_empty());
         outcomes.for_each(|(index, _)| *index = u64::MAX);
     }),
     (OutcomeIsAtTwoCenters, |run| run.logs.values_mut().next_back().unwrap().control_entries.clear()),
@@ -467,7 +467,7 @@ fn replace_outcomes(run: &mut Observations, kind: OutcomeKind) {
 }
 
 fn remove_outcomes(run: &mut Observations) {
-    remove_entries(run, |entry| entry.get_outcome().is_some());
+    remove_entries(run, |entry| !entry.list_outcomes().is_empty());
 }
 
 /// Removes the control entries that satisfy `is_removed` from the logs of all centers.

@@ -29,13 +29,14 @@ pub fn assert_only_true_account_is_accepted(run: &Observations, cluster_director
         run.faults.disk_losses.push(loss);
         run.records[0].events.retain(|timed| !matches!(timed.event, Event::Reported(_)));
         let entries = &run.logs.values().next().unwrap().control_entries;
-        let is_result = |entry: &Entry| entry.get_outcome().is_some_and(|outcome| outcome.command == execution.command);
+        let is_result =
+            |entry: &Entry| entry.list_outcomes().iter().any(|outcome| outcome.command == execution.command);
         let (index, result) = entries.iter().find(|(_, entry)| is_result(entry)).unwrap().clone();
         remove_entries(&mut run, |entry| {
-            is_result(entry) || (entry.get_link().is_some() && entry.get_outcome().is_none())
+            is_result(entry) || (entry.get_link().is_some() && entry.list_outcomes().is_empty())
         });
         let entries = &mut run.logs.values_mut().next().unwrap().control_entries;
-        let outcome = Outcome { kind, ..result.get_outcome().unwrap().clone() };
+        let outcome = Outcome { kind, ..result.list_outcomes()[0].clone() };
         for event in [ChainEvent::Start { is_disk_current, disk_time }, ChainEvent::Outcome { outcome, copy: None }] {
             let link = ChainLink { time: start_time, event, ..result.get_link().unwrap().link.clone() };
             entries.push((index, Entry::from(link.sign(verifier.get_context(), &signer))));

@@ -39,7 +39,7 @@ struct LoggedLink {
     point: ChainPoint,
     /// The number of the satellite's links that were logged before this one.
     arrival_index: usize,
-    outcome: Option<(CommandId, OutcomeKind)>,
+    outcomes: BTreeMap<CommandId, OutcomeKind>,
 }
 
 impl Operators {
@@ -71,12 +71,15 @@ impl Operators {
             return;
         };
         self.held_commands.extend(
-            link.get_outcome().filter(|outcome| outcome.kind == OutcomeKind::Held).map(|outcome| outcome.command),
+            link.list_outcomes()
+                .iter()
+                .filter(|outcome| outcome.kind == OutcomeKind::Held)
+                .map(|outcome| outcome.command),
         );
         let chain = self.chains.entry(link.satellite).or_default();
         let point = ChainPoint::from_link(link);
-        let outcome = link.get_outcome().map(|outcome| (outcome.command, outcome.kind));
-        let logged = LoggedLink { point, arrival_index: chain.len(), outcome };
+        let outcomes = link.list_outcomes().iter().map(|outcome| (outcome.command, outcome.kind)).collect();
+        let logged = LoggedLink { point, arrival_index: chain.len(), outcomes };
         chain.entry(point.hash).or_insert(logged);
     }
 
@@ -84,7 +87,7 @@ impl Operators {
     pub fn list_outcomes(&self, index: usize) -> BTreeSet<OutcomeKind> {
         let Some(command) = self.commands.get(&index) else { return BTreeSet::new() };
         let links = self.chains.get(&command.order.satellite).into_iter().flat_map(BTreeMap::values);
-        links.filter_map(|link| link.outcome).filter(|(id, _)| *id == command.id).map(|(_, kind)| kind).collect()
+        links.filter_map(|link| link.outcomes.get(&command.id).copied()).collect()
     }
 
     /// Tests whether operators have cancelled the command with `index` instead of confirming it.
@@ -103,9 +106,7 @@ impl Operators {
         let command = self.commands.get_mut(&index).filter(|command| self.held_commands.contains(&command.id))?;
         let id = command.id;
         let links = self.chains.get(&command.order.satellite)?.values();
-        let outcomes = links
-            .clone()
-            .filter_map(|link| link.outcome.filter(|outcome| outcome.0 == id).map(|(_, kind)| (link, kind)));
+        let outcomes = links.clone().filter_map(|link| Some((link, *link.outcomes.get(&id)?)));
         // An old disk repeats sequence numbers, so only the order of arrival compares the holds of two branches.
         let holds = outcomes.clone().filter(|(_, kind)| *kind == OutcomeKind::Held).map(|(link, _)| link);
         let last_logged_hold = holds.clone().max_by_key(|link| link.arrival_index)?;

@@ -12,6 +12,8 @@ use rand_chacha::ChaCha8Rng;
 pub const COLLUDING_OPERATOR: PrincipalId = PrincipalId(5);
 
 const TELEMETRY_SAMPLE_COUNT: u64 = 300;
+/// A longer upload is split, so that each part fits in one submission.
+const MAX_UPLOAD_COMMAND_COUNT: usize = 256;
 const PACKET_DATA_BYTES: usize = 32;
 const IMAGE_BYTES: usize = 8 * 1024;
 
@@ -71,6 +73,25 @@ impl Scenario {
         let mut submissions: Vec<_> = commands.chain(samples).collect();
         submissions.sort();
         submissions
+    }
+
+    /// Returns whether the command with `index` is in one upload with the command before it: both are timed and routine, and have
+    /// the same time of submission, center and satellite.
+    pub fn continues_upload(&self, index: usize) -> bool {
+        let get_upload = |index: usize| {
+            let command = self.commands.get(index)?;
+            let is_timed_routine = command.kind == CommandKind::Routine && command.execute_time.is_some();
+            is_timed_routine.then_some((command.submit_time, command.center, command.satellite))
+        };
+        let upload = get_upload(index);
+        let earlier_count =
+            (0..index).rev().take_while(|earlier| upload.is_some() && get_upload(*earlier) == upload).count();
+        !earlier_count.is_multiple_of(MAX_UPLOAD_COMMAND_COUNT)
+    }
+
+    /// Lists `first_index` and the indexes that continue its upload.
+    pub fn list_upload_indexes(&self, first_index: usize) -> std::ops::Range<usize> {
+        first_index..first_index + 1 + (first_index + 1..).take_while(|index| self.continues_upload(*index)).count()
     }
 
     /// Returns the order of the command with `index` for the target's `incarnation`, and the image of a software

@@ -1,5 +1,6 @@
 //! Drafts and decodes orders under a verified root head.
 
+use crate::signing::SigningKey;
 use crate::verifier::{Genesis, Verifier, create_proof_error};
 use crate::{create_value_error, format_json, parse_json};
 use orbital_orders::{
@@ -96,6 +97,14 @@ impl OrderCodec {
             now: MissionTime(now_ms),
         };
         Ok(format_json(&file.draft_orders(&context, &self.dictionaries, &images).map_err(create_value_error)?))
+    }
+
+    /// Returns the entries of `orders_json`, signed by `principal`, as sequences where they form any.
+    fn sign_orders(&self, genesis: &Genesis, key: &SigningKey, principal: u32, orders_json: &str) -> PyResult<String> {
+        let orders: Vec<CommandOrder> = parse_json("orders", orders_json)?;
+        let registry = &self.head.state.registry;
+        let commands = SignedCommand::sign_orders(&genesis.context, registry, PrincipalId(principal), &key.0, &orders);
+        Ok(format_json(&Vec::from_iter(commands.into_iter().map(Box::new).map(Entry::Command))))
     }
 }
 

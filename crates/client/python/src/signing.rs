@@ -9,7 +9,7 @@ use orbital_protocol::{
 use pyo3::prelude::*;
 
 #[pyclass(frozen)]
-pub struct SigningKey(SecretKeys);
+pub struct SigningKey(pub(crate) SecretKeys);
 
 #[pymethods]
 impl SigningKey {

@@ -60,11 +60,13 @@ impl Verifier {
         python.detach(|| Batch::verify(&self.0, batch_base64, &filter))
     }
 
-    /// Returns the outcome that the entry holds. Also returns whether the key that signed it has been replaced.
-    fn verify_outcome(&self, leaf_bytes: &[u8]) -> PyResult<(String, bool)> {
+    /// Returns the outcomes that the entry holds. Also returns whether the key that signed them has been replaced.
+    fn verify_outcomes(&self, leaf_bytes: &[u8]) -> PyResult<(String, bool)> {
         let Leaf { entry, .. } = codec::decode(leaf_bytes).map_err(create_proof_error)?;
-        let outcome = entry.get_outcome().ok_or_else(|| create_proof_error("entry is not an outcome"))?;
+        if entry.list_outcomes().is_empty() {
+            return Err(create_proof_error("entry is not an outcome"));
+        }
         let key_status = entry.verify_satellite_signature(&self.0).map_err(create_proof_error)?;
-        Ok((format_json(outcome), key_status == KeyStatus::Replaced))
+        Ok((format_json(&entry.list_outcomes()), key_status == KeyStatus::Replaced))
     }
 }

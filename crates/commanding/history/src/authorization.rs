@@ -29,12 +29,13 @@ pub(crate) struct LoggedCopy<'a> {
 }
 
 impl<'a> LoggedCopy<'a> {
-    pub fn from_entry(entry: &'a LoggedEntry) -> Option<Self> {
+    /// `entry` must be about the command with `id`.
+    pub fn from_entry(entry: &'a LoggedEntry, id: CommandId) -> Option<Self> {
         if let Entry::Command(command) = &entry.leaf.entry {
             return Some(Self { entry, command, logged_at: entry.leaf.time, claimed_location: None });
         }
         let link = &entry.leaf.entry.get_link()?.link;
-        let copy = link.get_copy().filter(|copy| copy.command.order.satellite == link.satellite)?;
+        let copy = link.find_copy(id).filter(|copy| copy.command.order.satellite == link.satellite)?;
         Some(Self {
             entry,
             command: &copy.command,
@@ -183,7 +184,7 @@ impl FleetKeys<'_> {
         let mut candidates: Vec<_> = registries.filter_map(|registry| registry.principals.get(&principal)).collect();
         candidates.dedup_by_key(|candidate| candidate.key);
         let is_signer = |candidate: &&Principal| {
-            self.verifier.get_context().verify_ed25519(&candidate.key, &copy.command.order, signature)
+            copy.command.verify_signature(self.verifier.get_context(), principal, &candidate.key, signature)
         };
         let Principal { name, key, .. } = candidates.into_iter().find(is_signer)?;
         let lacks_key = |version: &&RegistryVersion| {

@@ -104,7 +104,7 @@ impl CommandCatalog {
             self.record_operation_change(&operation);
             self.operations.insert(entry.location, operation);
         }
-        let id = Self::get_command_id(&entry.leaf.entry);
+        let ids = entry.leaf.entry.list_command_ids();
         if !self.unproven_commands.is_empty()
             && let Some((satellite, _)) = ChainPoint::from_leaf(&entry.leaf)
         {
@@ -112,27 +112,25 @@ impl CommandCatalog {
                 self.invalidate_report(command);
             }
         }
-        if id.is_none() && !matches!(entry.leaf.entry, Entry::Governance(_) | Entry::ChainLink(_)) {
+        if ids.is_empty() && !matches!(entry.leaf.entry, Entry::Governance(_) | Entry::ChainLink(_)) {
             return;
         }
-        while let Some(location) = self.shares.find_excess_entry(&entry.leaf, self.get_author(id)) {
+        while let Some(location) = self.shares.find_excess_entry(&entry.leaf, self.get_author(&ids)) {
             self.evict_entry(location);
         }
-        self.shares.assign_entry(&entry, self.get_author(id));
+        self.shares.assign_entry(&entry, self.get_author(&ids));
         self.links.add_entry(&entry);
-        let Some(id) = id else {
-            self.entries.insert(entry.location, entry);
-            return;
-        };
-        if matches!(entry.leaf.entry, Entry::Command(_)) {
-            self.record_author(id, &entry.leaf);
+        for &id in &ids {
+            if matches!(entry.leaf.entry, Entry::Command(_)) {
+                self.record_author(id, &entry.leaf);
+            }
+            if holds_order(&entry.leaf.entry, id) {
+                self.record_targets(id, Self::list_target_ids(&entry.leaf.entry));
+            }
+            self.locations_by_command.entry(id).or_default().insert(entry.location);
+            self.invalidate_report(id);
         }
-        if holds_order(&entry.leaf.entry, id) {
-            self.record_targets(id, Self::list_target_ids(&entry.leaf.entry));
-        }
-        self.locations_by_command.entry(id).or_default().insert(entry.location);
         self.entries.insert(entry.location, entry);
-        self.invalidate_report(id);
     }
 
     /// Adds an order from any branch of a forked log, or updates its status. It replaces no other entry, and is never evicted.
@@ -160,7 +158,7 @@ impl CommandCatalog {
         let mut commands = Vec::new();
         for (_, entry) in self.entries.range_mut(start..=EntryLocation { index: u64::MAX, ..start }) {
             entry.status = status;
-            commands.extend(Self::get_command_id(&entry.leaf.entry));
+            commands.extend(entry.leaf.entry.list_command_ids());
         }
         for command in commands {
             self.invalidate_report(command);
@@ -191,7 +189,7 @@ impl CommandCatalog {
     /// Returns the order of `command` and the first entry that holds it.
     pub fn find_order(&self, command: CommandId) -> Option<(EntryLocation, &CommandOrder)> {
         let entry = self.list_entries(&command).find(|entry| holds_order(&entry.leaf.entry, command))?;
-        Some((entry.location, get_order(&entry.leaf.entry)?))
+        Some((entry.location, find_order(&entry.leaf.entry, command)?))
     }
 
     /// Returns a time before which no entry names `command`, if the catalog has a logged order that states its issue.
@@ -227,7 +225,9 @@ impl CommandCatalog {
     pub fn list_order_leaves(&self, report: &CommandReport) -> impl Iterator<Item = Cow<'_, Leaf>> {
         self.list_entries(&report.id).filter_map(|entry| match &entry.leaf.entry {
             Entry::Command(_) => Some(Cow::Borrowed(&entry.leaf)),
-            link if entry.location == report.location => Some(Cow::Owned(link.get_link()?.link.get_copy()?.to_leaf())),
+            link if entry.location == report.location => {
+                Some(Cow::Owned(link.get_link()?.link.find_copy(report.id)?.to_leaf()))
+            }
             _ => None,
         })
     }
@@ -301,18 +301,13 @@ impl CommandCatalog {
         self.reports.get(&command)
     }
 
-    /// Returns the command that an order, delivery or outcome names.
-    pub fn get_command_id(entry: &Entry) -> Option<CommandId> {
-        match entry {
-            Entry::Command(command) => Some(command.order.compute_id()),
-            Entry::Delivery(delivery) => Some(delivery.command),
-            _ => Some(entry.get_outcome()?.command),
-        }
-    }
-
     /// Lists the commands that the order in `entry` cancels or confirms.
     pub fn list_target_ids(entry: &Entry) -> Vec<CommandId> {
-        get_order(entry).map_or(Vec::new(), CommandOrder::list_target_ids)
+        let order = match entry.get_link().map(|signed| &signed.link.event) {
+            Some(ChainEvent::Outcome { copy: Some(copy), .. }) => Some(&copy.command.order),
+            _ => entry.get_order(),
+        };
+        order.map_or(Vec::new(), CommandOrder::list_target_ids)
     }
 
     fn record_targets(&mut self, request: CommandId, targets: Vec<CommandId>) {
@@ -324,8 +319,8 @@ impl CommandCatalog {
         }
     }
 
-    fn get_author(&self, command: Option<CommandId>) -> Option<PrincipalId> {
-        self.authors.get(&command?).map(|(_, author)| *author)
+    fn get_author(&self, commands: &[CommandId]) -> Option<PrincipalId> {
+        commands.iter().find_map(|command| self.authors.get(command)).map(|(_, author)| *author)
     }
 
     /// An outcome can be read before its order, which may be in another log.
@@ -338,14 +333,14 @@ impl CommandCatalog {
         }
     }
 
-    /// Removes an entry and, with a command's last order, every other entry about that command.
+    /// Removes an entry and, with a command's last order, every other entry that is about no remaining command.
     fn evict_entry(&mut self, location: EntryLocation) {
         let is_order = |entry: &LoggedEntry| matches!(entry.leaf.entry, Entry::Command(_));
         let entry = &self.entries[&location];
         let Leaf { client, time, entry: content, .. } = &entry.leaf;
-        let named_id = Self::get_command_id(content);
-        let window_end = named_id.and_then(|id| self.find_order(id)).map_or(*time, |(_, order)| order.not_after);
-        let command = named_id.filter(|_| is_order(entry));
+        let orders = content.list_command_ids().into_iter().filter_map(|id| self.find_order(id));
+        let window_end = orders.map(|(_, order)| order.not_after).max().unwrap_or(*time);
+        let command = content.get_order().map(CommandOrder::compute_id);
         let evictions = self.evictions.entry(location.log).or_default();
         evictions.principals.insert(*client);
         evictions.newest_time = evictions.newest_time.max(*time);
@@ -360,7 +355,10 @@ impl CommandCatalog {
         let command = command.filter(|command| !self.list_entries(command).any(is_order));
         for location in command.and_then(|command| self.locations_by_command.get(&command).cloned()).unwrap_or_default()
         {
-            self.remove_entry(location);
+            let commands = self.entries[&location].leaf.entry.list_command_ids();
+            if !commands.iter().any(|command| self.list_entries(command).any(is_order)) {
+                self.remove_entry(location);
+            }
         }
     }
 
@@ -376,12 +374,13 @@ impl CommandCatalog {
         let Some(entry) = self.entries.remove(&location) else { return };
         self.shares.remove_entry(&entry);
         self.links.remove_entry(&entry);
-        let Some(id) = Self::get_command_id(&entry.leaf.entry) else { return };
-        self.invalidate_report(id);
-        let locations = self.locations_by_command.entry(id).or_default();
-        locations.remove(&location);
-        if locations.is_empty() {
-            self.remove_command(id);
+        for id in entry.leaf.entry.list_command_ids() {
+            self.invalidate_report(id);
+            let locations = self.locations_by_command.entry(id).or_default();
+            locations.remove(&location);
+            if locations.is_empty() {
+                self.remove_command(id);
+            }
         }
     }
 
@@ -422,14 +421,11 @@ fn is_same_entry(left: &LoggedEntry, right: &LoggedEntry) -> bool {
     left.location == right.location && left.leaf == right.leaf
 }
 
-fn get_order(entry: &Entry) -> Option<&CommandOrder> {
-    match entry {
-        Entry::Command(command) => Some(&command.order),
-        _ => Some(&entry.get_link()?.link.get_copy()?.command.order),
-    }
+fn find_order(entry: &Entry, command: CommandId) -> Option<&CommandOrder> {
+    entry.get_order().or_else(|| Some(&entry.get_link()?.link.find_copy(command)?.command.order))
 }
 
 /// An unverified link may hold the order of another command than the one that it names.
 fn holds_order(entry: &Entry, command: CommandId) -> bool {
-    get_order(entry).is_some_and(|order| order.compute_id() == command)
+    find_order(entry, command).is_some_and(|order| order.compute_id() == command)
 }

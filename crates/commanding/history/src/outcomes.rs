@@ -19,7 +19,7 @@ impl<'a> SatelliteStatements<'a> {
         let mut encodings = BTreeSet::new();
         let mut statements = Self { authentic: Vec::new(), unproven: Vec::new() };
         for entry in entries {
-            let Some(outcome) = entry.leaf.entry.get_outcome() else { continue };
+            let Some(outcome) = entry.leaf.entry.list_outcomes().first() else { continue };
             let is_new = encodings.insert(codec::encode(&entry.leaf.entry));
             if !is_new {
                 continue;
@@ -68,10 +68,11 @@ pub(crate) struct OutcomeSequence<'a>(Vec<BootOutcomes<'a>>);
 
 impl<'a> OutcomeSequence<'a> {
     /// `statements` must be in order of logging.
-    pub fn from_statements(statements: &[&'a LoggedEntry], target: NodeId) -> Self {
+    pub fn from_statements(statements: &[&'a LoggedEntry], target: NodeId, command: CommandId) -> Self {
         let mut boots = Vec::<BootOutcomes<'a>>::new();
         for &entry in statements {
-            let Some(outcome) = entry.leaf.entry.get_outcome().filter(|outcome| outcome.satellite == target) else {
+            let Some(outcome) = entry.leaf.entry.find_outcome(command).filter(|outcome| outcome.satellite == target)
+            else {
                 continue;
             };
             let link = entry.leaf.entry.get_link().map(|signed| &signed.link);
@@ -118,8 +119,9 @@ impl<'a> OutcomeSequence<'a> {
     /// Returns the newest copy of the command that the gate has admitted.
     pub fn find_admitted_copy(&self) -> Option<&'a SignedCommand> {
         let mut entries = self.0.iter().flat_map(|boot| &boot.entries);
-        let find_copy =
-            |(_, entry): &(_, &'a LoggedEntry)| Some(&entry.leaf.entry.get_link()?.link.get_copy()?.command);
+        let find_copy = |(outcome, entry): &(&Outcome, &'a LoggedEntry)| {
+            Some(&entry.leaf.entry.get_link()?.link.find_copy(outcome.command)?.command)
+        };
         // A gate that has lost its record of a run admits the command again, possibly with other signers.
         let run_index = entries.position(|(outcome, _)| outcome.kind.is_success());
         let entries = self.0.iter().flat_map(|boot| &boot.entries);

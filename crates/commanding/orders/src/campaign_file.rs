@@ -74,7 +74,7 @@ impl CampaignFile {
         self.steps.iter().filter_map(|step| step.image.as_deref()).unique()
     }
 
-    /// Returns the campaign's orders, by step and then by satellite. `images` maps [`Self::list_image_paths`].
+    /// Returns the campaign's orders, by step and then by satellite, or by satellite if they form sequences. `images` maps [`Self::list_image_paths`].
     pub fn draft_orders(
         &self,
         context: &DraftContext,
@@ -87,22 +87,25 @@ impl CampaignFile {
             );
         }
         let mut orders = Vec::new();
-        let mut follows_previous = Vec::new();
-        let mut sequences = BTreeMap::new();
+        let mut steps_by_satellite = BTreeMap::new();
         for (step, number) in self.steps.iter().zip(1..) {
             let add_number = |error| OrderError::InvalidInput(format!("step {number}: {error}"));
             let action = step.create_action(&context.state.registry, dictionaries, images).map_err(add_number)?;
             for order in self.draft_step(step, context, action).map_err(add_number)? {
-                let sequence: &mut Sequence = sequences.entry(order.satellite).or_default();
-                sequence.append_order(&order, step.independent, context).map_err(add_number)?;
-                orders.push(order);
-                follows_previous.push(!step.independent);
+                let steps: &mut SatelliteSteps = steps_by_satellite.entry(order.satellite).or_default();
+                steps.append_order(&order, step.independent, context).map_err(add_number)?;
+                orders.push((order, !step.independent));
             }
             if orders.len() > MAX_CAMPAIGN_COMMAND_COUNT {
                 return Err(add_number(format!("the campaign exceeds {MAX_CAMPAIGN_COMMAND_COUNT} commands").into()));
             }
         }
-        link_orders(&self.name, &mut orders, &follows_previous, &context.state.registry);
+        let registry = &context.state.registry;
+        if orders.iter().all(|(order, _)| order.can_join_sequence(registry)) {
+            arrange_sequences(&mut orders);
+        }
+        let (mut orders, follows_previous): (Vec<_>, Vec<_>) = orders.into_iter().unzip();
+        link_orders(&self.name, &mut orders, &follows_previous, registry);
         Ok(orders)
     }
 
@@ -193,6 +196,17 @@ impl Step {
     }
 }
 
+/// Makes the orders of each satellite consecutive, with consecutive nonces, so that [`SignedCommand::sign_orders`] signs them
+/// together. The satellites keep the order of their first steps.
+fn arrange_sequences(orders: &mut [(CommandOrder, bool)]) {
+    let satellites = Vec::from_iter(orders.iter().map(|(order, _)| order.satellite).unique());
+    orders.sort_by_cached_key(|(order, _)| satellites.iter().position(|satellite| *satellite == order.satellite));
+    for index in 1..orders.len() {
+        let previous = orders[index - 1].0.clone();
+        orders[index].0.continue_nonce(&previous);
+    }
+}
+
 /// If one order needs an approver then all do, so that no part of a sequence runs before its review.
 fn link_orders(name: &str, orders: &mut [CommandOrder], follows_previous: &[bool], registry: &Registry) {
     let needs_approver = orders.iter().any(|order| order.needs_two_signers(registry));
@@ -210,7 +224,7 @@ fn link_orders(name: &str, orders: &mut [CommandOrder], follows_previous: &[bool
 
 /// The steps of one satellite so far.
 #[derive(Default)]
-struct Sequence {
+struct SatelliteSteps {
     command_count: usize,
     /// The earliest time at which the last step can run.
     earliest_time: MissionTime,
@@ -218,7 +232,7 @@ struct Sequence {
     last_order: Option<CommandOrder>,
 }
 
-impl Sequence {
+impl SatelliteSteps {
     fn append_order(
         &mut self,
         order: &CommandOrder,

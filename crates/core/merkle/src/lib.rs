@@ -7,12 +7,14 @@
 mod batch;
 mod hash;
 mod memory;
+mod multiproof;
 mod proof;
 mod range;
 
 pub use batch::BatchHasher;
 pub use hash::{Hash, hash_children, hash_leaf};
 pub use memory::MemoryTree;
+pub use multiproof::{merge_inclusion_proofs, split_multiproof};
 pub use proof::{
     PrefixProof, RangeProof, compute_inclusion_root, compute_root, prove_consistency, prove_inclusion,
     verify_consistency, verify_inclusion,

@@ -46,6 +46,8 @@ pub enum ChainEvent {
         /// Present in the first link that follows the gate's admission of the command's bundle.
         copy: Option<Box<CommandCopy>>,
     },
+    /// Decisions about commands of sequences. The link has the time of the last one. It needs format 4.
+    Outcomes(OutcomeBatch),
 }
 
 /// The content of a bundle that a gate admitted, so that no center can withhold it.
@@ -82,6 +84,10 @@ impl CommandCopy {
         Ok(Self { log, index: bundle.index, header: bundle.leaf.get_header(), command, ground_proof })
     }
 
+    pub fn get_receipt(&self) -> Option<&Receipt> {
+        self.ground_proof.as_ref().map(|proof| &proof.receipt)
+    }
+
     /// Returns the leaf that `log` must hold at `index`.
     pub fn to_leaf(&self) -> Leaf {
         Leaf::from_header(self.header, Entry::Command(Box::new(self.command.clone())))
@@ -100,17 +106,35 @@ impl ChainLink {
         SignedLink { signature: context.sign_ed25519(signer, &self), link: self }
     }
 
-    pub fn get_outcome(&self) -> Option<&Outcome> {
+    /// No two of them are of one command.
+    pub fn list_outcomes(&self) -> &[Outcome] {
         match &self.event {
-            ChainEvent::Outcome { outcome, .. } => Some(outcome),
-            ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => None,
+            ChainEvent::Outcome { outcome, .. } => std::slice::from_ref(outcome),
+            ChainEvent::Outcomes(batch) => batch.list_outcomes(),
+            ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => &[],
         }
     }
 
-    pub fn get_copy(&self) -> Option<&CommandCopy> {
+    /// Is empty, or has the copy for each of [`Self::list_outcomes`].
+    pub fn list_copies(&self) -> &[CommandCopy] {
         match &self.event {
-            ChainEvent::Outcome { copy, .. } => copy.as_deref(),
-            ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => None,
+            ChainEvent::Outcome { copy: Some(copy), .. } => std::slice::from_ref(copy),
+            ChainEvent::Outcomes(batch) => batch.list_copies(),
+            ChainEvent::Outcome { copy: None, .. } | ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => &[],
+        }
+    }
+
+    /// Returns the copy that accompanies the outcome of `command`.
+    pub fn find_copy(&self, command: CommandId) -> Option<&CommandCopy> {
+        let index = self.list_outcomes().iter().position(|outcome| outcome.command == command)?;
+        self.list_copies().get(index)
+    }
+
+    /// Returns the receipt on which the satellite admitted the copies.
+    pub fn get_receipt(&self) -> Option<&Receipt> {
+        match &self.event {
+            ChainEvent::Outcomes(batch) => batch.get_receipt(),
+            _ => self.list_copies().first()?.get_receipt(),
         }
     }
 }
@@ -126,13 +150,14 @@ impl SignedLink {
         if size > MAX_LINK_BYTES {
             return Err(ChainError::LinkTooLarge(size));
         }
-        if let Some(outcome) = link.get_outcome() {
-            if outcome.satellite != link.satellite {
-                return Err(ChainError::ForeignOutcome { signer: link.satellite, satellite: outcome.satellite });
-            }
-            if link.get_copy().is_some_and(|copy| copy.command.order.compute_id() != outcome.command) {
-                return Err(ChainError::WrongCopy(outcome.command));
-            }
+        if let Some(outcome) = link.list_outcomes().iter().find(|outcome| outcome.satellite != link.satellite) {
+            return Err(ChainError::ForeignOutcome { signer: link.satellite, satellite: outcome.satellite });
+        }
+        // The identifiers in a batch are derived from its copies.
+        if let ChainEvent::Outcome { outcome, copy: Some(copy) } = &link.event
+            && copy.command.order.compute_id() != outcome.command
+        {
+            return Err(ChainError::WrongCopy(outcome.command));
         }
         verify_satellite_statement(verifier, link.satellite, link, &self.signature)
     }
@@ -246,9 +271,9 @@ pub fn verify_satellite_statement(
 
 impl From<SignedLink> for Entry {
     fn from(signed: SignedLink) -> Self {
-        match signed.link.get_outcome() {
-            Some(_) => Self::ChainedOutcome(Box::new(signed)),
-            None => Self::ChainLink(Box::new(signed)),
+        match signed.link.event {
+            ChainEvent::Outcome { .. } => Self::ChainedOutcome(Box::new(signed)),
+            _ => Self::ChainLink(Box::new(signed)),
         }
     }
 }
@@ -261,11 +286,25 @@ impl Entry {
         }
     }
 
-    /// Returns the outcome of a chained or unchained outcome entry, without verifying it.
-    pub fn get_outcome(&self) -> Option<&Outcome> {
+    /// Lists the outcomes of a link or an unchained outcome entry, without verifying them.
+    pub fn list_outcomes(&self) -> &[Outcome] {
         match self {
-            Self::Outcome(signed) => Some(&signed.outcome),
-            _ => self.get_link()?.link.get_outcome(),
+            Self::Outcome(signed) => std::slice::from_ref(&signed.outcome),
+            _ => self.get_link().map_or(&[], |signed| signed.link.list_outcomes()),
+        }
+    }
+
+    /// Returns the one of [`Self::list_outcomes`] that is about `command`.
+    pub fn find_outcome(&self, command: CommandId) -> Option<&Outcome> {
+        self.list_outcomes().iter().find(|outcome| outcome.command == command)
+    }
+
+    /// Lists the commands that an order, a delivery or the outcomes in this entry are about.
+    pub fn list_command_ids(&self) -> Vec<CommandId> {
+        match self {
+            Self::Command(command) => vec![command.order.compute_id()],
+            Self::Delivery(delivery) => vec![delivery.command],
+            _ => self.list_outcomes().iter().map(|outcome| outcome.command).collect(),
         }
     }
 

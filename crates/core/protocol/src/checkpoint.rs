@@ -37,6 +37,16 @@ pub struct Receipt {
 
 impl Receipt {
     pub fn verify(&self, context: &CryptoContext, validators: &ValidatorSet) -> Result<(), CertificateError> {
+        let claims = self.list_claims(context, validators)?;
+        context.scheme.verify_ed25519(&claims).then_some(()).ok_or(CertificateError::InvalidSignature)
+    }
+
+    /// Checks the signers, and returns their claims, which the caller must still verify.
+    pub(crate) fn list_claims(
+        &self,
+        context: &CryptoContext,
+        validators: &ValidatorSet,
+    ) -> Result<Vec<Ed25519Claim>, CertificateError> {
         if !self.signatures.is_sorted_by(|left, right| left.0 < right.0) {
             return Err(CertificateError::InvalidSigner);
         }
@@ -46,7 +56,6 @@ impl Receipt {
             let key = validators.get_keys(validator).ok_or(CertificateError::InvalidSigner)?.ed25519;
             Ok(SignatureClaim { key, message, signature })
         };
-        let claims: Vec<_> = self.signatures.iter().map(create_claim).collect::<Result<_, _>>()?;
-        context.scheme.verify_ed25519(&claims).then_some(()).ok_or(CertificateError::InvalidSignature)
+        self.signatures.iter().map(create_claim).collect()
     }
 }

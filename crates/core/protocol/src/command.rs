@@ -1,6 +1,7 @@
 //! Commands, their authorization, their proofs and their outcomes.
 
 use crate::{codec::Statement, derive::*, *};
+use borsh::io;
 use orbital_merkle::MerkleError;
 use std::sync::Arc;
 
@@ -28,10 +29,36 @@ impl BlobId {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedCommand {
     pub order: CommandOrder,
     pub signatures: Vec<(PrincipalId, Ed25519Signature)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<SequenceProof>,
+}
+
+/// Set in the encoded number of signatures if a [`SequenceProof`] follows them.
+const SEQUENCE_FLAG: u32 = 1 << 31;
+
+impl BorshSerialize for SignedCommand {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flag = if self.sequence.is_some() { SEQUENCE_FLAG } else { 0 };
+        borsh::to_writer(&mut *writer, &(&self.order, self.signatures.len() as u32 | flag))?;
+        self.signatures.iter().try_for_each(|signature| borsh::to_writer(&mut *writer, signature))?;
+        self.sequence.iter().try_for_each(|proof| borsh::to_writer(&mut *writer, proof))
+    }
+}
+
+impl BorshDeserialize for SignedCommand {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (order, flagged_count): (_, u32) = BorshDeserialize::deserialize_reader(reader)?;
+        let signatures = (0..flagged_count & !SEQUENCE_FLAG).map(|_| BorshDeserialize::deserialize_reader(reader));
+        let mut signatures: Vec<_> = signatures.collect::<io::Result<_>>()?;
+        signatures.shrink_to_fit();
+        let sequence =
+            (flagged_count >= SEQUENCE_FLAG).then(|| SequenceProof::deserialize_reader(reader)).transpose()?;
+        Ok(Self { order, signatures, sequence })
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -60,6 +87,8 @@ pub enum CommandError {
     TextTooLong { field: &'static str, size: usize, max_size: usize },
     #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
     TooManySignatures(usize),
+    #[error("a sequence holds only packets, and at most {MAX_SEQUENCE_COMMAND_COUNT}")]
+    InvalidSequence,
     #[error("command has no valid signature of an operator")]
     MissingOperator,
     #[error("hazardous command needs a valid signature of an approver other than its operator")]
@@ -75,6 +104,8 @@ pub enum CommandError {
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error(transparent)]
     Merkle(#[from] MerkleError),
     #[error(transparent)]
     Proof(#[from] ProofError),
@@ -82,13 +113,29 @@ pub enum CommandError {
 
 impl SignedCommand {
     pub fn create_unsigned(order: CommandOrder) -> Self {
-        Self { order, signatures: Vec::new() }
+        Self { order, signatures: Vec::new(), sequence: None }
     }
 
     /// Adds the signature of `principal`, replacing any earlier one.
     pub fn add_signature(&mut self, context: &CryptoContext, principal: PrincipalId, signer: &dyn Signer) {
         self.signatures.retain(|signature| signature.0 != principal);
+        self.sequence.take_if(|proof| proof.signer == principal);
         self.signatures.push((principal, context.sign_ed25519(signer, &self.order)));
+    }
+
+    /// Returns whether `key` has made the `signature` of `principal` on the order, or on the sequence that holds it.
+    pub fn verify_signature(
+        &self,
+        context: &CryptoContext,
+        principal: PrincipalId,
+        key: &Ed25519PublicKey,
+        signature: &Ed25519Signature,
+    ) -> bool {
+        if self.sequence.as_ref().is_none_or(|proof| proof.signer != principal) {
+            return context.verify_ed25519(key, &self.order, signature);
+        }
+        let claim = self.compute_sequence_root().map(|root| context.create_claim(key, &root, signature));
+        claim.is_some_and(|claim| context.scheme.verify_repeated_ed25519(&[claim]))
     }
 
     /// Checks the order's limits and that it has the signatures that its class needs under `registry`.
@@ -161,7 +208,7 @@ impl SignedCommand {
     ) -> impl Iterator<Item = (PrincipalId, &'a Principal)> {
         self.signatures.iter().filter_map(|(id, signature)| {
             let principal = registry.principals.get(id)?;
-            context.verify_ed25519(&principal.key, &self.order, signature).then_some((*id, principal))
+            self.verify_signature(context, *id, &principal.key, signature).then_some((*id, principal))
         })
     }
 
@@ -209,7 +256,7 @@ impl SignedCommand {
         if self.signatures.len() > MAX_COMMAND_SIGNATURE_COUNT {
             return Err(CommandError::TooManySignatures(self.signatures.len()));
         }
-        Ok(())
+        self.sequence.as_ref().map_or(Ok(()), |proof| proof.check_limits(&self.order, registry))
     }
 }
 
@@ -227,6 +274,15 @@ pub enum CommandFinality {
     RootFinal(Arc<RecordProof>),
 }
 
+impl CommandFinality {
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        match self {
+            Self::GroundFinal(receipt) => &receipt.checkpoint,
+            Self::RootFinal(proof) => &proof.record.checkpoint,
+        }
+    }
+}
+
 /// A logged command with the proof that its class needs.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CommandBundle {
@@ -238,17 +294,11 @@ pub struct CommandBundle {
 
 impl CommandBundle {
     pub fn get_command(&self) -> Result<&SignedCommand, CommandError> {
-        match &self.leaf.entry {
-            Entry::Command(command) => Ok(command),
-            _ => Err(CommandError::NotACommand),
-        }
+        self.leaf.entry.get_command().ok_or(CommandError::NotACommand)
     }
 
     pub fn get_checkpoint(&self) -> &Checkpoint {
-        match &self.finality {
-            CommandFinality::GroundFinal(receipt) => &receipt.checkpoint,
-            CommandFinality::RootFinal(proof) => &proof.record.checkpoint,
-        }
+        self.finality.get_checkpoint()
     }
 
     pub fn get_receipt(&self) -> Option<&Receipt> {
@@ -287,8 +337,13 @@ impl CommandBundle {
                     true => state.registry.get_validators(checkpoint.log),
                     false => state.get_active_validators(checkpoint.log),
                 };
-                receipt
-                    .verify(verifier.get_context(), validators.ok_or(CommandError::EpochNotOpen(checkpoint.log))?)?;
+                let claims = receipt.list_claims(
+                    verifier.get_context(),
+                    validators.ok_or(CommandError::EpochNotOpen(checkpoint.log))?,
+                )?;
+                if !verifier.get_context().scheme.verify_repeated_ed25519(&claims) {
+                    return Err(CertificateError::InvalidSignature.into());
+                }
             }
         }
         Ok(class)

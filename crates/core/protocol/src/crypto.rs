@@ -72,7 +72,7 @@ pub trait Signer: Send + Sync {
 }
 
 /// The claim that `key` signed `message`.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SignatureClaim<Key, Signature> {
     pub key: Key,
     pub message: Hash,
@@ -94,6 +94,10 @@ pub trait SignatureScheme: Send + Sync {
     fn create_signer(&self, seed: [u8; 32]) -> Arc<dyn Signer>;
     /// Returns whether every claim holds. The result for a claim does not depend on its batch.
     fn verify_ed25519(&self, claims: &[Ed25519Claim]) -> bool;
+    /// Like [`Self::verify_ed25519`], for claims that recur, as with each command of a sequence. A scheme may cache the result.
+    fn verify_repeated_ed25519(&self, claims: &[Ed25519Claim]) -> bool {
+        self.verify_ed25519(claims)
+    }
     /// Returns whether every claim holds individually.
     fn verify_bls(&self, claims: &[BlsClaim]) -> bool;
     /// The caller guarantees that all keys are distinct and passed [`Self::verify_node_keys`].

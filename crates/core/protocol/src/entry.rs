@@ -40,10 +40,10 @@ pub enum Entry {
     Governance(Box<SignedGovernance>),
     /// The last entry of an epoch that ends as planned.
     Closing,
-    /// A link of a satellite's outcome chain that holds an outcome. Its JSON extends that of [`Self::Outcome`].
+    /// A link of a satellite's outcome chain that holds a single outcome. Its JSON extends that of [`Self::Outcome`].
     #[serde(rename = "outcome", skip_deserializing)]
     ChainedOutcome(Box<SignedLink>),
-    /// Any other link of that chain.
+    /// Any other link of that chain, such as an [`OutcomeBatch`].
     #[serde(skip_deserializing)]
     ChainLink(Box<SignedLink>),
     #[serde(skip_deserializing)]
@@ -57,8 +57,12 @@ impl Entry {
         !matches!(self, Self::Telemetry { .. } | Self::CommandRecord { .. } | Self::OperatorAction { .. })
     }
 
+    pub fn get_command(&self) -> Option<&SignedCommand> {
+        if let Self::Command(command) = self { Some(command) } else { None }
+    }
+
     pub fn get_order(&self) -> Option<&CommandOrder> {
-        if let Self::Command(command) = self { Some(&command.order) } else { None }
+        self.get_command().map(|command| &command.order)
     }
 
     /// Returns the content of an operator action that is valid UTF-8.

@@ -5,13 +5,16 @@ use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
 use ed25519_zebra as ed25519;
 use orbital_merkle::Hash;
 use parking_lot::RwLock;
-use std::{collections::HashMap, sync::OnceLock};
+use std::collections::{HashMap, HashSet};
+use std::sync::OnceLock;
 
 /// The proof-of-possession ciphersuite of draft-irtf-cfrg-bls-signature, section 4.2.3.
 const SIGNATURE_DOMAIN: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_DOMAIN: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// A fleet of 301 satellites and 24 centers has about 500 BLS keys.
 const MAX_CACHED_KEY_COUNT: usize = 4096;
+/// A sequence and its receipt have about 6 claims of 128 bytes.
+const MAX_CACHED_CLAIM_COUNT: usize = 1024;
 
 /// All secret keys of one node or principal, derived from one seed.
 pub struct SecretKeys {
@@ -84,6 +87,8 @@ impl Signer for SecretKeys {
 pub struct StandardScheme {
     /// Decompression and the subgroup check cost more than adding 21 keys.
     bls_keys: RwLock<HashMap<BlsPublicKey, bls::PublicKey>>,
+    /// Those of [`SignatureScheme::verify_repeated_ed25519`].
+    valid_claims: RwLock<HashSet<Ed25519Claim>>,
 }
 
 impl StandardScheme {
@@ -138,6 +143,21 @@ impl StandardScheme {
 impl SignatureScheme for StandardScheme {
     fn create_signer(&self, seed: [u8; 32]) -> std::sync::Arc<dyn Signer> {
         crate::create_standard_signer(seed)
+    }
+
+    fn verify_repeated_ed25519(&self, claims: &[Ed25519Claim]) -> bool {
+        if claims.iter().all(|claim| self.valid_claims.read().contains(claim)) {
+            return true;
+        }
+        let is_valid = self.verify_ed25519(claims);
+        if is_valid {
+            let mut cache = self.valid_claims.write();
+            if cache.len() >= MAX_CACHED_CLAIM_COUNT {
+                cache.clear();
+            }
+            cache.extend(claims);
+        }
+        is_valid
     }
 
     fn verify_ed25519(&self, claims: &[Ed25519Claim]) -> bool {

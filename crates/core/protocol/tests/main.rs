@@ -12,6 +12,7 @@ mod outcome_chain;
 mod principal_keys;
 mod registry_history;
 mod root_state;
+mod sequences;
 mod signatures;
 mod tokens;
 mod updates;

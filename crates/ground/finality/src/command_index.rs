@@ -237,19 +237,25 @@ impl CommandIndex {
     }
 
     fn add_outcome(&mut self, verifier: &RootVerifier, index: u64, leaf: &Leaf) {
-        let Some(outcome) = leaf.entry.get_outcome() else { return };
-        let key_status = leaf.entry.verify_satellite_signature(verifier).ok();
-        if key_status.is_some_and(|status| status != KeyStatus::Replaced) {
-            self.orders.add_outcome(outcome);
+        let outcomes = leaf.entry.list_outcomes();
+        if outcomes.is_empty() {
+            return;
         }
-        let slot = Slot {
-            command: compute_fingerprint(&outcome.command),
-            kind: SlotKind::Outcome(outcome.kind, key_status.map(|status| status as u8)),
-            owner: if key_status.is_some() { outcome.satellite.0.into() } else { leaf.client.0 },
-            // It covers the signature, because a satellite signs a link again after a change of its key.
-            variant: compute_variant(&leaf.entry),
-        };
-        self.fill_slot(slot, index);
+        let key_status = leaf.entry.verify_satellite_signature(verifier).ok();
+        // It covers the signature, because a satellite signs a link again after a change of its key.
+        let variant = compute_variant(&leaf.entry);
+        for outcome in outcomes {
+            if key_status.is_some_and(|status| status != KeyStatus::Replaced) {
+                self.orders.add_outcome(outcome);
+            }
+            let slot = Slot {
+                command: compute_fingerprint(&outcome.command),
+                kind: SlotKind::Outcome(outcome.kind, key_status.map(|status| status as u8)),
+                owner: if key_status.is_some() { outcome.satellite.0.into() } else { leaf.client.0 },
+                variant,
+            };
+            self.fill_slot(slot, index);
+        }
     }
 
     fn add_governance(

@@ -16,9 +16,9 @@ pub(crate) struct ListingCache(Mutex<BTreeMap<u64, bool>>);
 /// Returns whether control copies hold `entry` of a log of `center`. Every gateway logs every report of a satellite at its
 /// own center, so only the outcomes of the center's own commands need a further copy.
 fn is_in_control_copies(entry: &Entry, center: NodeId) -> bool {
-    match entry.get_outcome() {
-        Some(outcome) => outcome.center == center,
-        None => entry.is_control() && !matches!(entry, Entry::ChainLink(_)),
+    match entry.list_outcomes() {
+        [] => entry.is_control() && !matches!(entry, Entry::ChainLink(_)),
+        outcomes => outcomes.iter().any(|outcome| outcome.center == center),
     }
 }
 

@@ -282,10 +282,10 @@ impl Outbox {
 /// With a WAN, the gateway that follows a command's center in the registry also submits the outcome there, so that the
 /// center's clients see it even if its own gateway is down or compromised.
 fn find_backed_up_center(registry: &Registry, queued: &QueuedEntry) -> Option<NodeId> {
-    let center = queued.entry.get_outcome()?.center;
     let mut centers = registry.list_active_centers();
-    let predecessor = centers.clone().rfind(|other| *other < queued.center).or(centers.next_back())?;
-    (registry.parameters.has_wan && center == predecessor && center != queued.center).then_some(center)
+    let center = centers.clone().rfind(|other| *other < queued.center).or(centers.next_back())?;
+    let has_outcome = queued.entry.list_outcomes().iter().any(|outcome| outcome.center == center);
+    (registry.parameters.has_wan && has_outcome && center != queued.center).then_some(center)
 }
 
 fn get_copy_share(peer: NodeId) -> Share {

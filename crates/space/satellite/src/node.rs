@@ -161,10 +161,11 @@ impl SatelliteNode {
 
     fn adopt_returned_outcomes(&mut self) {
         while let Some(event) = self.relay.get_courier_mut().poll_event() {
-            if let courier::Event::Report { report, peer: Some(_), is_key_replaced: false, .. } = event
-                && let Some(outcome) = report.get_outcome()
-            {
-                self.gate.adopt_outcome(self.relay.get_root_state(), outcome);
+            if let courier::Event::Report { report, peer: Some(_), is_key_replaced: false, .. } = event {
+                report
+                    .list_outcomes()
+                    .iter()
+                    .for_each(|outcome| self.gate.adopt_outcome(self.relay.get_root_state(), outcome));
             }
         }
     }
@@ -289,7 +290,7 @@ impl SatelliteMachine for SatelliteNode {
         self.adopt_returned_outcomes();
         let request = self.run_gate(now);
         let outcomes = self.gate.take_outcomes();
-        self.reporter.report_outcomes(now, self.gate.get_time(), &mut self.relay, &outcomes);
+        self.reporter.report_outcomes(now, self.gate.get_time(), &mut self.relay, &outcomes, request.is_some());
         let transmits = self.relay.poll_transmits(now);
         let gate_write = self.take_gate_write();
         let is_counter_increment_due = gate_write.as_ref().is_some_and(|write| write.is_counter_increment_due);

@@ -34,9 +34,13 @@ impl Reporter {
         gate_time: MissionTime,
         relay: &mut Relay,
         outcomes: &[Outcome],
+        is_gate_busy: bool,
     ) {
         for outcome in outcomes {
             relay.get_courier_mut().record_outcome(gate_time, outcome.clone());
+        }
+        if relay.get_courier().has_open_batch(gate_time, is_gate_busy) {
+            return;
         }
         let root = relay.get_root_state();
         let satellite = relay.get_setup().node;

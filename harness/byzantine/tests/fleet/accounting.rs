@@ -46,7 +46,7 @@ pub fn send_to_gateway(fleet: &mut VirtualFleet, center: NodeId, message: ToGate
 fn list_final_centers(fleet: &VirtualFleet, command: CommandId) -> BTreeSet<NodeId> {
     let is_execution = |outcome: &Outcome| (outcome.command, outcome.kind) == (command, Executed);
     let entries = fleet.ground.final_entries.iter();
-    entries.filter(|(_, leaf)| leaf.entry.get_outcome().is_some_and(is_execution)).map(|(center, _)| *center).collect()
+    entries.filter(|(_, leaf)| leaf.entry.list_outcomes().iter().any(is_execution)).map(|(center, _)| *center).collect()
 }
 
 fn read_chain(fleet: &VirtualFleet) -> Arc<OutcomeChainState> {
@@ -55,7 +55,7 @@ fn read_chain(fleet: &VirtualFleet) -> Arc<OutcomeChainState> {
 
 /// Counts the outcomes that the target keeps on its disk.
 fn count_kept_outcomes(fleet: &VirtualFleet) -> usize {
-    read_chain(fleet).list_unproven_links().filter(|link| link.get_outcome().is_some()).count()
+    read_chain(fleet).list_unproven_links().filter(|link| !link.list_outcomes().is_empty()).count()
 }
 
 fn get_chain_status(fleet: &mut VirtualFleet, center: NodeId) -> ChainStatus {
@@ -108,7 +108,9 @@ fn log_command_of_private_branch_at_another_center() {
         let expected = CommandCopy::from_bundle(&bundle).unwrap();
         fleet.run_until(40, |fleet| {
             let links = fleet.ground.final_entries.iter().filter(|(center, _)| *center == CENTERS[1]);
-            links.filter_map(|(_, leaf)| leaf.entry.get_link()?.link.get_copy()).any(|copy| *copy == expected)
+            links
+                .filter_map(|(_, leaf)| leaf.entry.get_link()?.link.list_copies().first())
+                .any(|copy| *copy == expected)
         });
         let receipt = FromGateway::Certificate(CheckpointCertificate::Receipt(expected.ground_proof.unwrap().receipt));
         assert!(fleet.get_gateway(CENTERS[1]).list_validator_messages(CENTERS[0]).contains(&receipt));

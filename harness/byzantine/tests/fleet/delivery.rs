@@ -48,7 +48,7 @@ fn deliver_through_another_antenna_without_wan() {
     let burn = fleet.submit_burn(TARGET);
     fleet.run_until(12, |fleet| {
         let mut entries = fleet.ground.gateway_entries.iter();
-        entries.any(|(center, entry)| *center == CENTERS[0] && entry.get_outcome().is_some())
+        entries.any(|(center, entry)| *center == CENTERS[0] && !entry.list_outcomes().is_empty())
     });
     assert_eq!(fleet.ground.list_outcomes(TARGET, burn), [Executed]);
 }

@@ -103,7 +103,7 @@ impl Ground {
         for (satellite, command) in commands {
             let answer = self.messages.iter().find(|(_, message)| {
                 let ToGateway::FinalEntries { leaves, .. } = message else { return false };
-                leaves[0].leaf.entry.get_outcome().is_some_and(|outcome| {
+                leaves[0].leaf.entry.list_outcomes().iter().any(|outcome| {
                     outcome.satellite == *satellite && outcome.command == *command && outcome.kind.is_terminal()
                 })
             });
@@ -129,7 +129,7 @@ impl Ground {
 
     /// Lists the distinct outcomes that `satellite` has signed for `command` and that a gateway has logged.
     pub fn list_outcomes(&self, satellite: NodeId, command: CommandId) -> Vec<OutcomeKind> {
-        let outcomes = self.gateway_entries.iter().filter_map(|(_, entry)| entry.get_outcome());
+        let outcomes = self.gateway_entries.iter().flat_map(|(_, entry)| entry.list_outcomes());
         let kinds = outcomes
             .filter(|outcome| (outcome.satellite, outcome.command) == (satellite, command))
             .map(|outcome| outcome.kind);

@@ -90,7 +90,7 @@ fn send_receipt_to_connecting_validator_although_a_satellite_forges_receipts() {
         fleet.wait_for_outcome(TARGET, command, OutcomeKind::Executed);
         fleet.run_for(HOUR_MS);
         let mut links = fleet.ground.gateway_entries.iter().filter_map(|(_, entry)| entry.get_link());
-        let genuine = links.find(|signed| signed.link.get_copy().is_some()).unwrap().link.clone();
+        let genuine = links.find(|signed| !signed.link.list_copies().is_empty()).unwrap().link.clone();
         let satellite = NodeId(4);
         let now = fleet.now;
         let signer = fleet.keys.create_signer(KeyOwner::Satellite(satellite));

@@ -448,8 +448,9 @@ fn report_recovery_command_of_wiped_satellite_without_root_quorum() {
     assert_eq!((fleet.count_executions(command), fleet.ground.list_outcomes(TARGET, command)), (1, vec![Executed]));
 
     fleet.start_node(NodeId(1));
-    let is_link_of_command =
-        |entry: &Entry| entry.get_link().is_some() && entry.get_outcome().is_some_and(|found| found.command == command);
+    let is_link_of_command = |entry: &Entry| {
+        entry.get_link().is_some() && entry.list_outcomes().iter().any(|found| found.command == command)
+    };
     fleet.run_until(24, |fleet| fleet.ground.gateway_entries.iter().any(|(_, entry)| is_link_of_command(entry)));
     assert_eq!(fleet.count_executions(command), 1);
 }

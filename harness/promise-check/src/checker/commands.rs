@@ -4,7 +4,7 @@ use super::signatures::verify_statement;
 use super::{Checker, Rule};
 use crate::node_log::Execution;
 use crate::record::{Event, Location, Record};
-use crate::tree::hash_parts;
+use crate::tree::{compute_path_root, hash_leaf_bytes, hash_parts};
 use orbital_protocol::{
     ChainEvent, ChainLink, CommandAction, CommandId, CommandOrder, DeliveryEvent, Entry, GovernanceAction, Hash,
     MissionTime, NodeId, OutcomeKind, SignedCommand, SignedLink, codec,
@@ -90,28 +90,28 @@ impl Checker<'_> {
                 Entry::Delivery(delivery) if matches!(delivery.event, DeliveryEvent::Uplinked { .. }) => {
                     commands.entry(delivery.command).or_default().is_uplink_logged = true;
                 }
-                Entry::ChainedOutcome(signed) if !is_orphaned => {
-                    let Some(outcome) = signed.link.get_outcome() else { continue };
-                    let is_signed = self.is_link_signed(outcome.satellite, signed);
-                    self.require(Rule::OutcomeIsTrue, is_signed, || format!("{location:?} has an invalid signature"));
-                    if let ChainEvent::Outcome { copy: Some(copy), .. } = &signed.link.event
-                        && self.is_private(Location { log: copy.log, index: copy.index })
-                        && log.center != copy.log.center
-                        && self.is_anchored(location)
-                    {
-                        self.add_copy(
-                            &mut commands,
-                            &copy.command,
-                            Location { log: copy.log, index: copy.index },
-                            false,
-                        );
+                Entry::ChainedOutcome(signed) | Entry::ChainLink(signed) if !is_orphaned => {
+                    for copy in signed.link.list_copies() {
+                        let claimed_location = Location { log: copy.log, index: copy.index };
+                        if self.is_private(claimed_location)
+                            && log.center != copy.log.center
+                            && self.is_anchored(location)
+                        {
+                            self.add_copy(&mut commands, &copy.command, claimed_location, false);
+                        }
                     }
-                    let facts = commands.entry(outcome.command).or_default();
-                    facts.outcomes.insert(outcome.kind);
-                    facts.outcome_time = facts.outcome_time.max(signed.link.time);
-                    facts.outcome_centers.extend(outcome.kind.is_terminal().then_some(log.center));
-                    if self.is_anchored(location) {
-                        facts.root_final_outcomes.insert(outcome.kind);
+                    for outcome in signed.link.list_outcomes() {
+                        let is_signed = self.is_link_signed(outcome.satellite, signed);
+                        self.require(Rule::OutcomeIsTrue, is_signed, || {
+                            format!("{location:?} has an invalid signature")
+                        });
+                        let facts = commands.entry(outcome.command).or_default();
+                        facts.outcomes.insert(outcome.kind);
+                        facts.outcome_time = facts.outcome_time.max(signed.link.time);
+                        facts.outcome_centers.extend(outcome.kind.is_terminal().then_some(log.center));
+                        if self.is_anchored(location) {
+                            facts.root_final_outcomes.insert(outcome.kind);
+                        }
                     }
                 }
                 _ => {}
@@ -203,11 +203,20 @@ impl Checker<'_> {
     }
 
     fn add_copy(&self, commands: &mut Commands, command: &SignedCommand, location: Location, is_root_final: bool) {
-        let statement = codec::encode(&command.order);
+        let order_bytes = codec::encode(&command.order);
         let valid_keys = command.signatures.iter().filter_map(|(id, signature)| {
             let principal = self.run.genesis.registry.principals.get(id)?;
-            verify_statement(self.genesis_hash, "orbital/1/command", &statement, &principal.key, signature)
-                .then_some(principal.key)
+            let (domain, statement) = match &command.sequence {
+                Some(proof) if proof.signer == *id => {
+                    let order_hash = hash_parts([&codec::encode("orbital/1/command"), &order_bytes]);
+                    let (index, count) = (proof.index.into(), proof.command_count);
+                    let root =
+                        compute_path_root(hash_leaf_bytes(&order_hash.0), index, count.into(), &proof.inclusion)?;
+                    ("orbital/1/command-sequence", codec::encode(&(count, root)))
+                }
+                _ => ("orbital/1/command", order_bytes.clone()),
+            };
+            verify_statement(self.genesis_hash, domain, &statement, &principal.key, signature).then_some(principal.key)
         });
         let required_count =
             if self.is_hazardous(&command.order) || command.order.extensions.needs_approver { 2 } else { 1 };

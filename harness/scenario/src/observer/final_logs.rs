@@ -114,11 +114,11 @@ impl Observer {
             return;
         }
         points.insert(point);
-        if let Some(copy) = leaf.entry.get_link().and_then(|signed| signed.link.get_copy()) {
+        for copy in leaf.entry.get_link().into_iter().flat_map(|signed| signed.link.list_copies()) {
             self.final_logs.command_copies.insert(copy.command.order.compute_id());
             self.register_command(&copy.command);
         }
-        if let Some(outcome) = leaf.entry.get_outcome() {
+        for outcome in leaf.entry.list_outcomes() {
             let times = self.final_logs.outcomes.entry((satellite, outcome.command)).or_default();
             let time = times.entry(outcome.kind).or_insert(final_time);
             *time = final_time.min(*time);

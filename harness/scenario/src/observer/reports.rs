@@ -21,10 +21,10 @@ impl Observer {
         if let Entry::Governance(signed) = entry {
             self.observe_logged_operation(now, log, &signed.operation);
         }
-        if let Some(outcome) = entry.get_outcome()
-            && entry.verify_satellite_signature(&self.verifier).is_ok()
-        {
-            self.reports.logged_outcomes.entry(outcome.command).or_default().push((now, log, outcome.clone()));
+        if !entry.list_outcomes().is_empty() && entry.verify_satellite_signature(&self.verifier).is_ok() {
+            for outcome in entry.list_outcomes() {
+                self.reports.logged_outcomes.entry(outcome.command).or_default().push((now, log, outcome.clone()));
+            }
         }
     }
 

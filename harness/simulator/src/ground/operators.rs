@@ -29,32 +29,54 @@ impl Ground {
             return self.submit_item(context, center, Branch::First, item);
         };
         let command = context.scenario.commands[index];
-        if context.scenario.awaits_launch(command.satellite, &self.client_heads[&center].state.registry) {
+        if context.scenario.continues_upload(index) {
+            return Ok(());
+        }
+        let head = self.client_heads[&center].clone();
+        let registry = &head.state.registry;
+        if context.scenario.awaits_launch(command.satellite, registry) {
             context.schedule_after(LAUNCH_POLL_INTERVAL_MS, GroundEvent::SubmissionDue(submission));
             return Ok(());
         }
         let branch = if index % 2 == 1 { Branch::Second } else { Branch::First };
-        let incarnation = self.client_heads[&center].state.get_incarnation(command.satellite);
-        let (order, image) = self.operators.issue_order(&context.scenario, index, incarnation);
-        tracing::debug!(now = %context.now, index, command = ?order.compute_id(), "operators issue a command");
-        let [request, approval] = [1, 2].map(|count| context.keys.sign_command(order.clone(), &OPERATORS[..count]));
-        if let Some((cancel_time, cancellation)) = context.scenario.create_cancellation(index, &order) {
-            let item = Box::new(create_control_item(context, cancellation));
-            context.schedule_at(cancel_time, GroundEvent::LogRequest { center, item });
+        let incarnation = head.state.get_incarnation(command.satellite);
+        let indexes = context.scenario.list_upload_indexes(index);
+        let (mut orders, mut image) = (Vec::new(), None);
+        for index in indexes.clone() {
+            let order;
+            (order, image) = self.operators.issue_order(&context.scenario, index, incarnation);
+            tracing::debug!(now = %context.now, index, command = ?order.compute_id(), "operators issue a command");
+            if let Some((cancel_time, cancellation)) = context.scenario.create_cancellation(index, &order) {
+                let item = Box::new(create_control_item(context, cancellation));
+                context.schedule_at(cancel_time, GroundEvent::LogRequest { center, item });
+            }
+            orders.push(order);
         }
         let origin = Origin::Harness(subject);
-        let item = if command.kind == CommandKind::Routine {
-            Item::from_call(request, origin, OperatorCall::Issue { approval: None })
+        let sign_order = |count: usize| context.keys.sign_command(orders[0].clone(), &OPERATORS[..count]);
+        let item = if orders.len() > 1 {
+            let signer = context.keys.create_signer(KeyOwner::Principal(OPERATORS[0]));
+            let commands = SignedCommand::sign_orders(&context.keys.context, registry, OPERATORS[0], &*signer, &orders);
+            let mut items = commands.into_iter().zip(indexes.clone()).map(|(command, index)| {
+                Item::new(Entry::Command(Box::new(command)), Origin::Harness(Subject::Command(index)))
+            });
+            let first = items.next().expect("an upload has a command");
+            Item { followers: items.collect(), ..first }
+        } else if command.kind == CommandKind::Routine {
+            Item::from_call(sign_order(1), origin, OperatorCall::Issue { approval: None })
         } else {
             // A revoked approver cannot connect, so the operator logs that signature.
-            let principals = &self.client_heads[&center].state.registry.principals;
-            let call = principals.contains_key(&FleetSpec::SECOND_OPERATOR).then_some(OperatorCall::Approve);
-            let approval = Item { entry: Entry::Command(Box::new(approval)), origin, image, call };
-            Item::from_call(request, Origin::Background, OperatorCall::Issue { approval: Some(Box::new(approval)) })
+            let call = registry.principals.contains_key(&FleetSpec::SECOND_OPERATOR).then_some(OperatorCall::Approve);
+            let approval = Item { image, call, ..Item::new(Entry::Command(Box::new(sign_order(2))), origin) };
+            Item::from_call(
+                sign_order(1),
+                Origin::Background,
+                OperatorCall::Issue { approval: Some(Box::new(approval)) },
+            )
         };
         self.submit_item(context, center, branch, item)?;
         if self.options.has_command_reviews {
-            self.schedule_reviews(context, branch, index, &order)?;
+            indexes.zip(&orders).try_for_each(|(index, order)| self.schedule_reviews(context, branch, index, order))?;
         }
         Ok(())
     }

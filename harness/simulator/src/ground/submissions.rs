@@ -38,11 +38,13 @@ pub(crate) struct Item {
     pub image: Option<Vec<u8>>,
     /// How operators log the command in `entry`. Without it, the entry is submitted as it is.
     pub call: Option<OperatorCall>,
+    /// The further commands of an upload, which share the submission.
+    pub followers: Vec<Item>,
 }
 
 impl Item {
     pub fn new(entry: Entry, origin: Origin) -> Self {
-        Self { entry, origin, image: None, call: None }
+        Self { entry, origin, image: None, call: None, followers: Vec::new() }
     }
 
     pub(super) fn from_call(command: SignedCommand, origin: Origin, call: OperatorCall) -> Self {
@@ -132,14 +134,17 @@ impl Ground {
         let ClientProcess { client, submitters, signals, machine, .. } = self.wake_client(context, id);
         let open_submitter = || Arc::new(client.open_submitter_with_limits(center, SubmitLimits::UNLIMITED));
         let submitter = submitters.entry(center).or_insert_with(open_submitter).clone();
-        let Item { entry, call, .. } = item.clone();
+        let Item { entry, call, followers, .. } = item.clone();
         let signals = signals.clone();
         let now = context.now;
         let record_result = move |result| signals.results.lock().push((center, item, result));
         match (entry, call) {
             (Entry::Command(command), Some(call)) => machine
                 .handle_operation(async move { record_result(call.log_command(&submitter, &command, now).await) }),
-            (entry, _) => submitter.submit_with_callback(vec![entry], record_result)?,
+            (entry, _) => {
+                let entries = [entry].into_iter().chain(followers.into_iter().map(|item| item.entry)).collect();
+                submitter.submit_with_callback(entries, record_result)?
+            }
         }
         self.poll_client(context, id)
     }
@@ -277,13 +282,16 @@ impl Ground {
         context: &mut Context,
         id: ClientId,
         center: NodeId,
-        item: Item,
+        mut item: Item,
         result: Result<Acknowledgement, ClientError>,
     ) -> anyhow::Result<()> {
         let error = match result {
             Ok(acknowledgement) => {
                 self.stall_starts.remove(&(id, center));
-                return self.complete_item(context, id.branch, item, &acknowledgement);
+                let followers = std::mem::take(&mut item.followers);
+                return [item].into_iter().chain(followers).zip(0..).try_for_each(|(item, position)| {
+                    self.complete_item(context, id.branch, item, &acknowledgement, position)
+                });
             }
             Err(error) => error,
         };
@@ -306,8 +314,9 @@ impl Ground {
             context.schedule_delivery(gateway, gateway, result);
         } else if has_newer_epoch && is_repeatable {
             self.failed_items.push((center, item));
-        } else if let Some(index) = item.get_command_index() {
-            context.observer.observe_refusal(index);
+        } else {
+            let indexes = [&item].into_iter().chain(&item.followers).filter_map(Item::get_command_index);
+            indexes.for_each(|index| context.observer.observe_refusal(index));
         }
         Ok(())
     }
@@ -318,8 +327,10 @@ impl Ground {
         branch: Branch,
         item: Item,
         acknowledgement: &Acknowledgement,
+        position: u16,
     ) -> anyhow::Result<()> {
-        let Acknowledgement { log, first_index: index, ref certificate, .. } = *acknowledgement;
+        let Acknowledgement { log, first_index, ref certificate, .. } = *acknowledgement;
+        let index = first_index + u64::from(position);
         let center = log.center;
         let holders = self.list_validators(log).filter_map(|validator| {
             let mut copies = validator.list_branches().into_iter();
@@ -333,7 +344,7 @@ impl Ground {
             Some(OperatorCall::Request { .. }) => copy.read_leaf(index)?.entry,
             _ => item.entry.clone(),
         };
-        let leaf = &acknowledgement.create_leaf(0, entry);
+        let leaf = &acknowledgement.create_leaf(position, entry);
         let second_step = item.create_second_step(&leaf.entry);
         if let CheckpointCertificate::Receipt(receipt) = &**certificate {
             // Every Byzantine gateway gets a command that is only ground-final, for it to uplink.
@@ -345,7 +356,7 @@ impl Ground {
             }
             self.record_fork_receipt(validator, receipt);
         }
-        if let Some(outcome) = leaf.entry.get_outcome() {
+        for outcome in leaf.entry.list_outcomes() {
             tracing::debug!(now = %context.now, %log, ?outcome, "an outcome has a receipt");
         }
         if let Entry::Delivery(delivery) = &leaf.entry {

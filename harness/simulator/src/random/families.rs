@@ -4,6 +4,7 @@ use super::disruption::Disruption;
 use super::{FAULT_END, HOUR_MS, RandomRun, choose};
 use orbital_protocol::{MissionTime, NodeId};
 use orbital_scenario::generator::GeneratorOptions;
+use orbital_scenario::{CommandKind, ScenarioCommand};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -31,7 +32,33 @@ impl SeedFamily {
     }
 }
 
+/// The eight families repeat, and every second repetition also has uploads.
+pub(super) fn has_uploads(seed: u64) -> bool {
+    seed / FAMILY_SEED_COUNT / 8 % 2 == 1
+}
+
 impl RandomRun {
+    /// Adds two uploads for the targets of other commands. A member follows the one before it in every second upload, and a
+    /// quarter of the members are cancelled.
+    pub(super) fn add_uploads(&mut self, random: &mut ChaCha8Rng) {
+        for _ in 0..2 {
+            let ScenarioCommand { center, satellite, .. } = choose(random, &self.scenario.commands);
+            let submit_time = MissionTime(random.random_range(0..FAULT_END.0));
+            let is_chained: bool = random.random();
+            let mut execute_time = submit_time.add_ms(random.random_range(0..4 * HOUR_MS));
+            for index in 0..random.random_range(2..=6) {
+                execute_time = execute_time.add_ms(random.random_range(0..2 * HOUR_MS));
+                let cancel_delay_ms = random.random_ratio(1, 4).then(|| random.random_range(0..8 * HOUR_MS));
+                self.scenario.commands.push(ScenarioCommand {
+                    execute_time: Some(execute_time),
+                    cancel_time: cancel_delay_ms.map(|delay_ms| submit_time.add_ms(delay_ms)),
+                    predecessor: (is_chained && index > 0).then(|| self.scenario.commands.len() - 1),
+                    ..ScenarioCommand::new(submit_time, center, satellite, CommandKind::Routine)
+                });
+            }
+        }
+    }
+
     pub(super) fn draw_family(&mut self, random: &mut ChaCha8Rng, generator: &GeneratorOptions) {
         match self.family {
             SeedFamily::General => {}

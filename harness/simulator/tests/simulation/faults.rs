@@ -210,6 +210,12 @@ fn keep_promises_in_default_mode_on_random_seeds() {
 }
 
 #[test]
+fn keep_promises_on_random_seeds_with_uploads() {
+    assert_seeds_pass(8_000_000..8_000_003);
+    assert_seeds_pass(10_000_000..10_000_003);
+}
+
+#[test]
 fn keep_promises_when_only_gateway_forges_time() {
     assert_seeds_pass(5352..5353);
 }

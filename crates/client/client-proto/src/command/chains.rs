@@ -20,7 +20,7 @@ impl Client {
         };
         let Some(Outcome { satellite, time, .. }) = find_unproven_outcome(catalog) else { return };
         // The satellite's clock may be ahead.
-        let outcome_entries = catalog.list_entries(&id).filter(|entry| entry.leaf.entry.get_outcome().is_some());
+        let outcome_entries = catalog.list_entries(&id).filter(|entry| entry.leaf.entry.find_outcome(id).is_some());
         let start_time = outcome_entries.map(|entry| entry.leaf.time).fold(time, MissionTime::min);
         let needs_more = |catalog: &CommandCatalog| find_unproven_outcome(catalog).is_some();
         let read = self.add_statements(catalog, keys, centers, satellite, start_time, needs_more);

@@ -176,7 +176,7 @@ impl Client {
 
 impl Evidence {
     fn list_executed_orders(&self) -> Vec<EntryLocation> {
-        let outcomes = self.entries.iter().filter_map(|proven| proven.entry.leaf.entry.get_outcome());
+        let outcomes = self.entries.iter().flat_map(|proven| proven.entry.leaf.entry.list_outcomes());
         let ids = BTreeSet::from_iter(outcomes.filter(|outcome| is_execution(outcome)).map(|outcome| outcome.command));
         self.order_locations.iter().filter(|(id, _)| ids.contains(id)).map(|(_, location)| *location).collect()
     }

@@ -129,10 +129,20 @@ impl Submitter {
         Ok((command.order.compute_id(), self.submit_entries(vec![Entry::Command(Box::new(command))]).await?))
     }
 
-    /// Signs and logs the orders of a campaign. If one is invalid, none is logged.
+    /// Signs and logs the orders of a campaign, as [sequences](SignedCommand::sign_orders) where they form any. If one is
+    /// invalid, none is logged.
     pub async fn issue_campaign(&self, orders: Vec<CommandOrder>) -> Result<(), ClientError> {
         self.get_client().announce_orders(self.get_center(), &Vec::from_iter(&orders), false).await?;
-        let commands = orders.into_iter().map(|order| self.sign_new_order(order)).collect::<Result<_, _>>()?;
+        let client = self.get_client();
+        let (context, head) = (client.get_session().get_context(), client.get_session().get_head());
+        let commands = SignedCommand::sign_orders(
+            context,
+            &head.state.registry,
+            client.get_principal()?,
+            &*client.0.signer,
+            &orders,
+        );
+        let commands = commands.into_iter().map(|command| self.check_new_command(command)).collect::<Result<_, _>>()?;
         self.submit_commands(commands).await.map(drop)
     }
 
@@ -207,7 +217,10 @@ impl Submitter {
     }
 
     fn sign_new_order(&self, order: CommandOrder) -> Result<SignedCommand, ClientError> {
-        let command = self.sign_command(SignedCommand::create_unsigned(order))?;
+        self.check_new_command(self.sign_command(SignedCommand::create_unsigned(order))?)
+    }
+
+    fn check_new_command(&self, command: SignedCommand) -> Result<SignedCommand, ClientError> {
         match self.authorize_command(&command) {
             Ok(_) | Err(CommandError::MissingApprover) => Ok(command),
             Err(error) => Err(error.into()),

@@ -194,8 +194,7 @@ impl Client {
     /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
     pub(super) async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Listing, ClientError> {
         let is_expected = |_: &EntryLocation, leaf: &Leaf| {
-            CommandCatalog::get_command_id(&leaf.entry) == Some(id)
-                || CommandCatalog::list_target_ids(&leaf.entry).contains(&id)
+            leaf.entry.list_command_ids().contains(&id) || CommandCatalog::list_target_ids(&leaf.entry).contains(&id)
         };
         let log = self.get_session().get_current_log(center)?;
         self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await

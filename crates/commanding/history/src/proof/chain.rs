@@ -14,14 +14,25 @@ pub(super) struct LoggedPoint<'a> {
 }
 
 impl LoggedPoint<'_> {
-    /// Returns when the event happened, by the satellite's clock, capped at the time of logging.
+    /// Returns when the first event happened, by the satellite's clock, capped at the time of logging.
     pub fn get_event_time(&self) -> MissionTime {
-        self.get_signed_event_time().min(self.entry.leaf.time)
+        let Leaf { entry, time, .. } = &self.entry.leaf;
+        let outcome_times = entry.list_outcomes().iter().map(|outcome| outcome.time);
+        outcome_times.fold(get_signed_time(&self.entry.leaf).min(*time), MissionTime::min)
     }
 
-    /// The cap corrects a clock that is ahead, and must not let a center move an event out of `period`.
-    pub fn is_event_in(&self, period: &RangeInclusive<MissionTime>) -> bool {
-        self.get_event_time() <= *period.end() && self.get_signed_event_time() >= *period.start()
+    pub fn has_event_in(&self, period: &RangeInclusive<MissionTime>) -> bool {
+        match self.entry.leaf.entry.list_outcomes() {
+            [] => self.is_event_in(MissionTime::MAX, period),
+            outcomes => outcomes.iter().any(|outcome| self.is_event_in(outcome.time, period)),
+        }
+    }
+
+    /// A satellite adds an outcome to its chain after `outcome_time`. The cap at the time of logging corrects a clock that is
+    /// ahead, and must not let a center move an event out of `period`.
+    pub fn is_event_in(&self, outcome_time: MissionTime, period: &RangeInclusive<MissionTime>) -> bool {
+        let signed_time = get_signed_time(&self.entry.leaf).min(outcome_time);
+        signed_time.min(self.entry.leaf.time) <= *period.end() && signed_time >= *period.start()
     }
 
     /// Returns whether this is the first link of the satellite's first incarnation.
@@ -32,12 +43,6 @@ impl LoggedPoint<'_> {
     /// Either the satellite's clock or the center's may be behind, so both must agree. No link precedes the origin.
     fn is_before(&self, time: MissionTime) -> bool {
         get_signed_time(&self.entry.leaf) < time && (self.entry.leaf.time <= time || self.is_origin())
-    }
-
-    /// A satellite adds an outcome to its chain a moment after deciding it.
-    fn get_signed_event_time(&self) -> MissionTime {
-        let time = get_signed_time(&self.entry.leaf);
-        self.entry.leaf.entry.get_outcome().map_or(time, |outcome| outcome.time.min(time))
     }
 }
 

@@ -77,8 +77,8 @@ impl<'a> Selection<'a> {
         let mut known_outcomes = BTreeSet::new();
         for logged in &points {
             self.add_evidence(logged.entry);
-            if let Some(outcome) = self.get_execution(logged.entry)
-                && logged.is_event_in(&self.period)
+            for outcome in
+                self.list_executions(logged.entry).filter(|outcome| logged.is_event_in(outcome.time, &self.period))
             {
                 let is_new = known_outcomes.insert(outcome);
                 chained_executions.extend(is_new.then_some(outcome));
@@ -87,7 +87,7 @@ impl<'a> Selection<'a> {
         // Where the chain proves nothing, outcomes from before the satellite kept a chain are listed.
         let mut executions = Vec::new();
         for entry in self.entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Outcome(_))) {
-            if let Some(outcome) = self.get_execution(entry).filter(|outcome| !known_outcomes.contains(outcome))
+            if let Some(outcome) = self.list_executions(entry).find(|outcome| !known_outcomes.contains(outcome))
                 && report.unproven_periods.iter().any(|period| (period.from..=period.until).contains(&outcome.time))
                 && verify_statement(self.keys, self.satellite, &entry.leaf).is_some()
             {
@@ -105,17 +105,22 @@ impl<'a> Selection<'a> {
         executions
     }
 
-    /// Returns the outcome in `entry` if it says that a command ran or may have run on the satellite.
-    fn get_execution(&self, entry: &'a LoggedEntry) -> Option<&'a Outcome> {
-        let outcome = entry.leaf.entry.get_outcome().filter(|outcome| outcome.satellite == self.satellite)?;
-        is_execution(outcome).then_some(outcome)
+    /// Lists the outcomes in `entry` that say that a command ran or may have run on the satellite.
+    fn list_executions(&self, entry: &'a LoggedEntry) -> impl Iterator<Item = &'a Outcome> + use<'a> {
+        let satellite = self.satellite;
+        entry
+            .leaf
+            .entry
+            .list_outcomes()
+            .iter()
+            .filter(move |outcome| outcome.satellite == satellite && is_execution(outcome))
     }
 
     /// `copies` has those of the ledgers, and then those of the satellite in chain order.
     fn add_order(&mut self, outcome: &Outcome, copies: &[LoggedCopy<'_>]) -> Option<OrderRecord> {
         let command = outcome.command;
         let precedes_outcome = |copy: &&LoggedCopy<'_>| {
-            copy.entry.leaf.entry.get_outcome().is_some_and(|reported| reported.time <= outcome.time)
+            copy.entry.leaf.entry.find_outcome(command).is_some_and(|reported| reported.time <= outcome.time)
         };
         let admitted = copies.iter().rfind(precedes_outcome);
         let selected = self.keys.select_admitted_copy(copies, admitted.map(|copy| copy.command), outcome.time);
@@ -165,14 +170,16 @@ fn select_evidence(
     let last_proven_ms = points.last().map_or(0, |logged| logged.get_event_time().0.saturating_sub(1));
     let to = to.unwrap_or(from.max(MissionTime(last_proven_ms)));
     // The link of an event in the period must not pass for the first point after it.
-    for logged in points.iter_mut().filter(|logged| logged.is_event_in(&(from..=to))) {
+    for logged in points.iter_mut().filter(|logged| logged.has_event_in(&(from..=to))) {
         logged.point.time = logged.point.time.min(to);
     }
 
     let mut copies = BTreeMap::<_, Vec<_>>::new();
     let ledger_entries = entries.iter().copied().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
-    for copy in ledger_entries.chain(points.iter().map(|logged| logged.entry)).filter_map(LoggedCopy::from_entry) {
-        copies.entry(copy.command.order.compute_id()).or_default().push(copy);
+    for entry in ledger_entries.chain(points.iter().map(|logged| logged.entry)) {
+        for id in entry.leaf.entry.list_command_ids() {
+            copies.entry(id).or_default().extend(LoggedCopy::from_entry(entry, id));
+        }
     }
 
     let mut selection =
@@ -202,8 +209,8 @@ fn find_chain_start(
 ) -> Option<MissionTime> {
     let start = points.first().filter(|first| first.is_origin())?.entry.leaf.entry.get_link()?.link.time.add_ms(1);
     let is_earlier_outcome = |leaf: &Leaf| {
-        (leaf.entry.get_outcome())
-            .is_some_and(|outcome| outcome.time < start && verify_statement(keys, outcome.satellite, leaf).is_some())
+        (leaf.entry.list_outcomes().iter())
+            .any(|outcome| outcome.time < start && verify_statement(keys, outcome.satellite, leaf).is_some())
     };
     (!entries.iter().any(|entry| is_earlier_outcome(&entry.leaf))).then_some(start)
 }

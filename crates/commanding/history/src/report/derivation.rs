@@ -19,13 +19,13 @@ impl CommandReport {
         let statements = SatelliteStatements::from_entries(keys, &entries, chains);
         let ledger_entries = entries.iter().filter(|entry| matches!(entry.leaf.entry, Entry::Command(_)));
         let mut copies: Vec<_> =
-            ledger_entries.chain(&statements.authentic).filter_map(|entry| LoggedCopy::from_entry(entry)).collect();
+            ledger_entries.chain(&statements.authentic).filter_map(|entry| LoggedCopy::from_entry(entry, id)).collect();
         let order = &copies.first()?.command.order;
         let issued_at = copies.iter().map(|copy| copy.logged_at).min()?;
-        let sequence = OutcomeSequence::from_statements(&statements.authentic, order.satellite);
+        let sequence = OutcomeSequence::from_statements(&statements.authentic, order.satellite, id);
         let outcomes = sequence.list_outcomes();
         let mut replaced_key_outcomes =
-            OutcomeSequence::from_statements(&statements.unproven, order.satellite).list_outcomes();
+            OutcomeSequence::from_statements(&statements.unproven, order.satellite, id).list_outcomes();
         replaced_key_outcomes.retain(|outcome| !outcomes.contains(outcome));
         let deliveries = list_deliveries(&entries, order);
         let has_uplink = deliveries.iter().any(|delivery| matches!(delivery.event, DeliveryEvent::Uplinked { .. }));
@@ -158,7 +158,7 @@ impl CommandReport {
                 holding_boots,
                 unapproved_outcome_time: first_outcome_time.filter(|_| is_unreleased && has_only_refusals),
                 terminal_outcome_logged_at: (statements.authentic.iter())
-                    .find(|entry| entry.leaf.entry.get_outcome().is_some_and(|outcome| outcome.kind.is_terminal()))
+                    .find(|entry| entry.leaf.entry.find_outcome(id).is_some_and(|outcome| outcome.kind.is_terminal()))
                     .map(|entry| entry.leaf.time),
                 finished_target: None,
             },

@@ -55,11 +55,11 @@ impl CommandReport {
         chains: ChainQueries<'_>,
     ) -> Option<Self> {
         let judge_copy = |entry: &LoggedEntry| {
-            let copy = LoggedCopy::from_entry(entry)?;
+            let copy = LoggedCopy::from_entry(entry, id)?;
             Some(self.is_cancellable_by(keys, copy.command, copy.logged_at))
         };
         if entries.iter().any(|entry| judge_copy(entry) == Some(true)) {
-            entries.retain(|entry| judge_copy(entry) != Some(false) || entry.leaf.entry.get_outcome().is_some());
+            entries.retain(|entry| judge_copy(entry) != Some(false) || entry.leaf.entry.find_outcome(id).is_some());
         }
         let mut request = Self::from_entries(keys, id, entries, chains)?;
         request.apply_target(self);

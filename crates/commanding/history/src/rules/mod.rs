@@ -248,7 +248,7 @@ impl CommandReport {
 
     /// Returns the operator who must sign first, if this is a packet that a mission gate has logged without a signature.
     pub fn find_awaited_owner(&self, registry: &Registry) -> Option<PrincipalId> {
-        let SignedCommand { order, signatures } = &self.command;
+        let SignedCommand { order, signatures, .. } = &self.command;
         let owner = order.extensions.owner?;
         let is_awaited = signatures.is_empty()
             && matches!(order.action, CommandAction::Packet { .. })

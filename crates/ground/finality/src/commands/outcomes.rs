@@ -57,15 +57,22 @@ impl CommandTracker {
         outcome_keys: &OutcomeKeys,
         leaf: &Leaf,
     ) -> Vec<u64> {
-        let Some(&Outcome { command: id, satellite, kind, .. }) = leaf.entry.get_outcome() else { return Vec::new() };
-        let is_ended = |index: &u64| {
-            let open = &self.open[index];
-            // Another satellite's word must not stop the delivery.
-            kind.is_terminal()
-                && open.satellite == satellite
-                && (open.is_cancellable || kind != OutcomeKind::Cancelled)
-                && outcome_keys.is_authentic(verifier, registry, satellite, leaf)
-        };
-        self.indexes_by_id.range((id, 0)..=(id, u64::MAX)).map(|(_, index)| *index).filter(is_ended).collect()
+        let mut indexes = Vec::new();
+        let outcomes = leaf.entry.list_outcomes();
+        for &Outcome { command: id, satellite, kind, .. } in
+            outcomes.iter().filter(|outcome| outcome.kind.is_terminal())
+        {
+            let is_ended = |index: &u64| {
+                let open = &self.open[index];
+                // Another satellite's word must not stop the delivery.
+                open.satellite == satellite && (open.is_cancellable || kind != OutcomeKind::Cancelled)
+            };
+            indexes
+                .extend(self.indexes_by_id.range((id, 0)..=(id, u64::MAX)).map(|(_, index)| *index).filter(is_ended));
+        }
+        // The outcomes of an authentic link are all of its signer.
+        let is_authentic =
+            !indexes.is_empty() && outcome_keys.is_authentic(verifier, registry, outcomes[0].satellite, leaf);
+        if is_authentic { indexes } else { Vec::new() }
     }
 }

@@ -189,6 +189,7 @@ export interface Command extends CommandRequest {
       action: { kind: string; bytes?: string; image?: { size: number } };
     };
     signatures: [number, string][];
+    sequence?: SequenceProof;
   };
   cancellations: CommandRequest[];
   confirmations: CommandRequest[];
@@ -262,4 +263,12 @@ export interface LoggedEntry {
 export interface ProvenEntry extends LoggedEntry {
   proof: object;
   other_branches?: ProvenEntry[];
+}
+
+/** Leads from an order to the root of its sequence, which `signer` has signed in place of the order. */
+export interface SequenceProof {
+  signer: number;
+  command_count: number;
+  index: number;
+  inclusion: string[];
 }

@@ -8,7 +8,6 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use orbital_client::{ClientError, EntryLocation, ProvenEntry, count_holding_centers};
-use orbital_history::CommandCatalog;
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -24,7 +23,7 @@ pub(super) struct EntryBody {
     pub leaf: Leaf,
     /// Tells the entries of a forked position apart.
     leaf_hash: Hash,
-    /// The command that an order, a delivery or an outcome names.
+    /// The command that an order, a delivery or a single outcome names.
     #[serde(skip_serializing_if = "Option::is_none")]
     command_id: Option<CommandId>,
     /// The content of an operator action in UTF-8.
@@ -38,7 +37,7 @@ impl EntryBody {
             center,
             position,
             status,
-            command_id: CommandCatalog::get_command_id(&leaf.entry),
+            command_id: <[_; 1]>::try_from(leaf.entry.list_command_ids()).ok().map(|[id]| id),
             text: leaf.entry.get_text().map(str::to_owned),
             leaf_hash: leaf.compute_hash(),
             leaf,

@@ -38,6 +38,22 @@ struct UnsignedEvent {
     time: MissionTime,
     event: ChainEvent,
     share: Share,
+    /// It is an outcome of a command of a sequence. After a restart, each waiting event gets a link of its own.
+    #[borsh(skip)]
+    is_batchable: bool,
+}
+
+impl UnsignedEvent {
+    fn get_batchable_outcome(&self) -> Option<(&Outcome, Option<&CommandCopy>)> {
+        match &self.event {
+            ChainEvent::Outcome { outcome, copy } if self.is_batchable => Some((outcome, copy.as_deref())),
+            _ => None,
+        }
+    }
+
+    fn compute_charge(&self) -> usize {
+        if self.is_batchable { codec::get_encoded_size(&self.event) } else { compute_charge(&self.event) }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,7 +130,7 @@ impl OutcomeChain {
             }
         }
         state.last_heartbeat_time.get_or_insert(now);
-        chain.queue_event(now, ChainEvent::Start { is_disk_current, disk_time }, None);
+        chain.queue_event(now, ChainEvent::Start { is_disk_current, disk_time });
         chain
     }
 
@@ -132,10 +148,26 @@ impl OutcomeChain {
     }
 
     /// `default_share` is charged unless this is the first outcome of an admitted command.
-    pub fn queue_outcome(&mut self, now: MissionTime, outcome: Outcome, default_share: Option<Share>) {
+    pub fn queue_outcome(
+        &mut self,
+        now: MissionTime,
+        outcome: Outcome,
+        default_share: Option<Share>,
+        is_batchable: bool,
+    ) {
         assert_eq!(outcome.satellite, self.satellite, "a chain holds only outcomes of its own satellite");
         let (share, copy) = self.get_state_mut().admitted.remove(&outcome.command).unzip();
-        self.queue_event(now, ChainEvent::Outcome { outcome, copy }, share.or(default_share));
+        let share = share.or(default_share).unwrap_or(Share::Satellite(self.satellite));
+        let event = ChainEvent::Outcome { outcome, copy };
+        let unsigned = UnsignedEvent { boot: self.boot, time: now, event, share, is_batchable };
+        self.get_state_mut().unsigned.push_back(unsigned);
+    }
+
+    /// Returns the time of the oldest unsigned event, if all of them could wait for further outcomes of their batch.
+    pub fn find_open_batch_time(&self) -> Option<MissionTime> {
+        let unsigned = &self.state.unsigned;
+        let is_open = unsigned.len() < MAX_SEQUENCE_COMMAND_COUNT && unsigned.iter().all(|event| event.is_batchable);
+        unsigned.front().filter(|_| is_open).map(|oldest| oldest.time)
     }
 
     /// Signs again each unproven link that has another key's signature. Returns the old key and new report of each.
@@ -174,7 +206,7 @@ impl OutcomeChain {
         let mut reports = Vec::new();
         while let Some(ChainTip { incarnation, link_count: sequence, hash: previous }) = self.state.tip
             && self.is_next_event_due()
-            && let Some(UnsignedEvent { boot, time, event, share }) = self.get_state_mut().unsigned.pop_front()
+            && let Some(UnsignedEvent { boot, time, event, share, .. }) = self.pop_event()
         {
             let satellite = self.satellite;
             let final_count = self.get_final_count();
@@ -232,7 +264,7 @@ impl OutcomeChain {
 
     /// Queues a heartbeat if ground passes do not suffice to deliver a head or to collect proofs.
     pub fn queue_due_heartbeat(&mut self, now: MissionTime, required_center_count: usize) {
-        if !self.state.unsigned.is_empty() {
+        if !self.state.unsigned.iter().all(|unsigned| unsigned.is_batchable) {
             return;
         }
         let Some(tip) = self.state.tip else { return };
@@ -254,7 +286,7 @@ impl OutcomeChain {
                 oldest_key.and_then(|key| key.position).unwrap_or((tip.incarnation, tip.link_count));
             self.get_state_mut().last_heartbeat_time = Some(now);
             self.has_released_link = false;
-            self.queue_event(now, ChainEvent::Heartbeat { oldest_incarnation, oldest_sequence }, None);
+            self.queue_event(now, ChainEvent::Heartbeat { oldest_incarnation, oldest_sequence });
         }
     }
 
@@ -292,7 +324,7 @@ impl OutcomeChain {
         if !matches!(state.unsigned.front(), Some(UnsignedEvent { event: ChainEvent::Start { .. }, .. })) {
             let (boot, time) = state.unsigned.front().map_or((boot, now), |first| (first.boot, first.time));
             let event = ChainEvent::Start { is_disk_current: false, disk_time: MissionTime::ZERO };
-            state.unsigned.push_front(UnsignedEvent { boot, time, event, share });
+            state.unsigned.push_front(UnsignedEvent { boot, time, event, share, is_batchable: false });
         }
     }
 
@@ -302,10 +334,18 @@ impl OutcomeChain {
         has_decision || (!self.state.unsigned.is_empty() && self.has_capacity(Share::Satellite(self.satellite)))
     }
 
-    fn queue_event(&mut self, time: MissionTime, event: ChainEvent, share: Option<Share>) {
-        let boot = self.boot;
-        let share = share.unwrap_or(Share::Satellite(self.satellite));
-        self.get_state_mut().unsigned.push_back(UnsignedEvent { boot, time, event, share });
+    /// Removes the first unsigned event, and merges the following ones into it while they fit in one batch.
+    fn pop_event(&mut self) -> Option<UnsignedEvent> {
+        let unsigned = &mut self.get_state_mut().unsigned;
+        let Some(batch) = create_batch(unsigned) else { return unsigned.pop_front() };
+        let share = unsigned[0].share;
+        let last = unsigned.drain(..batch.list_outcomes().len()).next_back()?;
+        Some(UnsignedEvent { event: ChainEvent::Outcomes(batch), share, ..last })
+    }
+
+    fn queue_event(&mut self, time: MissionTime, event: ChainEvent) {
+        let (boot, share) = (self.boot, Share::Satellite(self.satellite));
+        self.get_state_mut().unsigned.push_back(UnsignedEvent { boot, time, event, share, is_batchable: false });
     }
 
     fn get_final_count(&self) -> u64 {
@@ -325,7 +365,7 @@ impl OutcomeChain {
         let is_cancellation = |share: Share| matches!(share, Share::Operator(_, Priority::Cancellation));
         let usage = self.usage.get_or_insert_with(|| {
             let links = self.state.unproven.iter().map(|link| (link.share, link.charge_bytes));
-            let events = self.state.unsigned.iter().map(|unsigned| (unsigned.share, compute_charge(&unsigned.event)));
+            let events = self.state.unsigned.iter().map(|unsigned| (unsigned.share, unsigned.compute_charge()));
             let copies = self.state.admitted.values().map(|(share, copy)| {
                 let target_count = copy.command.order.list_cancellation_targets().len();
                 (*share, compute_charge(copy) + target_count * MIN_LINK_CHARGE_BYTES)
@@ -378,6 +418,31 @@ impl UnprovenLink {
     }
 }
 
+/// Returns the longest batch of the first `events`. It is charged to the share of the first, so outcomes of other shares join it
+/// only without copies, and then add little to [`MIN_LINK_CHARGE_BYTES`].
+fn create_batch(events: &VecDeque<UnsignedEvent>) -> Option<OutcomeBatch> {
+    let (_, first_copy) = events.front()?.get_batchable_outcome()?;
+    let (mut outcomes, mut copies) = (Vec::<Outcome>::new(), Vec::<&CommandCopy>::new());
+    let same_boot = events.iter().take(MAX_SEQUENCE_COMMAND_COUNT).take_while(|event| event.boot == events[0].boot);
+    for (outcome, copy) in same_boot.map_while(UnsignedEvent::get_batchable_outcome) {
+        let continues_copies = match (copies.last(), copy) {
+            (Some(last), Some(copy)) => {
+                last.command.shares_sequence(&copy.command)
+                    && last.index < copy.index
+                    && last.get_receipt() == copy.get_receipt()
+            }
+            _ => first_copy.is_some() == copy.is_some(),
+        };
+        if !continues_copies || outcomes.iter().any(|other| other.command == outcome.command) {
+            break;
+        }
+        outcomes.push(outcome.clone());
+        copies.extend(copy);
+    }
+    let mut counts = std::iter::successors(Some(outcomes.len()), |count| (*count > 1).then_some(count / 2));
+    counts.find_map(|count| OutcomeBatch::new(&outcomes[..count], &copies[..count.min(copies.len())]))
+}
+
 fn compute_charge(value: &impl BorshSerialize) -> usize {
     codec::get_encoded_size(value).max(MIN_LINK_CHARGE_BYTES)
 }
@@ -386,5 +451,6 @@ fn is_repeated_by_next_boot(event: &ChainEvent) -> bool {
     match event {
         ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => true,
         ChainEvent::Outcome { outcome, copy } => outcome.kind == OutcomeKind::Held && copy.is_none(),
+        ChainEvent::Outcomes(_) => false,
     }
 }

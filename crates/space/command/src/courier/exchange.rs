@@ -53,15 +53,12 @@ impl Courier {
         tags.extend(listed.iter().map(|(.., held)| held.key.tag));
         // A command that has just been retired here is listed too, since the peer may not have the outcome yet.
         for (_, _, id, held) in listed {
-            if let Some(outcome) = &held.outcome
-                && now.get_ms_since(held.received_at) <= OVERDUE_MS
-                && self
-                    .outcomes
-                    .find_kind(id.satellite, outcome.command)
-                    .is_some_and(|kind| self.is_retiring(id.satellite, kind))
-            {
-                tags.push(Tag::from_command(id.satellite, outcome.command));
-            }
+            let outcomes = held.outcomes.iter().filter(|outcome| {
+                now.get_ms_since(held.received_at) <= OVERDUE_MS
+                    && (self.outcomes.find_kind(id.satellite, outcome.command))
+                        .is_some_and(|kind| self.is_retiring(id.satellite, kind))
+            });
+            tags.extend(outcomes.map(|outcome| Tag::from_command(id.satellite, outcome.command)));
         }
         tags
     }
@@ -136,7 +133,7 @@ impl Courier {
         let mut returned = Vec::new();
         let mut returned_bytes = 0;
         let reports = self.outcomes.get_store(peer).into_iter().flat_map(|store| store.get_reports().values().rev());
-        for held in reports.filter(|held| held.outcome.is_some() && !known.contains(&held.key.tag)) {
+        for held in reports.filter(|held| !held.outcomes.is_empty() && !known.contains(&held.key.tag)) {
             let Some(report) = &held.report else { continue };
             returned_bytes += codec::get_encoded_size(&**report);
             if returned_bytes > MAX_RETURNED_BYTES {
@@ -196,7 +193,7 @@ impl Courier {
         let is_on_ground =
             self.config.node.is_center() || held.listed_by.len() >= get_required_center_count(&self.root.registry);
         let has_bundle = |outcome: &Outcome| known.contains(&Tag::from_command(outcome.satellite, outcome.command));
-        !is_on_ground || held.outcome.as_ref().is_some_and(has_bundle)
+        !is_on_ground || held.outcomes.iter().any(has_bundle)
     }
 
     fn count_missing_proofs(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> usize {

@@ -116,6 +116,11 @@ pub enum CourierMessage {
         barriers: Vec<Barrier>,
         payload: Payload,
     },
+    /// Like [`Self::Bundles`], for commands of one sequence.
+    Sequence {
+        finality: CommandFinality,
+        commands: PackedCommands,
+    },
 }
 
 /// The messages that can start a command.
@@ -125,6 +130,7 @@ pub enum Payload {
     Reports(Vec<ForwardedReport>),
     Bundles { finality: CommandFinality, leaves: Vec<IncludedLeaf> },
     Chunk { blob: BlobId, index: u32, chunk: Arc<Chunk> },
+    Sequence { finality: CommandFinality, commands: PackedCommands },
 }
 
 impl From<Payload> for CourierMessage {
@@ -134,12 +140,13 @@ impl From<Payload> for CourierMessage {
             Payload::Reports(reports) => Self::Reports(reports),
             Payload::Bundles { finality, leaves } => Self::Bundles { finality, leaves },
             Payload::Chunk { blob, index, chunk } => Self::Chunk { blob, index, chunk },
+            Payload::Sequence { finality, commands } => Self::Sequence { finality, commands },
         }
     }
 }
 
 impl CourierMessage {
-    /// All of `bundles` must have the same finality proof. Returns `None` if there are none.
+    /// All of `bundles` must be proven by the finality proof of the first. Returns `None` if there are none.
     pub fn from_bundles<'a>(bundles: impl IntoIterator<Item = &'a CommandBundle>) -> Option<Self> {
         Payload::from_bundles(bundles).map(Self::from)
     }
@@ -158,6 +165,10 @@ impl Payload {
             index: bundle.index,
             inclusion: bundle.inclusion.clone(),
         };
-        Some(Self::Bundles { finality, leaves: bundles.map(strip_finality).collect() })
+        let leaves = Vec::from_iter(bundles.map(strip_finality));
+        Some(match PackedCommands::pack_leaves(finality.get_checkpoint().size, &leaves) {
+            Some(commands) => Self::Sequence { finality, commands },
+            None => Self::Bundles { finality, leaves },
+        })
     }
 }

@@ -328,6 +328,12 @@ impl Courier {
                     self.handle_bundle(now, peer, Arc::new(leaf.into_bundle(finality.clone())));
                 }
             }
+            CourierMessage::Sequence { finality, commands } => match commands
+                .unpack_leaves(finality.get_checkpoint().size)
+            {
+                Ok(leaves) => self.handle_message(now, peer, CourierMessage::Bundles { finality, leaves }, is_fresh),
+                Err(error) => self.record_failure(peer, &error),
+            },
             CourierMessage::Manifest { target, tags } => self.handle_manifest(peer, target, &tags),
             CourierMessage::Guarded { barriers, payload } => {
                 if barriers.into_iter().all(|barrier| self.check_barrier(now, peer, barrier)) {

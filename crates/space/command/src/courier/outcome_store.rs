@@ -83,6 +83,6 @@ impl OutcomeStore {
     /// Lists the copies of `command` in the links of `satellite`.
     pub fn list_admitted_copies(&self, satellite: NodeId, command: CommandId) -> impl Iterator<Item = &SignedCommand> {
         let reports = self.get_store(satellite).into_iter().flat_map(move |store| store.list_command_reports(command));
-        reports.filter_map(|held| Some(&held.report.as_ref()?.get_link()?.get_copy()?.command))
+        reports.filter_map(move |held| Some(&held.report.as_ref()?.get_link()?.find_copy(command)?.command))
     }
 }

@@ -25,7 +25,12 @@ pub struct RequestedOutcomes {
 impl Courier {
     /// On a gateway: keeps `report` if it answers an [`Event::OutcomesMissing`].
     pub fn insert_requested_report(&mut self, now: MissionTime, report: &Report) {
-        let Some(outcome) = report.get_outcome().filter(|outcome| outcome.kind.is_terminal()) else { return };
+        for outcome in report.list_outcomes().iter().filter(|outcome| outcome.kind.is_terminal()) {
+            self.insert_requested_outcome(now, report, outcome);
+        }
+    }
+
+    fn insert_requested_outcome(&mut self, now: MissionTime, report: &Report, outcome: &Outcome) {
         let key = (report.get_satellite(), outcome.command);
         if self.bundles.find_bundle(outcome.command).is_some_and(|held| self.lacks_active_log(held))
             && let Err(error) = self.insert_report(now, report.clone())
@@ -33,7 +38,7 @@ impl Courier {
             tracing::debug!(command = %outcome.command, %error, "ignored a logged outcome");
         }
         let Some(known) = self.outcomes.requested.reports.get_mut(&key) else { return };
-        if known.as_ref().map(is_success) >= Some(outcome.kind.is_success()) {
+        if known.as_ref().map(|held| is_success(held, outcome.command)) >= Some(outcome.kind.is_success()) {
             return;
         }
         let held = HeldReport::new(now, Arc::new(report.clone()), 0);
@@ -52,7 +57,7 @@ impl Courier {
 
     /// Returns whether `command` has a success under a replaced key, which may be forged.
     pub fn has_unproven_success(&self, satellite: NodeId, command: CommandId) -> bool {
-        self.list_replaced_reports(satellite, command).any(is_success)
+        self.list_replaced_reports(satellite, command).any(|held| is_success(held, command))
     }
 
     fn list_replaced_reports(&self, satellite: NodeId, command: CommandId) -> impl Iterator<Item = &HeldReport> {
@@ -78,7 +83,7 @@ impl Courier {
     /// Returns whether `command` has ended only under a replaced key, and `satellite` has found an old disk since.
     fn is_outcome_unrecoverable(&self, satellite: NodeId, command: CommandId) -> bool {
         let may_be_lost = |held: &HeldReport| {
-            held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
+            held.find_outcome(command).is_some_and(|outcome| outcome.kind.is_terminal())
                 && self.outcomes.list_stores(satellite).any(|store| store.has_old_disk_start_after(held))
         };
         !self.has_conclusive_report(satellite, command)
@@ -118,9 +123,9 @@ impl Courier {
         BTreeSet::from_iter(orders.filter_map(|order| order.predecessor)).into_iter().filter_map(move |command| {
             let key = (satellite, command);
             let requested = self.outcomes.requested.reports.get(&key).into_iter().flatten();
-            let unproven = self.list_replaced_reports(satellite, command).filter(|held| is_success(held));
+            let unproven = self.list_replaced_reports(satellite, command).filter(|held| is_success(held, command));
             let reports = unproven.chain(requested).chain(self.find_terminal_report(satellite, command));
-            let held = reports.max_by_key(|held| is_success(held))?;
+            let held = reports.max_by_key(|held| is_success(held, command))?;
             let is_on_disk = (held.point.zip(self.outcomes.get_store(satellite)))
                 .is_some_and(|(point, store)| store.has_kept_disk_since(point.boot));
             (!is_on_disk).then_some(held)
@@ -140,20 +145,20 @@ impl Courier {
     }
 
     fn has_conclusive_report(&self, satellite: NodeId, command: CommandId) -> bool {
-        let outcome = self.find_terminal_report(satellite, command).and_then(|held| held.outcome.as_ref());
+        let outcome = self.find_terminal_report(satellite, command).and_then(|held| held.find_outcome(command));
         outcome.is_some_and(|outcome| !outcome.kind.may_conceal_outcome())
     }
 
     /// Returns a terminal outcome with its signature. A success precedes what a boot without its record has signed.
     fn find_terminal_report(&self, satellite: NodeId, command: CommandId) -> Option<&HeldReport> {
         let is_signed_and_terminal = |held: &&HeldReport| {
-            held.report.is_some() && held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_terminal())
+            held.report.is_some() && held.find_outcome(command).is_some_and(|outcome| outcome.kind.is_terminal())
         };
         let reports = self.outcomes.get_store(satellite)?.list_command_reports(command);
-        reports.filter(is_signed_and_terminal).max_by_key(|held| is_success(held))
+        reports.filter(is_signed_and_terminal).max_by_key(|held| is_success(held, command))
     }
 }
 
-fn is_success(held: &HeldReport) -> bool {
-    held.outcome.as_ref().is_some_and(|outcome| outcome.kind.is_success())
+fn is_success(held: &HeldReport, command: CommandId) -> bool {
+    held.find_outcome(command).is_some_and(|outcome| outcome.kind.is_success())
 }

@@ -6,14 +6,14 @@
 use super::Tag;
 use super::bundles::Priority;
 use super::report::{Report, ReportProof};
-use crate::gate::get_order;
-use orbital_protocol::{CommandBundle, CommandId, MissionTime, NodeId, PrincipalId, SignedGovernance, codec};
+use crate::gate::{get_command, get_order};
+use orbital_protocol::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 const BUNDLES_PER_ROUND: usize = 8;
-const CANCELLATION_UNIT_BYTES: usize = 2048;
+const WEIGHT_UNIT_BYTES: usize = 2048;
 const REPORTS_PER_ROUND: usize = 8;
 const PROOFS_PER_ROUND: usize = 8;
 pub const KEY_OPERATIONS_PER_ROUND: usize = 64;
@@ -50,6 +50,12 @@ pub enum Position {
     KeyOperation,
 }
 
+pub struct QueuedCommand {
+    pub id: CommandId,
+    pub tag: Tag,
+    pub bundle: Arc<CommandBundle>,
+}
+
 pub enum Item {
     Cancellation {
         id: CommandId,
@@ -59,11 +65,10 @@ pub enum Item {
         size: usize,
         bundle: Arc<CommandBundle>,
     },
+    /// One command, or several of one sequence in ledger order.
     Bundle {
-        command: CommandId,
-        tag: Tag,
         operator: PrincipalId,
-        bundle: Arc<CommandBundle>,
+        commands: Vec<QueuedCommand>,
     },
     Report {
         report: Arc<Report>,
@@ -93,9 +98,16 @@ impl Item {
         }
     }
 
-    /// A large cancellation takes several turns, so that it delays root traffic and other signers no more than small ones do.
+    /// A large cancellation or sequence takes several turns, so that it delays root traffic and other signers no more than
+    /// small ones do.
     fn get_weight(&self) -> usize {
-        if let Self::Cancellation { size, .. } = self { size.div_ceil(CANCELLATION_UNIT_BYTES) } else { 1 }
+        match self {
+            Self::Cancellation { size, .. } => size.div_ceil(WEIGHT_UNIT_BYTES),
+            Self::Bundle { commands, .. } if commands.len() > 1 => {
+                count_action_bytes(commands).div_ceil(WEIGHT_UNIT_BYTES)
+            }
+            _ => 1,
+        }
     }
 
     fn get_round_size(&self) -> usize {
@@ -110,7 +122,9 @@ impl Item {
     /// Bundles or proofs share a message only if they share their finality proof.
     fn can_share_message(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Bundle { bundle, .. }, Self::Bundle { bundle: other, .. }) => bundle.finality == other.finality,
+            (Self::Bundle { commands, .. }, Self::Bundle { commands: others, .. }) => {
+                matches!((&commands[..], &others[..]), ([command], [other]) if command.bundle.finality == other.bundle.finality)
+            }
             // An entry has a message of its own, which release a96668e5 drops.
             (Self::Cancellation { bundle, .. }, Self::Cancellation { bundle: other, .. }) => {
                 bundle.finality == other.finality
@@ -121,6 +135,43 @@ impl Item {
             _ => false,
         }
     }
+}
+
+/// A sequence is split into items of about this size, which is that of one round of the largest commands.
+const MAX_SEQUENCE_ITEM_BYTES: usize = BUNDLES_PER_ROUND * MAX_COMMAND_PACKET_BYTES;
+
+/// About what `commands` add to a packed sequence.
+fn count_action_bytes(commands: &[QueuedCommand]) -> usize {
+    commands.iter().map(|command| codec::get_encoded_size(&get_order(&command.bundle).action)).sum()
+}
+
+/// Moves each command of a sequence into the first item of that sequence, if both have a receipt for one checkpoint or one root proof.
+pub fn merge_sequences(items: impl Iterator<Item = (Rank, Position, Item)>) -> Vec<(Rank, Position, Item)> {
+    let mut merged = Vec::<(Rank, Position, Item)>::new();
+    let mut open_items = BTreeMap::<_, (usize, usize)>::new();
+    for (rank, position, mut item) in items {
+        if let Item::Bundle { commands, .. } = &mut item
+            && let signed = get_command(&commands[0].bundle)
+            && let (Some(_), Some(&(_, signature))) = (&signed.sequence, signed.signatures.first())
+        {
+            let bundle = &commands[0].bundle;
+            let Checkpoint { log, root, .. } = *bundle.get_checkpoint();
+            let key = (signature, signed.signatures.len(), log, root, bundle.get_receipt().is_some(), rank);
+            let size = count_action_bytes(commands);
+            if let Some((index, byte_count)) =
+                open_items.get_mut(&key).filter(|(_, count)| count + size <= MAX_SEQUENCE_ITEM_BYTES)
+                && let (.., Item::Bundle { commands: members, .. }) = &mut merged[*index]
+            {
+                let insertion_index = members.partition_point(|member| member.bundle.index < bundle.index);
+                members.splice(insertion_index..insertion_index, commands.drain(..));
+                *byte_count += size;
+                continue;
+            }
+            open_items.insert(key, (merged.len(), size));
+        }
+        merged.push((rank, position, item));
+    }
+    merged
 }
 
 pub struct QueuedItem {
@@ -186,7 +237,9 @@ impl SendQueue {
     pub fn count_direct_bytes(&self) -> usize {
         let get_size = |item: &Item| match item {
             Item::Cancellation { size, .. } => *size,
-            Item::Bundle { bundle, .. } => codec::get_encoded_size(bundle),
+            Item::Bundle { commands, .. } => {
+                codec::get_encoded_size(&commands[0].bundle) + count_action_bytes(&commands[1..])
+            }
             Item::Report { report, .. } => codec::get_encoded_size(report),
             Item::Proof(proof) => codec::get_encoded_size(&(&proof.record, &proof.inclusion)),
             Item::KeyOperation { signed, .. } => codec::get_encoded_size(signed),

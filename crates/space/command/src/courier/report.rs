@@ -52,16 +52,16 @@ impl Report {
         }
     }
 
-    pub fn get_outcome(&self) -> Option<&Outcome> {
+    pub fn list_outcomes(&self) -> &[Outcome] {
         match self {
-            Self::Unchained(signed) => Some(&signed.outcome),
-            Self::Link(signed) => signed.link.get_outcome(),
+            Self::Unchained(signed) => std::slice::from_ref(&signed.outcome),
+            Self::Link(signed) => signed.link.list_outcomes(),
         }
     }
 
-    /// Returns the receipt on which the satellite admitted the command, if the report holds one.
+    /// Returns the receipt on which the satellite admitted the commands, if the report holds one.
     pub fn get_receipt(&self) -> Option<&Receipt> {
-        Some(&self.get_link()?.get_copy()?.ground_proof.as_ref()?.receipt)
+        self.get_link()?.get_receipt()
     }
 
     pub fn compute_key(&self) -> ReportKey {

@@ -10,11 +10,13 @@ use super::{FORWARDING_PERIOD_MS, REQUEST_WINDOW_SIZE, RETENTION_MS, Share};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 /// A satellite carries this many reports of each other satellite.
 const CARRIED_WINDOW_SIZE: usize = 64;
 const MAX_SETTLED_COUNT: usize = 2048;
+/// Every satellite can reach [`MAX_SETTLED_COUNT`] through sequences, so each further outcome of a link counts this much.
+const BATCHED_OUTCOME_WEIGHT: usize = 8;
 /// Older settled reports are reduced to their summaries.
 const MAX_SETTLED_BYTES: usize = 256 * 1024;
 /// More than an honest satellite's chain holds.
@@ -24,10 +26,11 @@ const MAX_CLAIM_COUNT: usize = 16;
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldReport {
     pub key: ReportKey,
-    /// Absent once only `point` and `outcome` are kept.
+    /// Absent once only `point` and `outcomes` are kept.
     pub report: Option<Arc<Report>>,
     pub point: Option<ChainPoint>,
-    pub outcome: Option<Outcome>,
+    #[borsh(serialize_with = "serialize_outcomes", deserialize_with = "deserialize_outcomes")]
+    pub outcomes: Arc<[Outcome]>,
     size: usize,
     pub received_at: MissionTime,
     /// By this node's clock, so that the signer's clock has no effect on it.
@@ -41,12 +44,22 @@ pub struct HeldReport {
     pub proofs: Vec<Arc<ReportProof>>,
 }
 
+/// The count has one byte, so that up to one outcome encodes as the `Option` of release a96668e5.
+fn serialize_outcomes(outcomes: &Arc<[Outcome]>, writer: &mut impl io::Write) -> io::Result<()> {
+    u8::try_from(outcomes.len()).expect("a link has at most MAX_SEQUENCE_COMMAND_COUNT outcomes").serialize(writer)?;
+    outcomes.iter().try_for_each(|outcome| outcome.serialize(writer))
+}
+
+fn deserialize_outcomes(reader: &mut impl io::Read) -> io::Result<Arc<[Outcome]>> {
+    (0..u8::deserialize_reader(reader)?).map(|_| Outcome::deserialize_reader(reader)).collect()
+}
+
 impl HeldReport {
     pub fn new(received_at: MissionTime, report: Arc<Report>, lifetime_ms: u64) -> Self {
         Self {
             key: report.compute_key(),
             point: report.get_link().map(ChainPoint::from_link),
-            outcome: report.get_outcome().cloned(),
+            outcomes: report.list_outcomes().into(),
             size: codec::get_encoded_size(&*report),
             report: Some(report),
             received_at,
@@ -57,10 +70,18 @@ impl HeldReport {
         }
     }
 
+    pub fn find_outcome(&self, command: CommandId) -> Option<&Outcome> {
+        self.outcomes.iter().find(|outcome| outcome.command == command)
+    }
+
     /// Returns the share of a gateway's outbox that the report is charged to, if it belongs in the store `id`.
     pub fn get_share(&self, id: StoreId) -> Share {
         let is_superseded = self.is_settled || self.point.is_none() || id.is_key_replaced;
         if is_superseded { Share::Superseded } else { Share::Satellite(id.satellite) }
+    }
+
+    fn list_index_keys(&self) -> impl Iterator<Item = (CommandId, ReportKey)> {
+        self.outcomes.iter().map(|outcome| (outcome.command, self.key))
     }
 
     /// Without `report`, only a nonzero `disk_time` distinguishes a start from another link.
@@ -141,7 +162,7 @@ impl ReportStore {
     }
 
     pub fn list_outcomes(&self) -> impl Iterator<Item = &Outcome> {
-        self.reports.values().filter_map(|held| held.outcome.as_ref())
+        self.reports.values().flat_map(|held| held.outcomes.iter())
     }
 
     pub fn get_claims(&self) -> &[Claim] {
@@ -165,7 +186,7 @@ impl ReportStore {
     pub fn find_kind(&self, command: CommandId) -> Option<OutcomeKind> {
         let newest_boot = self.get_newest_claim().map(|claim| claim.point.boot);
         let kinds = self.list_command_reports(command).filter_map(|held| {
-            let kind = held.outcome.as_ref()?.kind;
+            let kind = held.find_outcome(command)?.kind;
             (kind.is_terminal() || held.point.map(|point| point.boot) == newest_boot).then_some(kind)
         });
         kinds.max_by_key(|kind| kind.is_terminal())
@@ -186,7 +207,7 @@ impl ReportStore {
     pub fn has_old_disk_start_after(&self, held: &HeldReport) -> bool {
         self.reports.values().filter(|other| other.is_old_disk_start()).filter_map(|other| other.point).any(|point| {
             held.point.is_none_or(|earlier| earlier.boot != point.boot)
-                && held.outcome.as_ref().is_some_and(|outcome| outcome.time <= point.time)
+                && held.outcomes.iter().any(|outcome| outcome.time <= point.time)
         })
     }
 
@@ -227,7 +248,7 @@ impl ReportStore {
         if let Some((point, link)) = held.point.zip(held.report.as_ref().and_then(|report| report.get_link())) {
             self.record_claim(Claim { point, final_count: link.final_count, received_at: held.received_at });
         }
-        self.keys_by_command.extend(held.outcome.as_ref().map(|outcome| (outcome.command, held.key)));
+        self.keys_by_command.extend(held.list_index_keys());
         self.reports.insert(held.key, held);
     }
 
@@ -262,8 +283,8 @@ impl ReportStore {
     /// Returns the reports for which `is_removed` holds.
     pub fn remove_reports(&mut self, is_removed: impl Fn(&HeldReport) -> bool) -> Vec<HeldReport> {
         let removed: Vec<_> = self.reports.extract_if(.., |_, held| is_removed(held)).map(|(_, held)| held).collect();
-        for (outcome, key) in removed.iter().filter_map(|held| Some((held.outcome.as_ref()?, held.key))) {
-            self.keys_by_command.remove(&(outcome.command, key));
+        for index_key in removed.iter().flat_map(HeldReport::list_index_keys) {
+            self.keys_by_command.remove(&index_key);
         }
         removed
     }
@@ -296,7 +317,7 @@ impl ReportStore {
         let mut unsettled_bytes = 0;
         for held in self.reports.values_mut().rev() {
             let is_within_bounds = if held.is_settled {
-                settled_count += 1;
+                settled_count += 1 + BATCHED_OUTCOME_WEIGHT * held.outcomes.len().saturating_sub(1);
                 settled_bytes += held.size;
                 held.proofs = Vec::new();
                 if settled_bytes > MAX_SETTLED_BYTES {
@@ -315,7 +336,6 @@ impl ReportStore {
     }
 
     fn build_index(&mut self) {
-        let keys = self.reports.iter().filter_map(|(key, held)| Some((held.outcome.as_ref()?.command, *key)));
-        self.keys_by_command = keys.collect();
+        self.keys_by_command = self.reports.values().flat_map(HeldReport::list_index_keys).collect();
     }
 }

@@ -126,9 +126,9 @@ impl Courier {
 
     /// Stores a verified report, and retires the bundles and cancellations that its outcome ends.
     pub(super) fn store_report(&mut self, now: MissionTime, id: StoreId, held: HeldReport) {
-        let command = held.outcome.as_ref().map(|outcome| outcome.command);
+        let outcomes = held.outcomes.clone();
         self.outcomes.reports.entry(id).or_default().insert_report(held);
-        if let Some(command) = command {
+        for &Outcome { command, .. } in outcomes.iter() {
             if self.cancellations.list_for_command(command).any(|held| held.authority == Authority::Unknown) {
                 self.cancellations.increment_generation(id.satellite);
             }

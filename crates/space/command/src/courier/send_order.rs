@@ -2,7 +2,7 @@
 
 use super::bundles::HeldBundle;
 use super::due_times::compute_untimed_deadline;
-use super::queue::{Item, Position, QueuedItem, Rank};
+use super::queue::{Item, Position, QueuedCommand, QueuedItem, Rank, merge_sequences};
 use super::session::CourierSession;
 use super::{Courier, OVERDUE_MS, SessionKind, is_overdue};
 use crate::gate::get_command;
@@ -169,9 +169,16 @@ impl Courier {
             let rank =
                 if target == peer { Rank::DirectBundle(held.priority) } else { Rank::CarriedBundle(held.priority) };
             let tag = self.bundles.get_exchange_tag(command, &held);
-            (rank, position, Item::Bundle { command, tag, operator: held.operator, bundle: held.bundle })
+            (
+                rank,
+                position,
+                Item::Bundle {
+                    operator: held.operator,
+                    commands: vec![QueuedCommand { id: command, tag, bundle: held.bundle }],
+                },
+            )
         });
-        items.collect()
+        merge_sequences(items)
     }
 
     /// Returns the time by which to send each of `candidates`, which are in ledger order. A full store drops what is needed

@@ -6,7 +6,7 @@ use super::blobs::MAX_UPLOAD_COUNT;
 use super::bundles::HeldBundle;
 use super::intake::FailureKind;
 use super::message::Payload;
-use super::queue::{Item, Rank, SendQueue};
+use super::queue::{Item, QueuedCommand, Rank, SendQueue};
 use super::routing::CarrierRoutes;
 use super::{Courier, CourierMessage, Event, ForwardedReport, Priority, Share, Tag};
 use crate::{Blob, CHUNK_BYTES, HOUR_MS};
@@ -452,17 +452,20 @@ impl Courier {
                     bundles.push(&**bundle);
                     *tag
                 }
-                Item::Bundle { command, tag, bundle, .. } => {
-                    if self.config.node.is_center()
+                Item::Bundle { commands, .. } => {
+                    let is_direct = self.config.node.is_center()
                         && session.kind == SessionKind::TwoWayPass
-                        && queued.satellite == peer
-                    {
-                        self.stalls.record_uplink(*command);
+                        && queued.satellite == peer;
+                    for QueuedCommand { id, tag, bundle } in commands {
+                        if is_direct {
+                            self.stalls.record_uplink(*id);
+                        }
+                        let share = self.get_command_share(id);
+                        self.report_uplink(now, peer, *id, bundle.get_checkpoint().log.center, share);
+                        bundles.push(&**bundle);
+                        session.known.insert(*tag);
                     }
-                    let share = self.get_command_share(command);
-                    self.report_uplink(now, peer, *command, bundle.get_checkpoint().log.center, share);
-                    bundles.push(&**bundle);
-                    *tag
+                    continue;
                 }
                 Item::Report { report, lifetime_ms } => {
                     reports.push(ForwardedReport::new((**report).clone(), *lifetime_ms));

@@ -5,9 +5,13 @@ use super::outcome_store::StoreId;
 use super::report::{Report, ReportProof, get_required_center_count};
 use super::report_store::HeldReport;
 use super::{Courier, FORWARDING_PERIOD_MS};
+use crate::{HOUR_MS, gate::get_command};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// A crosslink, which may be permanent, takes the outcomes of sequences at most this often.
+const CROSSLINK_BATCH_DELAY_MS: u64 = HOUR_MS;
 
 impl Courier {
     /// A satellite must call this once, before the other methods of the chain.
@@ -37,7 +41,18 @@ impl Courier {
     pub fn record_outcome(&mut self, now: MissionTime, outcome: Outcome) {
         let share = (self.find_command_share(&outcome.command))
             .or_else(|| self.cancellations.list_for_command(outcome.command).next().map(|held| held.get_share()));
-        self.get_chain_mut().queue_outcome(now, outcome, share);
+        let held = self.bundles.find_bundle(outcome.command);
+        let is_batchable = held.is_some_and(|held| get_command(&held.bundle).sequence.is_some());
+        self.get_chain_mut().queue_outcome(now, outcome, share, is_batchable);
+    }
+
+    /// Returns whether the recorded outcomes, which are durable all the same, should wait for further ones of their sequences.
+    /// They do until a pass can take them. `is_gate_busy`: the next outcome follows at once.
+    pub fn has_open_batch(&self, gate_time: MissionTime, is_gate_busy: bool) -> bool {
+        self.outcomes.chain.as_ref().and_then(OutcomeChain::find_open_batch_time).is_some_and(|oldest_time| {
+            let is_overdue = gate_time.0.abs_diff(oldest_time.0) >= CROSSLINK_BATCH_DELAY_MS;
+            is_gate_busy || !self.sessions.keys().any(|peer| peer.is_center() || is_overdue)
+        })
     }
 
     /// Signs what has been recorded. `incarnation` is absent while the satellite rejoins. The caller must make the result

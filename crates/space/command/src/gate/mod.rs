@@ -361,7 +361,7 @@ impl Gate {
         let mut request = self.interrupted_command.take().map(ExecutionRequest::Recover);
         let is_idle = self.state.find_started_command().is_none();
         // An outcome can decide the successors of its command, so repeat until none is added.
-        let waiting_commands = loop {
+        let mut waiting_commands = loop {
             let previous_outcome_count = self.new_outcomes.len();
             let mut waiting_commands = Vec::new();
             for command in self.state.list_pending_commands() {
@@ -382,7 +382,8 @@ impl Gate {
                         self.report_outcome(command, OutcomeKind::Held);
                     }
                     Decision::Start(_) | Decision::Hold | Decision::Defer => {}
-                    Decision::Wait => waiting_commands.push(command),
+                    Decision::Wait if self.state.is_accepted(&command) => {}
+                    Decision::Wait => waiting_commands.push((bundle.get_checkpoint().log, bundle.index, command)),
                     Decision::Refuse(kind) => self.refuse_command(command, kind),
                     Decision::Finish(kind) => self.report_outcome(command, kind),
                 }
@@ -392,7 +393,9 @@ impl Gate {
             }
         };
         if is_idle && request.is_none() {
-            waiting_commands.into_iter().for_each(|command| self.report_outcome(command, OutcomeKind::Accepted));
+            // In ledger order, the commands of one sequence share a link.
+            waiting_commands.sort_unstable();
+            waiting_commands.into_iter().for_each(|(.., command)| self.report_outcome(command, OutcomeKind::Accepted));
         }
         self.schedule_poll();
         request

@@ -138,7 +138,7 @@ fn bound_the_chain_in_a_restart_loop_and_still_report_commands() {
     }
     assert_eq!(state_sizes[50], state_sizes[59]);
     assert!(satellite.execute_bundle(ledger.log_order(&create_routine(0), &BOTH_OPERATORS)));
-    assert_eq!(satellite.list_kept_links().pop().unwrap().get_outcome().unwrap().kind, OutcomeKind::Executed);
+    assert_eq!(satellite.list_kept_links().pop().unwrap().list_outcomes()[0].kind, OutcomeKind::Executed);
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl CommandFollower {
 
     pub(super) fn record_commands(&self, entry: &Entry) {
         if self.scope != CommandScope::All {
-            self.skipped.lock().required_ids.extend(CommandCatalog::get_command_id(entry));
+            self.skipped.lock().required_ids.extend(entry.list_command_ids());
         }
     }
 

@@ -49,7 +49,8 @@ function offerOperation(permission: Permission, operation: Omit<Operation, "key"
 
 function copySignatures({ command, order }: CampaignRow): SignedOrder {
   const signerIds = command.signers.flatMap((signer) => (signer.key_removed_at_ms === null ? [signer.principal] : []));
-  return { order, signatures: command.command.signatures.filter(([id]) => signerIds.includes(id)) };
+  const { signatures, sequence } = command.command;
+  return { order, signatures: signatures.filter(([id]) => signerIds.includes(id)), sequence };
 }
 
 const draftApproval = (row: CampaignRow): Draft => ({

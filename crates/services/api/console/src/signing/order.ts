@@ -1,8 +1,11 @@
 // The encoding of `CommandOrder` in crates/core/protocol/src/order.rs.
 
 import { decodeFixedHex, decodeHex, encodeHex, type Bytes } from "../hex";
+import type { SequenceProof } from "../types";
 import { ByteReader, encodeInteger, encodeVector, hashValue, joinBytes } from "./codec";
 
+/** Added to the number of signatures if the proof of a sequence follows them. */
+const SEQUENCE_FLAG = 2 ** 31;
 export const ORDER_DOMAIN = "orbital/1/command";
 const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3, cancelCommands: 4 };
 const MAX_CANCELLATION_TARGET_COUNT = 100;
@@ -33,6 +36,7 @@ export interface SignedOrder {
   order: Order;
   /** The signatures of other principals. */
   signatures: [number, string][];
+  sequence?: SequenceProof | undefined;
 }
 
 interface CampaignLink {
@@ -158,11 +162,18 @@ export function planCancellations(format: number, signer: number, commands: Sign
   return Promise.all(orders);
 }
 
-export const encodeCommand = ({ order, signatures }: SignedOrder): Bytes =>
-  joinBytes(
+export function encodeCommand({ order, signatures, sequence }: SignedOrder): Bytes {
+  const encodings = signatures.map(([id, hex]) => joinBytes(encodeInteger(id, 4), decodeFixedHex(hex, 64)));
+  if (!sequence) return joinBytes(order.bytes, encodeVector(encodings));
+  return joinBytes(
     order.bytes,
-    encodeVector(signatures.map(([id, hex]) => joinBytes(encodeInteger(id, 4), decodeFixedHex(hex, 64)))),
+    encodeInteger(SEQUENCE_FLAG + signatures.length, 4),
+    ...encodings,
+    encodeInteger(sequence.signer, 4),
+    Uint8Array.of(sequence.command_count, sequence.index),
+    encodeVector(sequence.inclusion.map((hex) => decodeFixedHex(hex, 32))),
   );
+}
 
 function encodeTarget(command: SignedOrder, signer: number): Bytes {
   const { hash, incarnation, notBeforeMs, notAfterMs, owner } = command.order;

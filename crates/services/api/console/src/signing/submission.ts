@@ -90,8 +90,10 @@ async function submitEntries(
   }
 }
 
-async function signEntry(session: Session, key: CryptoKey, { order, signatures }: SignedOrder): Promise<Bytes> {
+async function signEntry(session: Session, key: CryptoKey, item: SignedOrder): Promise<Bytes> {
+  const { order, signatures } = item;
+  const sequence = item.sequence?.signer === session.principal ? undefined : item.sequence;
   const signature = encodeHex(await signStatement(key, session, ORDER_DOMAIN, order.bytes));
-  const command = encodeCommand({ order, signatures: [...signatures, [session.principal, signature]] });
+  const command = encodeCommand({ order, signatures: [...signatures, [session.principal, signature]], sequence });
   return joinBytes(Uint8Array.of(COMMAND_ENTRY_TAG), command);
 }
