@@ -13,3 +13,18 @@ variant, which earlier images drop; they keep the first briefing.
 **Cost.** Up to 8 KiB more per briefing during a flood. A flood still delays an overdue routine command, which any operator may cancel.
 
 **Test.** `cancellation_delivery::delay_overdue_burn_only_for_flood_of_cancellations_by_one_of_its_signers`.
+
+## A flood of entries fills a pass (open)
+
+**Found by** an independent tester (a model). One operator logged 160 entries of 6 kB at each of two centers. Another's burn missed its pass behind the barrier, with a forecast of 95%.
+
+**Fixed: the forecast.** Gateways report each target's undelivered cancellation bytes, and the forecast sends them first. The alert for an unlikely command then fires,
+and revoking the operator drops the entries (`delay_command_by_cancellations_that_exceed_its_pass`).
+
+**Open: the delay** (`send_burn_in_one_pass_despite_flood_of_cancellations`).
+
+| Option | Drawback |
+|---|---|
+| Divide the limit of 512 KiB among the centers | With 6 centers an owner cannot cancel one campaign of 2,000 commands, and with 42 hardly two entries fit |
+| Let a burn overtake the cancellations of those who may not cancel it | Its run can start a successor that they have cancelled, and the sender may not hold that |
+| The same, and the gate holds every command that they may cancel until their entries arrive | Sound by reading, and not built. It needs a manifest per signer and a durable hold in the gate |

@@ -157,6 +157,8 @@ pub struct LinkReport {
     pub pending_rejoins: Vec<RejoinRequest>,
     /// Per satellite, since the gateway's start.
     pub uplink_losses: BTreeMap<NodeId, FrameLoss>,
+    /// Per satellite, the bytes of the cancellations that it has not signed for. They precede each of its commands.
+    pub cancellation_bytes: BTreeMap<NodeId, u32>,
 }
 
 /// The recent data frames that one node has sent to another in two-way passes.
@@ -186,12 +188,12 @@ impl BorshSerialize for LinkReport {
         let Self { passes, last_heard_at, non_voting_satellites, connected_gateways, unsent_image_bytes, .. } = self;
         let fields = (passes, last_heard_at, non_voting_satellites, connected_gateways, unsent_image_bytes);
         BorshSerialize::serialize(&fields, writer)?;
-        let has_second_suffix = !self.uplink_losses.is_empty();
+        let has_second_suffix = !self.uplink_losses.is_empty() || !self.cancellation_bytes.is_empty();
         if has_second_suffix || !self.stalled_commands.is_empty() || !self.pending_rejoins.is_empty() {
             BorshSerialize::serialize(&(&self.stalled_commands, &self.pending_rejoins), writer)?;
         }
         if has_second_suffix {
-            BorshSerialize::serialize(&self.uplink_losses, writer)?;
+            BorshSerialize::serialize(&(&self.uplink_losses, &self.cancellation_bytes), writer)?;
         }
         Ok(())
     }
@@ -206,7 +208,8 @@ impl BorshDeserialize for LinkReport {
         let suffix = &mut suffix.as_slice();
         let (stalled_commands, pending_rejoins) =
             if suffix.is_empty() { Default::default() } else { BorshDeserialize::deserialize(suffix)? };
-        let uplink_losses = if suffix.is_empty() { Default::default() } else { borsh::from_slice(suffix)? };
+        let (uplink_losses, cancellation_bytes) =
+            if suffix.is_empty() { Default::default() } else { borsh::from_slice(suffix)? };
         Ok(Self {
             passes,
             last_heard_at,
@@ -216,6 +219,7 @@ impl BorshDeserialize for LinkReport {
             stalled_commands,
             pending_rejoins,
             uplink_losses,
+            cancellation_bytes,
         })
     }
 }

@@ -15,6 +15,8 @@ pub struct Prerequisites {
     pub predecessor: Option<usize>,
     /// Its image, and the bytes of it that have not been sent.
     pub image: Option<(BlobId, u32)>,
+    /// The bytes of the target's cancellations, which no command overtakes.
+    pub cancellation_bytes: u32,
     /// Whether the target holds the command already.
     pub is_accepted: bool,
     /// Whether it has a predecessor that has neither run nor is under way.
@@ -24,12 +26,14 @@ pub struct Prerequisites {
 }
 
 impl Prerequisites {
-    /// Returns the time and the image of `order`.
+    /// Returns the time and the image of `order`, and the cancellations ahead of it.
     pub fn from_order(order: &CommandOrder, reports: &LinkReports) -> Self {
         let image = if let CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None };
         let transfers = reports.values().flatten().flat_map(|report| &report.unsent_image_bytes);
         let unsent = transfers.filter(|(target, blob, _)| (*target, Some(*blob)) == (order.satellite, image));
+        let backlogs = reports.values().flatten().filter_map(|report| report.cancellation_bytes.get(&order.satellite));
         Self {
+            cancellation_bytes: backlogs.copied().max().unwrap_or(0),
             earliest_time: order.execute_at.unwrap_or(order.not_before),
             image: image.map(|image| (image, unsent.map(|(.., bytes)| *bytes).fold(image.size, u32::min))),
             ..Self::default()
@@ -100,6 +104,18 @@ fn summarize_runs(runs: &[Run], index: usize, not_after: MissionTime) -> Forecas
     }
 }
 
+/// Returns when a command reaches its target behind `cancellation_bytes`. Those need no root proof, so they leave at once.
+fn compute_uplink_time(trial: &Trial, input: &ForecastInput<'_>, cancellation_bytes: u32) -> Option<MissionTime> {
+    let arrival = *trial.arrivals.get(&input.target)?;
+    let carries_cancellations = |contact: &&Contact| {
+        contact.receiver == input.target
+            && (contact.sender.is_center() || (contact.start..=contact.end).contains(&arrival))
+    };
+    let contacts = trial.contacts.iter().filter(carries_cancellations);
+    let capacities = contacts.map(|contact| UplinkCapacity::new(input, contact, trial.deviation_count));
+    Some(compute_transfer_end(capacities, input.now, cancellation_bytes)?.max(arrival))
+}
+
 /// All commands under one draw of missed passes.
 #[derive(Default)]
 struct Run {
@@ -113,8 +129,11 @@ impl Run {
         if prerequisites.awaits_center {
             return self.times.push(Times { root_final: None, uplinked: None, executed: None, is_too_late: true });
         }
-        let uplinked =
-            if prerequisites.is_accepted { Some(input.now) } else { trial.arrivals.get(&input.target).copied() };
+        let uplinked = if prerequisites.is_accepted {
+            Some(input.now)
+        } else {
+            compute_uplink_time(trial, input, prerequisites.cancellation_bytes)
+        };
         let loaded = prerequisites.image.map_or(uplinked, |image| self.transfer_image(trial, input, image, uplinked));
         let predecessor = prerequisites.predecessor.map(|index| self.times[index]);
         let conditions = [uplinked, loaded, predecessor.map_or(uplinked, |times| times.executed)];

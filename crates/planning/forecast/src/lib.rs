@@ -493,6 +493,26 @@ mod tests {
         }
     }
 
+    #[test]
+    fn delay_command_by_cancellations_that_exceed_its_pass() {
+        for (cancellation_bytes, expected_hour, expected_probability) in
+            [(0, 3, 1.0), (6000, 3, 1.0), (1_000_000, 7, 0.0)]
+        {
+            let check_burn = |input: &mut ForecastInput<'_>| {
+                input.not_after = convert_hours(5);
+                let forecast =
+                    compute_forecasts(&[(*input, Prerequisites { cancellation_bytes, ..Default::default() })])[0];
+                assert_eq!(forecast.uplinked.expected.unwrap().0 / 3_600_000, expected_hour);
+                assert_eq!(forecast.on_time_probability, expected_probability);
+            };
+            forecast_with_health(
+                check_burn,
+                &VoteProgress { is_final: true, ..VoteProgress::default() },
+                &create_lossy_health(40),
+            );
+        }
+    }
+
     /// The gateway has sent 2,000 frames to satellite 3.
     fn create_lossy_health(repeated_count: u16) -> FleetHealth {
         let uplink_losses = [(NodeId(3), FrameLoss { sent_count: 2000, repeated_count })].into();

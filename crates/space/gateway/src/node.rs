@@ -274,6 +274,7 @@ impl GatewayMachine for GatewayNode {
             connected_gateways: self.relay.list_peers().filter(|peer| peer.is_center()).collect(),
             unsent_image_bytes: self.relay.get_courier().list_unsent_image_bytes(),
             uplink_losses: self.relay.list_frame_losses().collect(),
+            cancellation_bytes: self.relay.get_courier().count_undelivered_cancellation_bytes(),
             stalled_commands: self.relay.get_courier().list_stalled_commands(),
             pending_rejoins: self
                 .relay

@@ -44,11 +44,13 @@ pub fn answer_query(
             report.stalled_commands.clear();
             report.pending_rejoins.clear();
             report.uplink_losses.clear();
+            report.cancellation_bytes.clear();
             GatewayResponse::LinkReport(report)
         }
         GatewayRequest::GetLinkReportWithStalls => {
             let mut report = node.get_link_report(now);
             report.uplink_losses.clear();
+            report.cancellation_bytes.clear();
             GatewayResponse::LinkReport(report)
         }
         GatewayRequest::GetFullLinkReport => GatewayResponse::LinkReport(node.get_link_report(now)),

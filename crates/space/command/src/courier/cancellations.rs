@@ -7,6 +7,7 @@ use super::session::CourierSession;
 use super::{BundleError, Courier, Event, Source, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 impl Courier {
@@ -16,6 +17,18 @@ impl Courier {
         // Nobody may cancel a cancellation or a confirmation.
         !signed.order.action.is_control()
             && cancellations.any(|held| held.authority == Authority::Sufficient || self.has_authority(held, signed))
+    }
+
+    /// Returns, per target, the size of the active cancellations that it has signed no outcome for.
+    pub fn count_undelivered_cancellation_bytes(&self) -> BTreeMap<NodeId, u32> {
+        let mut byte_counts = BTreeMap::<_, u32>::new();
+        for held in self.cancellations.list_cancellations() {
+            if held.authority != Authority::Void && !self.outcomes.has_outcome(held.target, held.id) {
+                let byte_count = byte_counts.entry(held.target).or_default();
+                *byte_count = byte_count.saturating_add(held.size as u32);
+            }
+        }
+        byte_counts
     }
 
     /// Stores `cancellation` if its signatures are valid, and defers it otherwise. One that has ended is only remembered.

@@ -373,3 +373,32 @@ fn keep_deferred_cancellation_and_request_the_commands_that_were_dropped() {
     assert_eq!(gateway.take_cancellations(), Some(vec![cancellation]));
     assert!(std::iter::from_fn(|| gateway.poll_event()).any(|event| event == Event::BundlesDropped));
 }
+
+/// Returns a gateway with a burn, and with `entry_count` cancellations of 80 commands that do not exist.
+fn create_flooded_gateway(entry_count: u128) -> Courier {
+    let mut ledger = Ledger::new();
+    let create_orders = |entry| Vec::from_iter((0..80).map(|index| create_burn(1000 + 80 * entry + index)));
+    let mut bundles =
+        Vec::from_iter((0..entry_count).map(|entry| ledger.log_cancellation(&create_orders(entry), &BOTH_OPERATORS)));
+    bundles.push(ledger.finalize_order(&create_burn(1)));
+    create_filled_courier(&ledger, GATEWAY, &Vec::from_iter(&bundles))
+}
+
+fn count_bytes_of_pass(courier: &mut Courier) -> usize {
+    run_pass(courier, START, TARGET).iter().map(codec::get_encoded_size).sum()
+}
+
+#[test]
+fn report_the_bytes_of_cancellations_ahead_of_a_burn() {
+    assert_eq!(create_flooded_gateway(0).count_undelivered_cancellation_bytes(), [].into());
+    let mut gateway = create_flooded_gateway(20);
+    let reported_bytes = gateway.count_undelivered_cancellation_bytes()[&TARGET] as usize;
+    assert!(reported_bytes.abs_diff(count_bytes_of_pass(&mut gateway)) < reported_bytes / 10);
+}
+
+/// Open bug: `journal/bug-cancellation-flood-delays-burn.md`. Two centers admit this many from one submitter.
+#[test]
+#[should_panic(expected = "the cancellations fill the pass")]
+fn send_burn_in_one_pass_despite_flood_of_cancellations() {
+    assert!(count_bytes_of_pass(&mut create_flooded_gateway(170)) < 850_000, "the cancellations fill the pass");
+}
