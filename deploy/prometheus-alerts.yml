@@ -56,6 +56,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "The gateway of center {{ $labels.center }} does not answer." }
+      - alert: OrbitalEndorserAbsent
+        expr: orbital_center_endorsement_missing > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Center {{ $labels.center }} does not endorse anchors, so hazardous commands can wait twice as long." }
       - alert: OrbitalBlobMissing
         # Without a WAN, a gateway can also be waiting for a copy that satellites carry.
         expr: orbital_gateway_missing_blobs > 0

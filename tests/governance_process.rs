@@ -29,7 +29,7 @@ impl Fixture {
             .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 100_000 });
         let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
         options.spec.validator_count = 4;
-        options.spec.finality = orbital_protocol::FinalityMode::Witness;
+        options.spec.finality = orbital_protocol::FinalityMode::Endorsed;
         options.spec.add_principal("planner".into(), vec![Role::Planner]);
         let directory = TemporaryDirectory::create_directory().unwrap();
         let cluster = create_cluster(directory.get_path(), &options).unwrap();

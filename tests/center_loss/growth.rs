@@ -106,7 +106,7 @@ fn grow_and_shrink_fleet(center_count: u16, validator_count: u8) {
     let added = NodeId(NodeId::FIRST_CENTER.0 + center_count);
     let mut options = ClusterOptions::new(4, center_count, ContactPlan::new(list_contacts(1..=4, first)), true);
     options.speed = 100.0;
-    options.spec.finality = orbital_protocol::FinalityMode::Witness;
+    options.spec.finality = orbital_protocol::FinalityMode::Endorsed;
     options.spec.validator_count = validator_count;
     let directory = TemporaryDirectory::create_directory().unwrap();
     drop(create_cluster(directory.get_path(), &options).unwrap());

@@ -58,7 +58,7 @@ fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
         fleet: FleetSize { satellite_count: 4, center_count: 2 },
         duration: MissionTime::from_seconds(PLAN_DURATION_S),
         seed: 1,
-        finality: FinalityMode::Witness,
+        finality: FinalityMode::Endorsed,
         actual: plan.clone(),
         plan,
         commands: commands.collect(),

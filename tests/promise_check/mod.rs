@@ -41,7 +41,7 @@ fn create_small_cluster(directory: &Path) -> Cluster {
     };
     let plan = ContactPlan::parse(&passes.map(format_pass).collect::<String>()).unwrap();
     let mut options = ClusterOptions { speed: SPEED, ..ClusterOptions::new(SATELLITE_COUNT, 2, plan, true) };
-    options.spec.finality = orbital_protocol::FinalityMode::Witness;
+    options.spec.finality = orbital_protocol::FinalityMode::Endorsed;
     for number in 1..=2 {
         options.spec.add_principal(format!("submitter-{number}"), vec![Role::Submitter]);
     }

@@ -6,6 +6,7 @@
 
 mod cluster;
 mod data;
+mod endorsers;
 mod files;
 mod planner_service;
 mod records;

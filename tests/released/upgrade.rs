@@ -11,7 +11,7 @@ use std::time::Duration;
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 const SATELLITES: [u16; 4] = [1, 2, 3, 4];
-const CENTERS: [u16; 2] = [1001, 1002];
+pub const CENTERS: [u16; 2] = [1001, 1002];
 const BURN: &str = "--apid 0x100 --data 01";
 const DRAFT: &str = "governance draft format.json enable-format --timeout 120s";
 
@@ -48,7 +48,7 @@ impl Fleet {
     }
 
     /// Issues and approves a hazardous command through the center that `satellite` selects.
-    fn approve_command(&self, satellite: u16, arguments: &str) -> String {
+    pub fn approve_command(&self, satellite: u16, arguments: &str) -> String {
         let center = CENTERS[usize::from(satellite) % 2];
         let id = self.issue_command(satellite, &format!("{arguments} --center {center}"));
         self.run_json(&format!("command approve {id} --as operator-2 --center {center}"));
@@ -61,7 +61,7 @@ impl Fleet {
     }
 
     #[track_caller]
-    fn wait_for_stage(&self, id: &str, stage: &str) {
+    pub fn wait_for_stage(&self, id: &str, stage: &str) {
         let read_report = || self.run_json(&format!("command status {id}"));
         assert!(wait_until(TIMEOUT, || read_report()["stage"] == stage), "expected {stage}: {}", read_report());
     }
@@ -84,19 +84,25 @@ impl Fleet {
         burns.iter().for_each(|burn| self.wait_for_stage(burn, "cancelled"));
     }
 
-    fn wait_for_version(&self, satellite: u16, version: u8) {
+    pub fn wait_for_version(&self, satellite: u16, version: u8) {
         let read_versions = || self.run_json("governance versions");
         let has_version = || read_versions()[usize::from(satellite) - 1]["version"] == version;
         assert!(wait_until(TIMEOUT, has_version), "{}", read_versions());
     }
 
-    fn enable_format(&self) {
-        self.run_client(DRAFT);
+    /// Drafts, signs and submits one action, and waits until it has taken effect.
+    pub fn apply_action(&self, action: &str) {
+        let _is_absent = std::fs::remove_file(self.data.get_path("operation.json"));
+        self.run_client(&format!("governance draft operation.json {action} --timeout 120s"));
         for number in [1, 2] {
             let key = format!("cluster/governance/governor-{number}.key");
-            self.run_client(&format!("governance sign format.json --key {key} --genesis cluster/genesis.json"));
+            self.run_client(&format!("governance sign operation.json --key {key} --genesis cluster/genesis.json"));
         }
-        self.run_json("governance submit format.json --wait");
+        self.run_json("governance submit operation.json --wait");
+    }
+
+    fn enable_format(&self) {
+        self.apply_action("enable-format");
         assert_eq!(self.run_json("governance registry")["extensions"]["format"], 4);
     }
 
@@ -141,17 +147,21 @@ impl Fleet {
     }
 }
 
-#[test]
-#[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn upgrade_flying_fleet_to_format_4() {
-    let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: AtomicBool::new(false) };
+pub fn write_plan(data: &ReleasedData) {
     let format_pass = |slot: usize| {
         let satellite = SATELLITES[slot % 4];
         let center = CENTERS[slot / 4 % 2];
         let period = format!("+{} +{}", 150 * slot, 150 * slot + 140);
         format!("a contact {period} {center} {satellite} 2000\na contact {period} {satellite} {center} 2000\n")
     };
-    std::fs::write(fleet.data.get_path("plan.ionrc"), String::from_iter((0..5_000).map(format_pass))).unwrap();
+    std::fs::write(data.get_path("plan.ionrc"), String::from_iter((0..5_000).map(format_pass))).unwrap();
+}
+
+#[test]
+#[ignore = "needs ORBITAL_RELEASED_BINARY"]
+fn upgrade_flying_fleet_to_format_4() {
+    let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: AtomicBool::new(false) };
+    write_plan(&fleet.data);
     let packets = (0..4_000_u16).flat_map(|count| create_telecommand_packet(5, &count.to_be_bytes()).unwrap());
     std::fs::write(fleet.data.get_path("capture.bin"), Vec::from_iter(packets)).unwrap();
     fleet.run_client(

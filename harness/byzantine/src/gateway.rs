@@ -146,7 +146,7 @@ impl GatewayMachine for ByzantineGateway {
 
     fn get_status(&self, now: MissionTime) -> GatewayStatus {
         GatewayStatus {
-            version_mismatches: Vec::new(),
+            warnings: Default::default(),
             center: self.center,
             time: now,
             root_view: View::default(),

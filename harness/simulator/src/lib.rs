@@ -14,7 +14,7 @@ mod random;
 mod simulation;
 mod space;
 
-pub use ground::{Branch, ForkOptions, TransferCounts};
+pub use ground::{Branch, EndorserBehavior, ForkOptions, TransferCounts};
 pub use options::{ByzantineBehavior, DiskState, FleetConfigurator, SimulationOptions};
 pub use planner::PlannerAction;
 pub use random::{RandomRun, RunResult, SeedResult, SeedVerdict, check_seed, check_seeds};

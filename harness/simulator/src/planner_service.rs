@@ -5,6 +5,7 @@ use crate::ground::{Branch, Ground, Item, Origin};
 use crate::planner::find_planner;
 use crate::space::Space;
 use orbital_contact_plan::{ContactPlan, FleetPlan, Pass};
+use orbital_gateway::GatewayMachine;
 use orbital_planner::{BookingAction, Decision, OpenCommand, Planner, PlannerInput, PlannerOptions};
 use orbital_protocol::*;
 use orbital_relay::Relay;
@@ -152,8 +153,10 @@ fn list_open_commands(context: &Context, ground: &Ground, space: &Space, fallbac
         let progress = if cancel_time.is_some() && !outcomes.iter().any(|kind| kind.is_terminal()) {
             VoteProgress { is_final: true, ..VoteProgress::default() }
         } else if command.kind != CommandKind::Routine && outcomes.is_empty() {
-            let relay = space.get_relay(command.center).unwrap_or(fallback);
-            orbital_gateway::read_vote_progress(relay, context.now, entry.log, entry.index)
+            match space.get_gateway(command.center) {
+                Some(gateway) => gateway.get_vote_progress(context.now, entry.log, entry.index),
+                None => orbital_gateway::read_vote_progress(fallback, context.now, entry.log, entry.index),
+            }
         } else {
             continue;
         };

@@ -4,8 +4,9 @@ use crate::context::{Context, Event};
 use crate::ground::{Ground, Item, Origin};
 use crate::planner_service::PlannerService;
 use crate::space::{Space, SpaceEvent};
-use crate::{Branch, DiskState, DisputeStep, SimulationOptions, TransferCounts};
+use crate::{Branch, DiskState, DisputeStep, EndorserBehavior, SimulationOptions, TransferCounts};
 use orbital_fixtures::TestFleet;
+use orbital_gateway::GatewayMachine;
 use orbital_protocol::*;
 use orbital_relay::Relay;
 use orbital_root::{CheckpointLock, ReadmissionPlan};
@@ -274,6 +275,28 @@ impl Simulation {
         self.space.equivocate_as_sequencer(&mut self.context, variant_count);
     }
 
+    pub fn set_endorser_behavior(&mut self, center: NodeId, behavior: EndorserBehavior) {
+        self.ground.set_endorser_behavior(center, behavior);
+    }
+
+    /// Restarts validators of the center's current epoch with their ledger, and without their endorsement records.
+    pub fn wipe_endorsement_records(&mut self, center: NodeId, numbers: &[ValidatorId]) -> anyhow::Result<()> {
+        self.context.observer.observe_disruption(self.context.now);
+        self.ground.wipe_endorsement_records(&mut self.context, center, numbers)
+    }
+
+    /// Lists the endorsers that the gateway of `center` reports as absent.
+    pub fn list_absent_endorsers(&self, center: NodeId) -> Vec<NodeId> {
+        let status =
+            self.space.get_gateway(center).map(|gateway| gateway.get_status(self.context.get_local_time(center)));
+        status.map(|status| status.warnings.absent_endorsers).unwrap_or_default()
+    }
+
+    /// Tests whether an endorser has sent the ranges between the checkpoints of a closed log.
+    pub fn has_served_endorsed_ranges(&self) -> bool {
+        self.ground.has_served_endorsed_ranges()
+    }
+
     /// Cuts a validator of the center's current epoch off from everything but clients.
     pub fn isolate_validator(&mut self, center: NodeId, number: ValidatorId, duration_ms: u64) -> anyhow::Result<()> {
         self.context.observer.observe_disruption(self.context.now);
@@ -286,8 +309,8 @@ impl Simulation {
         anyhow::bail!("{validator:?} never stored the anchored branch of {log}")
     }
 
-    /// Fails unless each followed entry of a forked log has read as root-final or orphaned. Only witness votes can
-    /// leave a tail undecided.
+    /// Fails unless each followed entry of a forked log has read as root-final or orphaned. Only plain witness votes, or
+    /// the loss of every endorser, can leave a tail undecided.
     pub fn check_fork_rulings(&self) -> anyhow::Result<()> {
         let observer = self.get_observer();
         for key in self.context.scenario.fleet.get_centers().flat_map(|center| observer.list_unsettled_entries(center))
@@ -309,6 +332,7 @@ impl Simulation {
 
     /// Tests whether the tail of `log` is undecided, and the locks of no quorum of honest satellites, in the committee of
     /// the dispute, are equal or on the branch of an honest validator. A claim or more than `f` locks must cover that quorum's.
+    /// With endorsers, it tests whether no honest one remains, or no quorum of honest satellites can deny.
     pub fn is_tail_undecidable(&self, log: LogId) -> bool {
         let head = self.get_client_head(log.center);
         let base = head.state.chain.logs[&log].get_checkpoint(log);
@@ -320,13 +344,19 @@ impl Simulation {
         }
         let members = committee.members.iter().filter(|member| self.context.scenario.is_node_honest(member.id));
         let mut locks = Vec::new();
+        let mut denier_count = 0;
         for member in members {
             let Some(replica) = self.get_relay(member.id).map(Relay::get_replica) else { continue };
             // A retired satellite never rejoins, so no unknown lock stands for the one that it has lost.
             let is_retired = head.state.registry.committee.get_keys(member.id).is_none();
             if !is_retired || !self.get_observer().has_lost_disk(member.id, MissionTime::ZERO..=MissionTime::MAX) {
                 locks.push(replica.get_checkpoint_lock(log));
+                denier_count += usize::from(!replica.has_lost_witness_votes(log));
             }
+        }
+        if committee.has_endorsers() {
+            return denier_count < committee.get_quorum_size()
+                || !self.ground.has_honest_endorser(&self.context, &committee.endorsers);
         }
         let has_quorum = |is_on_branch: &dyn Fn(&Checkpoint) -> bool| {
             let supporting_locks = locks.iter().filter(|lock| match lock {

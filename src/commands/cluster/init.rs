@@ -60,8 +60,7 @@ pub struct InitArguments {
     #[arg(long)]
     no_wan: bool,
     /// How entries become root-final: `two-phase`, in two sweeps of two thirds of the satellites, or `witness`, in one.
-    /// With witness votes, a fork can leave entries contested for good. Governance can enable them later, but cannot
-    /// disable them.
+    /// Witness votes need a WAN and two centers, which endorse each other's checkpoints. Governance can switch later.
     #[arg(long, value_name = "MODE", default_value_t)]
     finality: FinalityMode,
     /// Start in an earlier format, to rehearse `governance draft enable-format`.
@@ -149,6 +148,9 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     }
     options.spec.finality = arguments.finality;
     options.spec.format = arguments.format.try_into()?;
+    if options.spec.get_finality() != arguments.finality {
+        eprintln!("warning: witness votes need a WAN, two centers and format 4; this fleet runs in two phases");
+    }
     if !arguments.dictionary.is_empty() {
         (options.spec.dictionary, options.dictionary) =
             Some(crate::commands::input::read_dictionary(&arguments.dictionary)?).unzip();

@@ -81,11 +81,22 @@ pub enum ActionArguments {
         #[arg(long)]
         override_locks: bool,
     },
-    /// Make entries root-final in one sweep instead of two, for good. A fork can then leave entries contested for good.
+    /// Make entries root-final in one sweep instead of two, with the first six centers as endorsers.
     ///
-    /// Every satellite must have reported a version that supports it.
+    /// It needs a WAN, two centers and the newest format.
     EnableWitnessVotes,
-    /// Switch an upgraded fleet to the newest format, for good.
+    /// The same with the given centers as endorsers, or replace the endorsers.
+    SetEndorsers {
+        #[arg(required = true)]
+        centers: Vec<NodeId>,
+        /// How many of them must endorse a checkpoint [default: all]. With one less, an outage of one center costs nothing,
+        /// and two fewer hacked centers can leave a fork contested.
+        #[arg(long)]
+        threshold: Option<u8>,
+    },
+    /// Return to two phases, which need no endorser.
+    DisableWitnessVotes,
+    /// Switch an upgraded fleet to the newest format, for good. A fleet with witness votes gets its endorsers.
     ///
     /// Every node on the ground must run this release, and every satellite must have reported its version.
     EnableFormat,
@@ -149,15 +160,50 @@ impl ActionArguments {
                 return super::readmission::draft_readmission(session, skipped_centers, override_locks).await;
             }
             Self::EnableWitnessVotes => {
-                eprintln!(
-                    "warning: with witness votes, the root no longer resolves every fork: a forked center and one faulty \
-                     proposer can leave entries contested for good. They cannot be disabled again."
-                );
-                GovernanceAction::EnableWitnessVotes {}
+                anyhow::ensure!(!registry.committee.has_endorsers(), GovernanceError::WitnessVotesEnabled);
+                create_endorser_action(registry, None, None)?
             }
-            Self::EnableFormat => GovernanceAction::EnableFormat { format: FleetFormat::NEWEST },
+            Self::SetEndorsers { ref centers, threshold } => {
+                create_endorser_action(registry, Some(centers.clone()), threshold)?
+            }
+            Self::DisableWitnessVotes => {
+                anyhow::ensure!(registry.committee.has_witness_votes(), "the fleet already runs in two phases");
+                GovernanceAction::DisableWitnessVotes {}
+            }
+            Self::EnableFormat => return Ok(create_format_actions(registry)),
         }])
     }
+}
+
+/// The default `centers` are the first that are not retired, and the default `threshold` is their number.
+fn create_endorser_action(
+    registry: &Registry,
+    centers: Option<Vec<NodeId>>,
+    threshold: Option<u8>,
+) -> anyhow::Result<GovernanceAction> {
+    anyhow::ensure!(
+        registry.parameters.has_wan,
+        "witness votes need endorsements, which need a WAN between the centers"
+    );
+    let centers = centers.unwrap_or_else(|| registry.list_active_centers().take(MAX_ENDORSER_COUNT).collect());
+    anyhow::ensure!(centers.len() >= MIN_ENDORSER_COUNT, EndorsersError::InvalidCount(centers.len()));
+    let threshold = threshold.unwrap_or(centers.len().try_into().unwrap_or(u8::MAX));
+    Ok(GovernanceAction::SetEndorsers { centers, threshold })
+}
+
+/// Witness votes without endorsers can leave a fork contested, so the same operation adds endorsers if it can.
+fn create_format_actions(registry: &Registry) -> Vec<GovernanceAction> {
+    let mut actions = vec![GovernanceAction::EnableFormat { format: FleetFormat::NEWEST }];
+    if registry.committee.finality == FinalityMode::Witness {
+        match create_endorser_action(registry, None, None) {
+            Ok(action) => actions.push(action),
+            Err(error) => eprintln!(
+                "warning: the fleet keeps witness votes without endorsers ({error}). A fork can leave entries contested for \
+                 good until `disable-witness-votes`."
+            ),
+        }
+    }
+    actions
 }
 
 /// Without a WAN only the center's own gateway can carry its closing anchor, so retirement takes two operations.

@@ -71,7 +71,8 @@ impl std::str::FromStr for FinalityMode {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text {
-            "witness" => Ok(Self::Witness),
+            "witness" => Ok(Self::Endorsed),
+            "plain-witness" => Ok(Self::Witness),
             "two-phase" => Ok(Self::TwoPhase),
             _ => Err(FinalityModeError(text.to_owned())),
         }
@@ -82,8 +83,8 @@ impl std::fmt::Display for FinalityMode {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::TwoPhase | Self::Fast(_) => "two-phase",
-            Self::Witness => "witness",
-            Self::Endorsed => "endorsed",
+            Self::Witness => "plain-witness",
+            Self::Endorsed => "witness",
         })
     }
 }

@@ -76,6 +76,22 @@ impl FleetSpec {
         Self { finality: FinalityMode::Witness, ..self }
     }
 
+    /// Returns whether the fleet has what [`FinalityMode::Endorsed`] needs: a WAN, two centers and format 4.
+    pub fn can_endorse(&self) -> bool {
+        self.parameters.has_wan
+            && usize::from(self.center_count) >= MIN_ENDORSER_COUNT
+            && self.format >= FleetFormat::V4
+    }
+
+    /// Returns `finality`, or two phases if the fleet cannot endorse.
+    pub fn get_finality(&self) -> FinalityMode {
+        if self.finality == FinalityMode::Endorsed && !self.can_endorse() {
+            FinalityMode::TwoPhase
+        } else {
+            self.finality
+        }
+    }
+
     /// Returns the genesis with the public keys that `get_keys` supplies. It is not validated; see
     /// [`Genesis::validate`].
     pub fn build_genesis<E>(&self, get_keys: impl Fn(KeyOwner) -> Result<NodeKeys, E>) -> Result<Genesis, E> {
@@ -103,7 +119,7 @@ impl FleetSpec {
                 format: self.format,
                 ..Default::default()
             },
-            committee: Hashed::new(Committee::new(0, self.finality, members)),
+            committee: Hashed::new(Committee::new(0, self.get_finality(), members)),
             centers,
             principals,
             hazard_table: self.hazard_table.clone(),

@@ -163,9 +163,51 @@ pub struct GatewayStatus {
     /// Absent in a fleet without a sequencer.
     pub sequencer_leader: Option<NodeId>,
     pub plan: PlanStatus,
+    /// It must stay the last field.
+    #[serde(flatten)]
+    pub warnings: GatewayWarnings,
+}
+
+impl GatewayStatus {
+    /// Returns the sweeps that a new entry of the gateway's center needs under `committee`.
+    pub fn count_phases(&self, committee: &crate::Committee) -> usize {
+        if committee.can_witness_without(self.warnings.absent_endorsers.len()) { 1 } else { 2 }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct GatewayWarnings {
     /// The satellites that it cannot command, because their last transmissions had another version.
-    #[borsh(serialize_with = "crate::codec::serialize_suffix", deserialize_with = "crate::codec::deserialize_suffix")]
     pub version_mismatches: Vec<VersionMismatch>,
+    /// The endorsing centers whose shares for its center's newest anchor are overdue.
+    pub absent_endorsers: Vec<NodeId>,
+}
+
+/// Empty lists at the end are omitted, so that a client of a96668e5 decodes the status of a fleet without endorsers.
+impl BorshSerialize for GatewayWarnings {
+    fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
+        if *self != Self::default() {
+            BorshSerialize::serialize(&self.version_mismatches, writer)?;
+        }
+        crate::codec::serialize_suffix(&self.absent_endorsers, writer)
+    }
+}
+
+impl BorshDeserialize for GatewayWarnings {
+    fn deserialize_reader<R: borsh::io::Read>(reader: &mut R) -> borsh::io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        if bytes.is_empty() {
+            return Ok(Self::default());
+        }
+        let mut rest = bytes.as_slice();
+        let version_mismatches = BorshDeserialize::deserialize_reader(&mut rest)?;
+        let warnings = Self { version_mismatches, absent_endorsers: crate::codec::deserialize_suffix(&mut rest)? };
+        if warnings == Self::default() {
+            return Err(borsh::io::Error::new(borsh::io::ErrorKind::InvalidData, "empty warnings must be omitted"));
+        }
+        Ok(warnings)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, thiserror::Error)]

@@ -26,6 +26,7 @@ pub enum ToGateway {
     CancellationsRepeated,
     /// They precede a [`Self::Head`] that lists them. It needs format 4.
     HeadChunks(Vec<StateChunk>),
+    Endorser(FromEndorser),
 }
 
 impl ToGateway {
@@ -68,11 +69,13 @@ pub enum FromGateway {
     RepeatCommands,
     /// Anchors beyond the final head that witness votes have made root-final. They follow the head that knows their logs.
     Witnessed(Vec<RootAnchor>),
-    /// A log of any center is disputed. Every validator that holds or mirrors it answers, even if the log is closed.
+    /// A log of any center is disputed. Every validator that holds, mirrors or has endorsed it answers, even if the log is closed.
     Claims(ResolutionRequest),
     /// Requests the terminal outcomes of these commands, each with its target, as [`ToGateway::FinalEntries`]. Earlier
     /// releases cannot decode it, so it goes only to the gateway's own center.
     FindOutcomes(Vec<(NodeId, CommandId)>),
+    /// For the validators of an endorsing center.
+    Endorser(ToEndorser),
 }
 
 impl FromGateway {
@@ -112,7 +115,7 @@ pub struct VoteProgress {
     pub prepare_voters: Vec<NodeId>,
     pub commit_voters: Vec<NodeId>,
     pub witness_voters: Vec<NodeId>,
-    /// Whether satellites can cast witness votes in the gateway's view.
+    /// Whether satellites can cast witness votes in the gateway's view, and the entry is or can soon be endorsed.
     pub has_witness_votes: bool,
     /// Satellites that have not voted for a long time, and centers that the WAN does not reach.
     pub silent_nodes: Vec<NodeId>,

@@ -2,6 +2,7 @@
 //!
 //! [`Finality`] is the slow half of a validator: everything between a committed entry and its root-final proof. It is
 //! a state machine without I/O, one per log. Each input takes the log's [`LogView`](orbital_protocol::LogView).
+//! [`EndorsementSigner`], one per validator, cosigns the checkpoints of every center.
 //!
 //! # Driver contract
 //!
@@ -17,6 +18,7 @@
 mod anchor_pool;
 mod command_index;
 mod commands;
+mod endorser;
 mod fork_detector;
 mod gateway_entries;
 mod machine;
@@ -29,6 +31,9 @@ mod tables;
 
 pub use command_index::{CommandHistory, CommandIndex};
 pub use commands::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES, MAX_OPEN_COMMANDS_PER_AUTHOR};
+pub use endorser::{
+    ENDORSEMENT_BURST_COUNT, EndorsementRecord, EndorsementSigner, EndorserEffects, EndorserMessage, MAX_CHAIN_LENGTH,
+};
 pub use machine::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, PeerMessage};
 pub use operations::PendingOperations;
 pub use prover::{Prover, ReadError, RootKnowledge};

@@ -1,6 +1,6 @@
 //! The settings and keys of a validator.
 
-use crate::CopyKind;
+use crate::{CopyKind, EndorsementStore};
 use orbital_finality::AnchorLimit;
 use orbital_ledger::Limits;
 use orbital_protocol::{ledger::list_assigned_mirrors, *};
@@ -44,6 +44,7 @@ pub struct NodeConfig {
     pub clock_speed: f64,
     /// A log's index gets a checkpoint once it has this many new control entries, which a start would read again.
     pub index_checkpoint_entry_count: usize,
+    pub endorsement_store: Arc<dyn EndorsementStore>,
 }
 
 impl NodeConfig {

@@ -3,6 +3,7 @@
 use crate::{
     Clocks, EpochLog,
     control_copy::ControlStage,
+    endorsement::EndorsementStage,
     epoch::{FinalityStage, TransferStage},
     root::RootStage,
 };
@@ -19,6 +20,7 @@ pub struct JobResult<Log: EpochLog>(pub(crate) FinishedWork<Log>);
 pub enum JobKind {
     Verification { weight: usize },
     Root,
+    Endorsement,
     Finality(LogId),
     Transfer(LogId),
     Control(LogId),
@@ -27,6 +29,7 @@ pub enum JobKind {
 pub(crate) enum Work<Log: EpochLog> {
     Verification(LogId, VerificationJob),
     Root(StageJob<RootStage>),
+    Endorsement(StageJob<EndorsementStage>),
     Finality(LogId, StageJob<FinalityStage<Log::Reader>>),
     Transfer(LogId, StageJob<TransferStage<Log>>),
     Control(LogId, StageJob<ControlStage>),
@@ -35,6 +38,7 @@ pub(crate) enum Work<Log: EpochLog> {
 pub(crate) enum FinishedWork<Log: EpochLog> {
     Verification(LogId, VerificationResult),
     Root(StageResult<RootStage>),
+    Endorsement(StageResult<EndorsementStage>),
     Finality(LogId, StageResult<FinalityStage<Log::Reader>>),
     Transfer(LogId, StageResult<TransferStage<Log>>),
     Control(LogId, StageResult<ControlStage>),
@@ -45,6 +49,7 @@ impl<Log: EpochLog> Job<Log> {
         match &self.0 {
             Work::Verification(_, job) => JobKind::Verification { weight: job.get_weight() },
             Work::Root(_) => JobKind::Root,
+            Work::Endorsement(_) => JobKind::Endorsement,
             Work::Finality(log, _) => JobKind::Finality(*log),
             Work::Transfer(log, _) => JobKind::Transfer(*log),
             Work::Control(log, _) => JobKind::Control(*log),
@@ -55,6 +60,7 @@ impl<Log: EpochLog> Job<Log> {
         JobResult(match self.0 {
             Work::Verification(log, job) => FinishedWork::Verification(log, job.verify_submissions()),
             Work::Root(job) => FinishedWork::Root(job.run_job()),
+            Work::Endorsement(job) => FinishedWork::Endorsement(job.run_job()),
             Work::Finality(log, job) => FinishedWork::Finality(log, job.run_job()),
             Work::Transfer(log, job) => FinishedWork::Transfer(log, job.run_job()),
             Work::Control(log, job) => FinishedWork::Control(log, job.run_job()),
@@ -105,6 +111,11 @@ impl<S: Stage> StageJob<S> {
 impl<S: Stage> StageSlot<S> {
     pub fn new(stage: S) -> Self {
         Self { stage: Some(Box::new(stage)), inputs: Vec::new(), origins: Vec::new(), is_job_requested: true }
+    }
+
+    /// Like [`Self::new`], but the first job waits for an input or a request.
+    pub fn create_idle(stage: S) -> Self {
+        Self { is_job_requested: false, ..Self::new(stage) }
     }
 
     pub fn request_job(&mut self) {

@@ -2,7 +2,7 @@
 //!
 //! | Type | Decides |
 //! |---|---|
-//! | [`ValidatorNode`] | consensus, the read lease, anchors, root heads, epochs, fork rollback, transfers and mirrors |
+//! | [`ValidatorNode`] | consensus, the read lease, anchors, endorsements, root heads, epochs, fork rollback, transfers and mirrors |
 //! | [`NodeView`] | who may connect, and the answers to submissions and to other validators' requests |
 //! | [`ClientRead`] | when and how one request of a client is answered |
 //!
@@ -20,6 +20,7 @@ mod config;
 mod control_copy;
 mod control_listing;
 mod effects;
+mod endorsement;
 mod epoch;
 mod gateway_survey;
 mod job;
@@ -38,6 +39,6 @@ pub use config::{NodeConfig, ValidatorKey};
 pub use effects::{Clocks, CopyKind, Deadline, Effects, InputRejection, LogEffect, NodeFailure};
 pub use job::{Job, JobKind, JobResult};
 pub use node::ValidatorNode;
-pub use storage::{BranchReader, ControlStore, EpochLog, EpochState, OpenedLog};
+pub use storage::{BranchReader, ControlStore, EndorsementStore, EpochLog, EpochState, OpenedLog};
 pub use view::{Branch, EpochView, NodeView};
 pub use wire::{Heartbeat, Hello, PeerMessage};

@@ -3,6 +3,7 @@
 use crate::{
     clients::{QueryKind, ReadOutcome},
     control_copy::{ControlCopy, ControlInput},
+    endorsement::{EndorsementInput, EndorsementStage},
     epoch::{Epoch, FinalityInput, TransferInput},
     gateway_survey::{GatewaySurvey, SurveyPhase},
     job::{FinishedWork, Origin, StageSlot, Work},
@@ -24,6 +25,8 @@ use std::{
 };
 
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// A peer has at most a request and a report under way, and both are repeated.
+const MAX_QUEUED_ENDORSER_MESSAGE_COUNT: usize = 4;
 
 /// The crate documentation has the driver contract. `ReplyAddress` tells the driver where the reply to a submission goes.
 pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
@@ -31,6 +34,7 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     clocks: Clocks,
     root: RootOutput,
     root_stage: StageSlot<RootStage>,
+    endorsement_stage: StageSlot<EndorsementStage>,
     /// Whether `root` or `epochs` has changed since the epochs last followed the root.
     has_root_changed: bool,
     /// The gateways whose last head was older than that of `root`, each with whether its registry was too.
@@ -57,6 +61,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     pub fn new(config: Arc<NodeConfig>, head: Arc<RootSnapshot>, clocks: Clocks) -> Self {
         let root_stage = RootStage::new(config.verifier.clone(), head);
         Self {
+            endorsement_stage: StageSlot::create_idle(EndorsementStage::new(config.clone())),
             config,
             clocks,
             root: root_stage.get_output(),
@@ -188,6 +193,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             Ok(()) => drop(epoch.queue_finality_input(Origin::Peer(peer), FinalityInput::PeerUp(peer))),
             Err(rejection) => tracing::debug!(%log, %peer, %rejection, "rejected a connection"),
         }
+        if result.is_ok() && self.root.snapshot.state.registry.committee.has_endorsers() {
+            let _repeated_later = self.queue_endorser_input(peer, EndorsementInput::PeerUp(peer));
+        }
         result
     }
 
@@ -232,7 +240,11 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             FromGateway::Witnessed(anchors) => {
                 return self.root_stage.push_input(origin, RootInput::WitnessedAnchors(anchors));
             }
+            FromGateway::Endorser(message) => {
+                return self.endorsement_stage.push_input(origin, EndorsementInput::Gateway(gateway, message));
+            }
             FromGateway::Claims(request) => {
+                self.endorsement_stage.push_input(origin, EndorsementInput::Claims(gateway, request.clone()));
                 if let Some(copy) = self.epochs.get_mut(&request.claims.log) {
                     copy.finality.push_input(origin, FinalityInput::Claims(gateway, request));
                 }
@@ -336,6 +348,16 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                     || has_other_revocations;
                 self.root = root;
             }
+            FinishedWork::Endorsement(result) => {
+                let output = self.endorsement_stage.finish_job(result);
+                for (log, peer, message) in output.peer_messages {
+                    if epochs.get_mut(&log).is_some_and(|epoch| epoch.get_consensus().is_ok()) {
+                        effects.log_effects.push((log, LogEffect::Send(peer, PeerMessage::Endorser(message))));
+                    }
+                }
+                let messages = output.gateway_messages.into_iter();
+                effects.gateway_messages.extend(messages.map(|(gateway, message)| (Some(gateway), message)));
+            }
             FinishedWork::Finality(log, result) => {
                 for signed in get_copy(epochs, log).finish_finality_job(result, effects) {
                     if !self.root.revocations.contains(&signed) {
@@ -357,6 +379,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         }
         if self.view.is_some() || self.has_adopted_stored_heads() {
             self.confirm_repetition();
+            self.poll_endorsement_stage();
             self.poll_epochs();
             self.poll_succession();
         }
@@ -422,9 +445,35 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             PeerMessage::WitnessedAnchor(anchor) => {
                 self.root_stage.push_input(origin, RootInput::WitnessedAnchors(vec![*anchor]))
             }
+            PeerMessage::Endorser(message) => {
+                self.queue_endorser_input(peer, EndorsementInput::Peer(log, peer, message))?
+            }
             PeerMessage::Superseded => consensus.handle_superseded(peer, &mut self.effects),
         }
         Ok(())
+    }
+
+    fn queue_endorser_input(&mut self, peer: ValidatorId, input: EndorsementInput) -> Result<(), InputRejection> {
+        if self.endorsement_stage.count_inputs(Origin::Peer(peer)) >= MAX_QUEUED_ENDORSER_MESSAGE_COUNT {
+            return Err(InputRejection::PeerBusy);
+        }
+        self.endorsement_stage.push_input(Origin::Peer(peer), input);
+        Ok(())
+    }
+
+    /// Call it before the epochs follow the root.
+    fn poll_endorsement_stage(&mut self) {
+        let head = &self.root.snapshot;
+        let endorsers_epoch = |head: &RootSnapshot| head.state.registry.committee.endorsers.epoch;
+        // A new endorser asks for its peers' reports before the first request. Any other head can wait for an input.
+        if head.state.registry.committee.has_endorsers()
+            && self.view.as_ref().is_none_or(|view| endorsers_epoch(&view.snapshot) != endorsers_epoch(head))
+        {
+            self.endorsement_stage.request_job();
+        }
+        if self.endorsement_stage.is_job_due() {
+            self.effects.jobs.push(Job(Work::Endorsement(self.endorsement_stage.start_job(self.clocks, head.clone()))));
+        }
     }
 
     fn get_open_retry_time(&self) -> Option<Duration> {

@@ -63,6 +63,14 @@ pub trait ControlStore: Send + Sync {
     fn read_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>>;
 }
 
+/// Holds one value. Both methods are called only inside a job, and may wait for the disk.
+pub trait EndorsementStore: Send + Sync {
+    /// Returns `None` if the value was never written or is lost.
+    fn read_record(&self) -> io::Result<Option<Vec<u8>>>;
+    /// Replaces the value, atomically and durably.
+    fn write_record(&self, bytes: &[u8]) -> io::Result<()>;
+}
+
 /// What an epoch stores besides its logs. Peers and gateways can supply it again, except for a lost branch's receipt.
 #[derive(Clone, BorshSerialize, BorshDeserialize, PartialEq)]
 pub struct EpochState {

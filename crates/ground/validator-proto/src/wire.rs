@@ -24,6 +24,8 @@ pub enum PeerMessage {
     WitnessedAnchor(Box<RootAnchor>),
     /// They precede a [`Self::Head`] that lists them. It needs format 4.
     HeadChunks(Vec<StateChunk>),
+    /// It is sent only once the committee has had endorsers.
+    Endorser(orbital_finality::EndorserMessage),
 }
 
 /// The sender's state at some time after it received the heartbeat that it echoes.

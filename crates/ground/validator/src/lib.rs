@@ -6,6 +6,7 @@
 //! | `consensus` | 1 | peer sockets and the state machine; never waits for the disk |
 //! | `verify` | a pool | large batches of signatures |
 //! | `root` | 1 | verifies root heads and revocations |
+//! | `endorser` | 1, with witness votes | checks, stores and signs the checkpoints of all centers |
 //! | `mirrors` | 1 | opens mirrors, and verifies and stores the control entries of other centers |
 //! | `wal` | 1 per active epoch | group commit of the write-ahead log |
 //! | `log-sync` | 1 per epoch | syncs the entry log and stores the root head and the pending revocations |
@@ -22,6 +23,7 @@ mod archive;
 mod clients;
 mod disk_origin;
 mod driver;
+mod endorsement_file;
 mod epoch;
 mod gateway_queue;
 mod gateways;

@@ -6,6 +6,7 @@ use crate::{
     archive::Archive,
     disk_origin::DiskOriginStore,
     driver::{DriverHandle, LeaseClock},
+    endorsement_file::EndorsementFile,
     epoch::Epoch,
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
@@ -288,6 +289,7 @@ fn create_machine_config(
             .then(|| config.mirror.centers.iter().copied().chain(stored_mirrors).collect()),
         clock_speed: clock.get_speed(),
         index_checkpoint_entry_count: INDEX_CHECKPOINT_ENTRY_COUNT,
+        endorsement_store: Arc::new(EndorsementFile::new(directory)),
     }
 }
 

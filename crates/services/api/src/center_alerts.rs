@@ -21,6 +21,8 @@ pub(crate) enum AlertKind {
     Closing,
     /// A replaced epoch has ended without its closing entry.
     Orphaned,
+    /// A gateway lacks the endorsement of the epoch's validators.
+    EndorserAbsent,
 }
 
 #[derive(Debug, Serialize)]
@@ -47,9 +49,19 @@ impl CenterAlert {
                 "has ended without its closing entry, which orphans what was not root-final. Run `orbital relog {center} \
                  {epoch}`, and issue the orphaned commands again"
             ),
+            AlertKind::EndorserAbsent => {
+                "does not endorse anchors, which can double the wait of commands. Restore it, or submit `set-endorsers`".into()
+            }
         };
         Self { log, kind, text: format!("Epoch {epoch} of center {center} {description}.") }
     }
+}
+
+pub(crate) fn list_endorser_alerts(endorsers: &Endorsers, gateways: &[&gateway::GatewayStatus]) -> Vec<CenterAlert> {
+    let is_absent =
+        |log: &LogId| gateways.iter().any(|gateway| gateway.warnings.absent_endorsers.contains(&log.center));
+    let logs = endorsers.members.iter().map(|member| member.log);
+    logs.filter(is_absent).map(|log| CenterAlert::new(log, AlertKind::EndorserAbsent)).collect()
 }
 
 /// Remembers the leaves that it has read, which are a log's first and a closed log's last.

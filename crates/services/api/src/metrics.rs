@@ -124,6 +124,11 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
     }),
 ];
 
+const ENDORSER_METRICS: &[Metric<u64>] =
+    &[("center_endorsement_missing", "Gateways that lack the center's endorsement of their newest anchor", |count| {
+        Some(*count)
+    })];
+
 const VOTER_METRICS: &[Metric<u64>] =
     &[("gateway_voting_satellites", "Voting satellites of which the gateway holds a vote", |count| Some(*count))];
 
@@ -252,6 +257,12 @@ pub(crate) fn format_metrics(overview: &Overview) -> String {
     register_metrics(&mut registry, FLEET_METRICS, &[(Vec::new(), overview)]);
     register_metrics(&mut registry, CENTER_METRICS, &centers);
     register_metrics(&mut registry, GATEWAY_METRICS, &gateways);
+    let count_reports = |center: NodeId| {
+        gateways.iter().filter(|(_, gateway)| gateway.warnings.absent_endorsers.contains(&center)).count() as u64
+    };
+    let report_counts = Vec::from_iter(centers.iter().map(|(_, center)| count_reports(center.center)));
+    let center_labels = centers.iter().map(|(labels, _)| labels.clone());
+    register_metrics(&mut registry, ENDORSER_METRICS, &Vec::from_iter(center_labels.zip(&report_counts)));
     register_health(&mut registry, overview, &gateways);
     if let Some(alerts) = &overview.command_alerts {
         register_commands(&mut registry, &overview.report.health, alerts);

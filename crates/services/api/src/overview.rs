@@ -1,6 +1,6 @@
 //! The state of the fleet, collected once a second for the console, the metrics and the health check.
 
-use crate::center_alerts::{CenterAlert, CenterMonitor};
+use crate::center_alerts::{CenterAlert, CenterMonitor, list_endorser_alerts};
 use crate::forks::{ForkMonitor, ForkOverview};
 use crate::{command_alerts::CommandAlerts, indexer::Indexer, state::ServerState};
 use futures::future::join_all;
@@ -177,11 +177,13 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
         let head = state.client.get_session().get_head();
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
         let forks = logs.filter_map(|log| fork_monitor.describe_fork(&state.client, *log)).collect();
+        let gateways = Vec::from_iter(centers.iter().flatten().filter_map(|center| center.gateway.as_ref()));
+        let endorser_alerts = list_endorser_alerts(&head.state.registry.committee.endorsers, &gateways);
         state.fleet_report.send_replace(Some(Arc::new(FleetReport {
             start_time,
             centers: add_mirror_reports(&head, centers.into_iter().flatten().collect()),
             forks,
-            center_alerts: alerts.into_iter().flatten().collect(),
+            center_alerts: alerts.into_iter().flatten().chain(endorser_alerts).collect(),
             has_plan: notices.is_some(),
             health,
             outages: notices.as_ref().map(|notices| notices.outages.clone()),

@@ -6,6 +6,7 @@
 mod accounting;
 mod capacity;
 mod confirmations;
+mod endorsement_collector;
 mod log_attempts;
 mod machine;
 mod node;

@@ -3,6 +3,7 @@
 use crate::accounting::{Accounting, list_receipt_messages};
 use crate::capacity::{Announcements, find_excess_order};
 use crate::confirmations::Confirmations;
+use crate::endorsement_collector::EndorsementCollector;
 use crate::pass_log::PassLog;
 use crate::validator_feed::ValidatorFeed;
 use crate::vote_status::{VoteMonitor, list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
@@ -26,6 +27,7 @@ pub struct GatewayNode {
     accounting: Accounting,
     confirmations: Confirmations,
     feed: ValidatorFeed,
+    collector: EndorsementCollector,
     pass_log: PassLog,
     vote_monitor: VoteMonitor,
     wan_deadline: Option<MissionTime>,
@@ -39,6 +41,7 @@ impl GatewayNode {
         let sequencer_config =
             SequencerConfig { node: setup.node, entropy: setup.entropy, clock_speed: setup.clock_speed };
         let sequencer = Sequencer::new(sequencer_config, records.take_record(RecordName::Sequencer));
+        let collector = EndorsementCollector::new(setup.node, setup.clock_speed);
         let relay = Relay::new(now, setup, votes, &mut records);
         let accounting = Accounting::new(&relay, &mut records);
         let pass_log = PassLog::new(now, relay.get_setup().node, &mut records);
@@ -47,6 +50,7 @@ impl GatewayNode {
             wan_deadline: None,
             unreadable_records: records.into_unreadable_records(),
             accounting,
+            collector,
             confirmations: Confirmations::default(),
             pass_log,
             vote_monitor: VoteMonitor::default(),
@@ -110,6 +114,7 @@ impl RadioNode for GatewayNode {
     fn get_deadline(&self) -> Option<MissionTime> {
         let deadlines = [
             self.feed.get_deadline(),
+            self.collector.get_deadline(),
             self.wan_deadline,
             self.sequencer.get_deadline(),
             self.accounting.outbox.get_deadline(),
@@ -148,6 +153,7 @@ impl GatewayMachine for GatewayNode {
         writes.extend(self.relay.take_courier_writes(now));
         writes.extend(self.pass_log.take_write());
         let mut validator_messages = self.feed.poll_messages(now, self.relay.get_replica());
+        validator_messages.extend(self.collector.poll_messages(now, self.relay.get_replica()));
         validator_messages.extend(accounting_messages);
         for center in self.confirmations.take_repetition_requests() {
             validator_messages.push(ValidatorMessage { center: Some(center), message: FromGateway::RepeatCommands });
@@ -177,6 +183,7 @@ impl GatewayMachine for GatewayNode {
 
     fn list_validator_messages(&self, center: NodeId) -> Vec<FromGateway> {
         let mut messages = self.feed.list_initial_messages(self.relay.get_replica(), center);
+        messages.extend(self.collector.list_initial_messages(self.relay.get_replica(), center));
         messages.extend(list_receipt_messages(&self.relay, center));
         messages
     }
@@ -196,6 +203,9 @@ impl GatewayMachine for GatewayNode {
                 }
             }
             ToGateway::Resolution(resolution) => self.relay.get_replica_mut().submit_resolution(now, resolution),
+            ToGateway::Endorser(answer) => {
+                self.collector.handle_answer(now, self.relay.get_replica_mut(), (log, validator), answer)
+            }
             ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
             ToGateway::Head(update) => self
                 .relay
@@ -290,7 +300,13 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn get_vote_progress(&self, now: MissionTime, log: LogId, index: u64) -> VoteProgress {
-        read_vote_progress(&self.relay, now, log, index)
+        let replica = self.relay.get_replica();
+        let mut progress = read_vote_progress(&self.relay, now, log, index);
+        let is_endorsed = |state: &LogState| state.is_endorsed && index < state.get_size();
+        let absent_count = self.collector.list_absent_endorsers(now).len();
+        progress.has_witness_votes &= replica.get_final_state().registry.committee.can_witness_without(absent_count)
+            || replica.list_tip_chain().any(|(block, _)| block.state.chain.logs.get(&log).is_some_and(is_endorsed));
+        progress
     }
 
     fn get_replica_mut(&mut self) -> Option<&mut orbital_root::Replica> {
@@ -323,7 +339,10 @@ impl GatewayMachine for GatewayNode {
             satellite_clock_offsets_ms: self.relay.get_briefings().list_clock_offsets_ms(),
             sequencer_leader: self.sequencer.get_status().and_then(|status| status.leader),
             plan: self.relay.get_plan_status(now),
-            version_mismatches: self.relay.list_version_mismatches(),
+            warnings: gateway::GatewayWarnings {
+                version_mismatches: self.relay.list_version_mismatches(),
+                absent_endorsers: self.collector.list_absent_endorsers(now),
+            },
         }
     }
 }

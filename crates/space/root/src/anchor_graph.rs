@@ -93,16 +93,21 @@ impl AnchorGraph {
 
     /// Returns a resolution of the claims in `state`, if pending anchors lead from each of them to the next.
     pub fn build_resolution(&self, log: LogId, state: &LogState) -> Option<Resolution> {
-        let mut start = get_boundary(&state.get_checkpoint(log));
+        let mut start = state.get_checkpoint(log);
         let mut anchors = Vec::new();
         for claim in state.dispute.get_claims() {
-            let end = get_boundary(&claim.statement.checkpoint);
-            let last_steps = self.find_last_steps(start);
-            let merged = merge_path(&collect_path(&last_steps, last_steps.get(&end)))?;
+            let end = claim.statement.checkpoint;
+            let merged = self.find_anchor(&start, &end)?;
             anchors.push(Anchor { certificate: claim.clone(), range: merged.range.clone() });
             start = end;
         }
         Some(Resolution { log, anchors })
+    }
+
+    /// Merges the anchors that lead from `start` to `end`, if any do.
+    pub fn find_anchor(&self, start: &Checkpoint, end: &Checkpoint) -> Option<Arc<Anchor>> {
+        let last_steps = self.find_last_steps(get_boundary(start));
+        merge_path(&collect_path(&last_steps, last_steps.get(&get_boundary(end))))
     }
 
     pub fn set_base(&mut self, now: MissionTime, base: Boundary) {

@@ -31,6 +31,7 @@ pub(crate) enum ItemKey {
     Rejoin { satellite: NodeId, previous_incarnation: u32, nonce: [u8; 16] },
     Resolution { log: LogId, end_size: u64, claims_hash: Hash },
     Ruling(LogId),
+    Endorsement { log: LogId, endorsers_epoch: u32, size: u64 },
 }
 
 impl Item {
@@ -43,6 +44,10 @@ impl Item {
         if let Self::Anchor(anchor) = self { Some(anchor) } else { None }
     }
 
+    pub fn as_endorsement(&self) -> Option<&Endorsement> {
+        if let Self::Endorsement(endorsement) = self { Some(endorsement) } else { None }
+    }
+
     /// Lists the anchors by which the item advances an active log.
     pub(crate) fn list_applied_anchors(&self) -> &[Anchor] {
         match self {
@@ -52,14 +57,16 @@ impl Item {
         }
     }
 
-    /// Returns the center whose quota the item counts toward. Only anchors have one.
+    /// Returns the center whose quota the item counts toward. Only anchors and endorsements have one.
     pub fn get_center(&self) -> Option<NodeId> {
-        self.as_anchor().map(|anchor| anchor.get_checkpoint().log.center)
+        let checkpoint = self.as_anchor().map(Anchor::get_checkpoint);
+        Some(checkpoint.or(self.as_endorsement().map(Endorsement::get_checkpoint))?.log.center)
     }
 
     pub(crate) fn compute_key(&self) -> Option<ItemKey> {
         match self {
-            Self::Anchor(_) | Self::Claims(_) | Self::Admission(_) | Self::Endorsement(_) => None,
+            Self::Anchor(_) | Self::Claims(_) | Self::Admission(_) => None,
+            Self::Endorsement(endorsement) => Some(ItemKey::from_endorsement(endorsement)),
             Self::Resolution(resolution) => {
                 let claims = Vec::from_iter(resolution.anchors.iter().map(|anchor| &anchor.certificate));
                 Some(ItemKey::Resolution {
@@ -108,6 +115,11 @@ impl Item {
 }
 
 impl ItemKey {
+    pub(crate) fn from_endorsement(endorsement: &Endorsement) -> Self {
+        let EndorsementStatement { endorsers_epoch, checkpoint } = endorsement.statement;
+        Self::Endorsement { log: checkpoint.log, endorsers_epoch, size: checkpoint.size }
+    }
+
     /// Returns whether no descendant of `state` can apply the item.
     pub(crate) fn is_superseded(&self, state: &RootState) -> bool {
         match *self {
@@ -118,6 +130,12 @@ impl ItemKey {
                 state.chain.logs.get(&log).is_some_and(|log| !log.status.is_active() || log.get_size() >= end_size)
             }
             Self::Ruling(log) => state.chain.logs.get(&log).is_some_and(LogState::is_tail_orphaned),
+            Self::Endorsement { log, endorsers_epoch, size } => {
+                let committee = &state.registry.committee;
+                let is_current = committee.has_endorsers() && committee.endorsers.epoch == endorsers_epoch;
+                (!is_current && endorsers_epoch <= committee.epoch)
+                    || state.chain.logs.get(&log).is_some_and(|log| !log.status.is_active() || log.get_size() >= size)
+            }
             Self::Governance(id) => id.is_superseded(&state.registry),
             Self::Rejoin { satellite, previous_incarnation, .. } => {
                 previous_incarnation < state.get_incarnation(satellite)

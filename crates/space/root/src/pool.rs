@@ -1,5 +1,7 @@
 //! The verified items that are not final yet.
 
+mod endorsements;
+
 use crate::{
     Item, Parent,
     anchor_graph::{AnchorGraph, Boundary, PendingAnchor, get_boundary, merge_path},
@@ -31,6 +33,8 @@ pub(crate) struct Pool {
     applicable_keys: Vec<ItemKey>,
     /// The keys of the `items` that a dispute or missing signatures hold back. The wait of such an item starts when it leaves this list.
     blocked_keys: Vec<ItemKey>,
+    /// The logs whose pending endorsement is of the anchor in the tip.
+    late_endorsed_logs: Vec<LogId>,
     /// The logs whose resolution must not be proposed yet.
     withheld_logs: Vec<LogId>,
     /// How often each satellite has replaced its pending rejoin request.
@@ -52,6 +56,10 @@ impl Pool {
     ) -> Verdict {
         match (item, item.compute_key()) {
             (Item::Anchor(anchor), _) => self.insert_anchor(context, tree, now, anchor, is_from_block),
+            (Item::Endorsement(endorsement), _) => {
+                let states = (tree.get_root().state, tree.get_tip().state);
+                self.insert_endorsement(context, states, now, endorsement, is_from_block)
+            }
             // Its deadline would end every view.
             (Item::Resolution(_) | Item::PlainRuling(_) | Item::Ruling(_), _)
                 if codec::get_encoded_size(std::slice::from_ref(item)) > MAX_BODY_BYTES =>
@@ -110,8 +118,10 @@ impl Pool {
         }
         self.applicable_keys.clear();
         self.readiness.retain_operations(|id| self.items.contains_key(&ItemKey::Governance(id)));
+        self.update_late_endorsements(tip.state);
         let mut state = None;
-        let mut items: Vec<_> = self.items.iter().filter(|(key, _)| !key.is_superseded(tip.state)).collect();
+        let is_tested = |key: &ItemKey| !matches!(key, ItemKey::Endorsement { .. }) && !key.is_superseded(tip.state);
+        let mut items: Vec<_> = self.items.iter().filter(|(key, _)| is_tested(key)).collect();
         // A resolution must precede the closing of its log, and a ruling the change of its committee. New governance keys
         // invalidate the signatures of the other operations.
         items.sort_by_key(|(_, (item, _))| match item {
@@ -192,11 +202,22 @@ impl Pool {
 
     /// Lists the items for a child of the tip, with one merged anchor per log. The anchors go first, since evidence and
     /// governance may close their epoch. The admission goes last, since no item may follow it.
+    ///
+    /// Without such items, a log's anchor ends at its endorsement, and the later anchors follow in the next block.
     pub fn list_candidates(&self, context: &CryptoContext, committee: &Committee) -> Vec<Item> {
         let keyed_items = self.applicable_keys.iter().map(|key| self.items[key].0.clone());
         let keyed_items = (keyed_items.map(|item| self.readiness.confirm_item(context, committee, item)))
             .chain(self.readiness.build_admission(context, committee));
-        self.list_paths().filter_map(|(_, path)| merge_path(path)).map(Item::Anchor).chain(keyed_items).collect()
+        let keyed_items = Vec::from_iter(keyed_items);
+        let merge_anchors = |(log, path)| {
+            merge_path(self.find_endorsed_path(log, path).filter(|_| keyed_items.is_empty()).unwrap_or(path))
+        };
+        let anchors = Vec::from_iter(self.list_paths().filter_map(merge_anchors).map(Item::Anchor));
+        anchors.into_iter().chain(self.list_applicable_endorsements()).chain(keyed_items).collect()
+    }
+
+    pub fn get_graph(&self, log: LogId) -> Option<&AnchorGraph> {
+        self.logs.get(&log)
     }
 
     /// Lists the items other than anchors, whether or not the tip holds them.
@@ -419,13 +440,13 @@ fn is_resolution_valid(tip: &RootState, resolution: &Resolution) -> bool {
 }
 
 /// Checks `item` against the final `state`. A governance operation with a later sequence number is valid if its
-/// signatures are. A resolution depends on the tip instead.
+/// signatures are. A resolution and an endorsement depend on the tip instead.
 fn is_item_valid(context: &CryptoContext, state: &RootState, item: &Item) -> bool {
     match item {
         Item::Governance(signed) if signed.operation.sequence > state.registry.governance_sequence => {
             signed.verify(context, &state.registry.governance_keys).is_ok()
         }
-        Item::Resolution(_) => true,
+        Item::Resolution(_) | Item::Endorsement(_) => true,
         _ => item.apply(context, &mut state.clone(), |_| false).err().is_none_or(|error| is_temporary(&error)),
     }
 }

@@ -293,6 +293,7 @@ impl Instance {
         let is_valid = !self.shares.is_collecting()
             && !is_censoring
             && advance_position(self.membership.era, parent.position, root.get_tip().id, &payload.0) == Some(*position)
+            && !self.strips_endorsement(clock, root, &payload.0)
             && root.check_sequencer_proposal(clock.now, &payload.0);
         check.check_count += 1;
         if is_valid || check.check_count == MAX_CHECK_COUNT {
@@ -301,6 +302,14 @@ impl Instance {
             check.due_at = clock.elapsed + self.config.base_timeout / CHECKS_PER_TIMEOUT;
             self.pending_check = Some(check);
         }
+    }
+
+    /// An endorsement that this gateway has held for a timeout has reached an honest leader too.
+    fn strips_endorsement(&self, clock: Clock, root: &RootReplica, proposal: &Proposal) -> bool {
+        let Proposal::Block(block) = proposal else { return false };
+        let latest_arrival = MissionTime(clock.now.0.saturating_sub(self.config.base_timeout.as_millis() as u64));
+        let log = root.find_stripped_endorsement(block, latest_arrival);
+        log.inspect(|log| tracing::warn!(%log, "refused a proposal that omits an endorsement")).is_some()
     }
 
     fn propose_next(&mut self, clock: Clock, root: &RootReplica, build_proposal: ProposalBuilder<'_>) {

@@ -14,10 +14,10 @@ fn report_link_version_of_consecutive_frames_until_a_valid_one_arrives() {
     for (version, expected) in [(3, None), (1, None), (1, None), (1, Some(mismatch))] {
         let gateway = fleet.get_gateway(CENTERS[0]);
         gateway.handle_datagram(MissionTime::ZERO, TARGET, &[version; 40]);
-        assert_eq!(gateway.get_status(MissionTime::ZERO).version_mismatches, expected.as_slice());
+        assert_eq!(gateway.get_status(MissionTime::ZERO).warnings.version_mismatches, expected.as_slice());
     }
     fleet.run_for(HOUR_MS);
-    assert_eq!(fleet.get_gateway(CENTERS[0]).get_status(MissionTime(HOUR_MS)).version_mismatches, []);
+    assert_eq!(fleet.get_gateway(CENTERS[0]).get_status(MissionTime(HOUR_MS)).warnings.version_mismatches, []);
 }
 
 #[test]

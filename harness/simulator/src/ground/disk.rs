@@ -40,6 +40,27 @@ pub(crate) struct LogFiles {
     /// Both count from the first record ever written.
     pub appended_record_count: u64,
     pub synced_record_count: u64,
+    /// Only the files of the validator's own log have one.
+    pub endorsement_record: Option<Vec<u8>>,
+    /// Whether each write of that record fails, as on a full disk.
+    pub refuses_endorsement_record: bool,
+}
+
+pub(crate) struct EndorsementFile(pub Arc<Mutex<LogFiles>>);
+
+impl orbital_validator_proto::EndorsementStore for EndorsementFile {
+    fn read_record(&self) -> std::io::Result<Option<Vec<u8>>> {
+        Ok(self.0.lock().endorsement_record.clone())
+    }
+
+    fn write_record(&self, bytes: &[u8]) -> std::io::Result<()> {
+        let mut files = self.0.lock();
+        if files.refuses_endorsement_record {
+            return Err(std::io::ErrorKind::StorageFull.into());
+        }
+        files.endorsement_record = Some(bytes.to_vec());
+        Ok(())
+    }
 }
 
 impl LogFiles {
@@ -51,6 +72,8 @@ impl LogFiles {
             synced_view: None,
             index: Index::default(),
             wal: Vec::new(),
+            endorsement_record: None,
+            refuses_endorsement_record: false,
             appended_record_count: 0,
             synced_record_count: 0,
         }

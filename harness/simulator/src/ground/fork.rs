@@ -22,11 +22,18 @@ pub struct ForkOptions {
     pub gateways: [Option<Vec<NodeId>>; 2],
     /// Whether the faulty validators refuse to give their log to honest ones.
     pub is_data_withheld: bool,
+    /// Whether no holder of a closed log answers a request for its ranges, so that only the endorsers do.
+    pub are_ranges_withheld: bool,
 }
 
 impl Default for ForkOptions {
     fn default() -> Self {
-        Self { partition_ms: Some(1_800_000), gateways: [None, None], is_data_withheld: false }
+        Self {
+            partition_ms: Some(1_800_000),
+            gateways: [None, None],
+            is_data_withheld: false,
+            are_ranges_withheld: false,
+        }
     }
 }
 
@@ -149,15 +156,23 @@ impl Ground {
     }
 
     /// Returns the anchor from `base` to the newest receipt of a fork's `branch`, signed by the signers of that receipt.
-    pub fn sign_branch_anchor(&self, context: &Context, base: &Checkpoint, branch: Branch) -> Option<Anchor> {
+    /// It ends `size_offset` entries earlier.
+    pub fn sign_branch_anchor(
+        &self,
+        context: &Context,
+        base: &Checkpoint,
+        branch: Branch,
+        size_offset: u64,
+    ) -> Option<Anchor> {
         let log = base.log;
         let Receipt { checkpoint, signatures } = self.forks.get(&log)?.receipts.get(&branch)?;
-        if !self.is_split(log) || checkpoint.size <= base.size {
+        if !self.is_split(log) || checkpoint.size <= base.size + size_offset {
             return None;
         }
         let mut copies = self.list_validators(log).flat_map(Validator::list_branches);
         let copy = copies.find(|copy| holds_checkpoint(copy, base) && holds_checkpoint(copy, checkpoint))?;
-        let statement = AnchorStatement { checkpoint: *checkpoint, is_closing: false };
+        let checkpoint = Checkpoint::read(&copy, log, checkpoint.size - size_offset).ok()?;
+        let statement = AnchorStatement { checkpoint, is_closing: false };
         let keys = &context.keys;
         let sign_share =
             |id| (id, keys.context.sign_bls(&*keys.create_signer(KeyOwner::Validator(log, id)), &statement));

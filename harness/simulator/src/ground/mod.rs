@@ -4,6 +4,7 @@ mod calls;
 mod client;
 mod control_store;
 mod disk;
+mod endorsers;
 mod fork;
 mod governance;
 mod network;
@@ -17,6 +18,7 @@ mod subscriber;
 mod transfers;
 mod validator;
 
+pub use endorsers::EndorserBehavior;
 pub use fork::ForkOptions;
 pub(crate) use submissions::{Item, Origin};
 pub use transfers::TransferCounts;
@@ -93,6 +95,13 @@ pub(crate) enum GroundEvent {
         center: NodeId,
         validators: Vec<ValidatorId>,
     },
+    /// The attacker who controls the gateways prepares its forged blocks.
+    BranchEndorsementsDue,
+    SlowAnswerDue {
+        id: InstanceId,
+        gateway: NodeId,
+        message: Arc<ToGateway>,
+    },
     ForkRevealed(LogId),
     ForkEnded(NodeId),
 }
@@ -115,6 +124,7 @@ pub(crate) struct Ground {
     pub operators: Operators,
     images: Vec<Image>,
     forks: BTreeMap<LogId, Fork>,
+    endorser_faults: endorsers::EndorserFaults,
     operations: Vec<OperationId>,
     backups: BTreeMap<InstanceId, Disk>,
     transfers: transfers::Transfers,
@@ -138,6 +148,7 @@ impl Ground {
             operators: Operators::default(),
             images: Vec::new(),
             forks: BTreeMap::new(),
+            endorser_faults: endorsers::EndorserFaults::default(),
             operations: Vec::new(),
             backups: BTreeMap::new(),
             transfers: transfers::Transfers::default(),
@@ -208,6 +219,14 @@ impl Ground {
                 self.reconnect_gateway(context, gateway)
             }
             GroundEvent::ForkStarted { center, validators } => self.start_fork(context, center, &validators),
+            GroundEvent::BranchEndorsementsDue => {
+                self.request_branch_endorsements(context);
+                Ok(())
+            }
+            GroundEvent::SlowAnswerDue { id, gateway, message } => {
+                self.send_to_gateway(context, &self.validators[&id], gateway, &message);
+                Ok(())
+            }
             GroundEvent::ForkRevealed(log) => self.reveal_fork(context, log),
             GroundEvent::ForkEnded(center) => self.replace_forked_validators(context, center),
         }
@@ -248,6 +267,9 @@ impl Ground {
             let id = InstanceId { log: self.get_current_log(center), number, is_twin: false };
             let validator = self.validators.get_mut(&id).with_context(|| format!("{id:?} does not exist"))?;
             validator.cut_power(context);
+            if disk_state != DiskState::Intact {
+                self.endorser_faults.record_lost_record(id);
+            }
             match disk_state {
                 DiskState::Intact => drop(self.backups.insert(id, create_backup(&validator.disk))),
                 DiskState::Empty => validator.disk.clear(),
@@ -262,6 +284,7 @@ impl Ground {
         let log = self.get_current_log(center);
         for (id, validator) in self.validators.iter_mut().filter(|(id, _)| id.log == log) {
             validator.cut_power(context);
+            self.endorser_faults.record_lost_record(*id);
             let backup = self.backups.insert(*id, create_backup(&validator.disk));
             validator.disk = backup.unwrap_or_default();
         }
@@ -277,6 +300,10 @@ impl Ground {
             }
         }
         self.apply_conditions(context)
+    }
+
+    pub fn is_center_destroyed(&self, center: NodeId) -> bool {
+        self.list_validators(self.get_current_log(center)).all(|validator| validator.is_destroyed)
     }
 
     /// Cuts a validator of the center's current epoch off from everything but clients.
@@ -353,6 +380,7 @@ impl Ground {
             match output {
                 Output::Send(recipient, message) => self.send_to_peers(context, id, recipient, &message),
                 Output::SendToGateway(gateway, message) => {
+                    let Some(message) = self.intercept_answer(context, id, gateway, message) else { continue };
                     let message = Arc::new(message);
                     for gateway in
                         gateway.map_or_else(|| context.list_linked_centers(id.log.center), |gateway| vec![gateway])

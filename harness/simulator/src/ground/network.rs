@@ -114,7 +114,9 @@ impl Ground {
             }) && self.gateway_connections.contains(&(validator.id, gateway))
         });
         for id in recipients.map(|validator| validator.id).collect::<Vec<_>>() {
-            self.deliver_input(context, id, Input::Gateway(gateway, message.clone()))?;
+            if !self.intercept_request(context, id, gateway, message) {
+                self.deliver_input(context, id, Input::Gateway(gateway, message.clone()))?;
+            }
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! One validator process: the driver of a [`ValidatorNode`] on virtual time.
 
 use super::control_store::MemoryControlStore;
-use super::disk::{LogFiles, LogWriter, SharedLog};
+use super::disk::{EndorsementFile, LogFiles, LogWriter, SharedLog};
 use super::{ConnectionId, SimulationOptions};
 use crate::context::{Context, Timer};
 use orbital_ledger::{Limits, SharedSubmission, SyncId};
@@ -90,6 +90,10 @@ pub(crate) enum Output {
 }
 
 pub(crate) type Disk = BTreeMap<LogId, Arc<Mutex<LogFiles>>>;
+
+fn create_files(options: &SimulationOptions) -> Arc<Mutex<LogFiles>> {
+    Arc::new(Mutex::new(LogFiles::create_empty(options.entries_per_s)))
+}
 
 pub(crate) fn create_backup(disk: &Disk) -> Disk {
     disk.iter().map(|(log, files)| (*log, Arc::new(Mutex::new(files.lock().create_backup())))).collect()
@@ -184,6 +188,7 @@ impl Validator {
         let InstanceId { log, number, .. } = self.id;
         let genesis = Arc::new(context.keys.genesis.create_snapshot());
         let signer = context.keys.create_signer(KeyOwner::Validator(log, number));
+        let own_files = self.disk.entry(log).or_insert_with(|| create_files(options));
         let config = Arc::new(NodeConfig {
             center: log.center,
             number,
@@ -200,6 +205,7 @@ impl Validator {
             mirrored_centers: options.has_mirrors.then(Vec::new),
             clock_speed: 1.0,
             index_checkpoint_entry_count: INDEX_CHECKPOINT_ENTRY_COUNT,
+            endorsement_store: Arc::new(EndorsementFile(own_files.clone())),
         });
         let node = ValidatorNode::new(config.clone(), genesis, read_clocks(context, log.center));
         self.process = Some(Process {
@@ -262,8 +268,10 @@ impl Input {
     fn is_evidence(&self) -> bool {
         matches!(
             self,
-            Self::Gateway(_, FromGateway::Evidence(_) | FromGateway::Certificate(_))
-                | Self::Peer(_, PeerMessage::Finality(orbital_finality::PeerMessage::Evidence(_)))
+            Self::Gateway(
+                _,
+                FromGateway::Evidence(_) | FromGateway::Certificate(_) | FromGateway::Endorser(ToEndorser::Evidence(_))
+            ) | Self::Peer(_, PeerMessage::Finality(orbital_finality::PeerMessage::Evidence(_)))
                 | Self::Client(
                     _,
                     _,
@@ -457,8 +465,7 @@ impl Step<'_> {
 
     fn apply_log_effect(&mut self, log: LogId, effect: LogEffect) -> anyhow::Result<()> {
         let Process { node, config, view, .. } = self.process;
-        let create_files = || Arc::new(Mutex::new(LogFiles::create_empty(self.options.entries_per_s)));
-        let files = self.disk.entry(log).or_insert_with(create_files);
+        let files = self.disk.entry(log).or_insert_with(|| create_files(self.options));
         match effect {
             LogEffect::Open(CopyKind::Full) => {
                 node.handle_log_opened(LogWriter::open_log(&config.verifier, log, files)?)

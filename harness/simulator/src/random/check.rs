@@ -23,6 +23,7 @@ impl RandomRun {
         self.check_plan_agreement(simulation)?;
         simulation.check_closed_logs()?;
         simulation.check_fork_rulings()?;
+        self.check_endorsers(simulation)?;
         if self.family == SeedFamily::CenterChanges {
             self.check_center_changes(simulation)?;
         }

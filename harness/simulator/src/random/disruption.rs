@@ -1,6 +1,6 @@
 //! The faults and governance operations of a random run that a scenario file cannot express.
 
-use crate::{Branch, DiskState, PlannerAction, Simulation};
+use crate::{Branch, DiskState, EndorserBehavior, PlannerAction, Simulation};
 use orbital_protocol::*;
 use orbital_scenario::{Scenario, VALIDATOR_COUNT};
 use std::sync::Arc;
@@ -55,6 +55,8 @@ pub(super) enum Disruption {
     EquivocatingGateways {
         variant_count: u8,
     },
+    Endorser(NodeId, EndorserBehavior),
+    EndorsementRecordLoss(NodeId, Vec<ValidatorId>),
     /// A queued operation, submitted through this center.
     Governance(NodeId, Operation),
     /// Plan changes, submitted through this center.
@@ -82,6 +84,11 @@ pub(super) enum Operation {
     ReplaceGovernanceKey,
     SetParameters(Parameters),
     EnableWitnessVotes,
+    SetEndorsers {
+        centers: Vec<NodeId>,
+        threshold: u8,
+    },
+    DisableWitnessVotes,
 }
 
 impl Disruption {
@@ -128,6 +135,11 @@ impl Disruption {
                 simulation.equivocate_as_sequencer(variant_count);
                 Ok(())
             }
+            &Self::Endorser(center, behavior) => {
+                simulation.set_endorser_behavior(center, behavior);
+                Ok(())
+            }
+            Self::EndorsementRecordLoss(center, numbers) => simulation.wipe_endorsement_records(*center, numbers),
             Self::Governance(center, operation) => {
                 let actions = operation.prepare_actions(scenario, simulation, *center);
                 simulation.submit_governance(*center, actions)
@@ -249,6 +261,8 @@ impl Operation {
                 vec![SetGovernanceKeys { keys: governance_keys }]
             }
             Self::EnableWitnessVotes => vec![EnableWitnessVotes {}],
+            Self::SetEndorsers { ref centers, threshold } => vec![SetEndorsers { centers: centers.clone(), threshold }],
+            Self::DisableWitnessVotes => vec![DisableWitnessVotes {}],
             Self::SetParameters(ref parameters) => vec![SetParameters { parameters: parameters.clone() }],
         }
     }

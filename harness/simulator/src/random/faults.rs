@@ -79,7 +79,7 @@ impl RandomRun {
     }
 
     /// Half of all faults start within the few milliseconds in which a center orders a command.
-    fn choose_time(&self, random: &mut ChaCha8Rng) -> MissionTime {
+    pub(super) fn choose_time(&self, random: &mut ChaCha8Rng) -> MissionTime {
         match random.random() {
             true => choose(random, &self.scenario.commands).submit_time.add_ms(random.random_range(0..10)),
             false => MissionTime(random.random_range(0..FAULT_END.0)),
@@ -186,9 +186,9 @@ impl RandomRun {
     }
 
     /// The first center never forks, so that governance has a center to go through.
-    pub(super) fn add_center_faults(&mut self, random: &mut ChaCha8Rng, center: NodeId) {
+    pub(super) fn add_center_faults(&mut self, random: &mut ChaCha8Rng, center: NodeId, favors_forks: bool) {
         let validators = (1..=VALIDATOR_COUNT).map(ValidatorId);
-        let is_forking = center != NodeId::FIRST_CENTER && random.random_ratio(1, 4);
+        let is_forking = center != NodeId::FIRST_CENTER && random.random_ratio(1 + u32::from(favors_forks), 4);
         let faulty_count = if is_forking { random.random_range(3..=7) } else { 2 };
         let faulty_validators = validators.clone().sample(random, faulty_count);
         let has_byzantine_center =

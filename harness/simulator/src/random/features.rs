@@ -18,6 +18,7 @@ impl RandomRun {
         });
         let disruptions = self.disruptions.iter().map(|(_, disruption)| match disruption {
             Disruption::Governance(_, operation) => format!("Governance {}", format_variant(operation)),
+            Disruption::Endorser(_, behavior) => format!("Endorser {}", format_variant(behavior)),
             Disruption::PlanChange(_, action) => format!("PlanChange {}", format_variant(action)),
             Disruption::NodeRestart(_, disk_state) | Disruption::ValidatorRestart(.., disk_state) => {
                 format!("{} {disk_state:?}", format_variant(disruption))
@@ -27,7 +28,11 @@ impl RandomRun {
         let commands = scenario.commands.iter().map(|command| format!("{:?}", command.kind));
         let flags = select_names([
             ("shipped defaults", self.has_defaults),
-            ("witness votes from genesis", self.finality == FinalityMode::Witness),
+            ("plain witness votes from genesis", self.finality == FinalityMode::Witness),
+            (
+                "endorsers from genesis",
+                self.finality == FinalityMode::Endorsed && self.list_endorsing_centers().is_some(),
+            ),
             ("no WAN", !parameters.has_wan),
             ("no sequencer", !parameters.has_sequencer),
             ("no monotonic counter", !options.has_monotonic_counter),
@@ -60,6 +65,8 @@ pub(super) fn list_observed_features(simulation: &Simulation, report: &Report, h
         ("orphaned entries", report.forks.iter().any(|fork| fork.orphaned_count > 0)),
         ("run of a private command", report.recovered_command_count > 0),
         ("log repair", simulation.get_transfer_counts().repair_count > 0),
+        ("witnessed proof", report.witnessed_header_count > 0),
+        ("ranges from an endorser", simulation.has_served_endorsed_ranges()),
         ("readmission", has_readmission),
         ("admitted satellite", report.satellites.iter().any(|satellite| satellite.voting_s > Some(0.0))),
         ("silent launched satellite", report.satellites.iter().any(|satellite| satellite.voting_s.is_none())),

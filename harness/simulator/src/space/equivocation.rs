@@ -3,7 +3,7 @@
 use super::Space;
 use crate::Branch;
 use crate::context::Context;
-use crate::ground::Ground;
+use crate::ground::{Ground, GroundEvent};
 use orbital_byzantine::{NodeMachine, forge_sequencer_block};
 use orbital_protocol::NodeId;
 use orbital_root::{Item, Replica};
@@ -12,6 +12,7 @@ use rand::RngExt;
 impl Space {
     /// Assigns each satellite one of `variant_count` forged blocks, which it gets at its next uplink.
     pub fn equivocate_as_sequencer(&mut self, context: &mut Context, variant_count: u8) {
+        context.schedule_after(0, GroundEvent::BranchEndorsementsDue);
         for satellite in context.scenario.fleet.get_satellites() {
             self.forged_variants.insert(satellite, context.random.random_range(0..variant_count));
         }
@@ -40,10 +41,13 @@ impl Space {
         let Some((_, NodeMachine::Satellite(machine))) = process else { return };
         let replica = machine.get_relay_mut().get_replica_mut();
         let mut items = Vec::new();
-        for (&log, state) in &replica.get_tip().state.chain.logs {
-            let sign_anchor = |branch| ground.sign_branch_anchor(context, &state.get_checkpoint(log), branch);
+        let tip_state = replica.get_tip().state;
+        for (&log, state) in &tip_state.chain.logs {
+            let base = state.get_checkpoint(log);
+            items.extend(ground.list_endorsed_variants(context, &tip_state.registry.committee.endorsers, &base));
+            let sign_anchor = |branch| ground.sign_branch_anchor(context, &base, branch, 0);
             let branch_anchors = [Branch::First, Branch::Second].into_iter().filter_map(sign_anchor);
-            items.extend(branch_anchors.map(|anchor| Item::Anchor(anchor.into())));
+            items.extend(branch_anchors.map(|anchor| vec![Item::Anchor(anchor.into())]));
         }
         items.extend(anchors);
         if let Some(message) = forge_sequencer_block(replica, &signers, &items, variant) {
@@ -53,7 +57,16 @@ impl Space {
     }
 }
 
-fn list_anchors_in_flight(replica: &Replica) -> Vec<Item> {
+/// Lists each anchor with its endorsement, if its block has one.
+fn list_anchors_in_flight(replica: &Replica) -> Vec<Vec<Item>> {
     let blocks = replica.create_recovery_report().blocks;
-    blocks.iter().flat_map(|signed| &signed.block.items).filter(|item| item.as_anchor().is_some()).cloned().collect()
+    let mut variants = Vec::new();
+    for items in blocks.iter().map(|signed| &signed.block.items) {
+        for anchor in items.iter().filter(|item| item.as_anchor().is_some()) {
+            let endorsements = items.iter().filter(|item| item.as_endorsement().is_some());
+            let endorsements = endorsements.filter(|endorsement| endorsement.get_center() == anchor.get_center());
+            variants.push([anchor].into_iter().chain(endorsements).cloned().collect());
+        }
+    }
+    variants
 }

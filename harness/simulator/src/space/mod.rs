@@ -129,6 +129,14 @@ impl Space {
         self.hosts.iter_mut().filter(|(id, _)| id.node.is_center() && !id.is_twin).map(read_report).collect()
     }
 
+    /// Returns the running gateway of `center`, if it has production software.
+    pub fn get_gateway(&self, center: NodeId) -> Option<&orbital_gateway::GatewayNode> {
+        match &self.hosts.get(&HostId { node: center, is_twin: false })?.process {
+            Some((_, orbital_byzantine::NodeMachine::Gateway(gateway))) => Some(gateway),
+            _ => None,
+        }
+    }
+
     pub fn replace_contacts(&mut self, now: MissionTime, contacts: &ContactPlan) {
         self.channel.replace_plan(now, contacts);
     }

@@ -1,12 +1,18 @@
-//! Under the default finality mode the root rules on every fork, also if the proposers equivocate.
+//! In two phases, and with endorsers of which one is honest, the root rules on every fork, also if the proposers equivocate.
 
 use crate::*;
 use EntryStatus::{Orphaned, RootFinal};
+use orbital_simulator::EndorserBehavior;
 
 const FORKED_CENTER: NodeId = CENTERS[2];
 
 /// Returns the last statuses of one entry on each branch. The sequencer equivocates `delay_hours` after the fork.
-fn run_fork(finality: FinalityMode, delay_hours: f64, variant_count: u8) -> [Option<EntryStatus>; 2] {
+fn run_fork(
+    finality: FinalityMode,
+    delay_hours: f64,
+    variant_count: u8,
+    hacked_centers: &[NodeId],
+) -> [Option<EntryStatus>; 2] {
     let kind = FaultKind::CenterFork { nodes: vec![FORKED_CENTER], validators: list_validators(1..=3) };
     let commands = [(4.03, FORKED_CENTER, 1), (4.03, FORKED_CENTER, 2)];
     let faults = vec![
@@ -15,6 +21,7 @@ fn run_fork(finality: FinalityMode, delay_hours: f64, variant_count: u8) -> [Opt
     ];
     let scenario = Scenario { finality, ..create_scenario(&commands, faults) };
     let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    hacked_centers.iter().for_each(|center| simulation.set_endorser_behavior(*center, EndorserBehavior::Hacked));
     simulation.run_to_hour(4.021);
     let keys = [(Branch::First, "first"), (Branch::Second, "second")]
         .map(|(branch, text)| simulation.log_note(FORKED_CENTER, branch, text));
@@ -26,14 +33,34 @@ fn run_fork(finality: FinalityMode, delay_hours: f64, variant_count: u8) -> [Opt
 
 #[test]
 fn rule_on_fork_despite_equivocating_proposers() {
-    let default_finality = FleetSpec::new(4, 3).finality;
     for (delay_hours, variant_count) in [(0.0, 3), (0.05, 2)] {
-        assert_eq!(run_fork(default_finality, delay_hours, variant_count), [Some(Orphaned); 2]);
+        assert_eq!(run_fork(FinalityMode::TwoPhase, delay_hours, variant_count, &[]), [Some(Orphaned); 2]);
     }
 }
 
 #[test]
+fn rule_on_fork_despite_equivocating_proposers_with_one_honest_endorser() {
+    for (delay_hours, variant_count) in [(0.0, 3), (0.05, 2), (0.05, 3)] {
+        let statuses = run_fork(FinalityMode::Endorsed, delay_hours, variant_count, &CENTERS[1..]);
+        assert!(statuses.iter().all(|status| matches!(status, Some(Orphaned | RootFinal))), "{statuses:?}");
+        assert_ne!(statuses, [Some(RootFinal); 2]);
+    }
+}
+
+/// The assumption of the rulings. [`run_fork`] checks that safety does not need it.
+#[test]
+fn leave_fork_contested_with_every_endorser_hacked() {
+    assert_eq!(run_fork(FinalityMode::Endorsed, 0.05, 2, &CENTERS), [Some(EntryStatus::Contested); 2]);
+}
+
+#[test]
 fn rule_on_fork_despite_ten_byzantine_satellites() {
+    [FinalityMode::TwoPhase, FinalityMode::Endorsed]
+        .into_iter()
+        .for_each(assert_ruling_despite_ten_byzantine_satellites);
+}
+
+fn assert_ruling_despite_ten_byzantine_satellites(finality: FinalityMode) {
     let fleet = FleetSize { satellite_count: 31, center_count: 3 };
     let shape = generator::PlanShape::Random;
     let options = generator::GeneratorOptions {
@@ -52,8 +79,9 @@ fn rule_on_fork_despite_ten_byzantine_satellites() {
         ),
         create_fault(FaultKind::SatelliteByzantine { nodes: (22..=31).map(NodeId).collect() }, 0.0, None),
     ];
-    let scenario = Scenario { faults, ..generator::generate_scenario(&options).unwrap() };
+    let scenario = Scenario { faults, finality, ..generator::generate_scenario(&options).unwrap() };
     let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    CENTERS[1..].iter().for_each(|center| simulation.set_endorser_behavior(*center, EndorserBehavior::Hacked));
     simulation.run_to_hour(1.001);
     simulation.log_note(FORKED_CENTER, Branch::First, "first");
     simulation.log_note(FORKED_CENTER, Branch::Second, "second");
@@ -69,7 +97,7 @@ fn rule_on_fork_despite_ten_byzantine_satellites() {
 /// No rule can decide this tail (`journal/bug-undecided-tail.md`).
 #[test]
 #[should_panic(expected = "[Some(Contested), Some(Contested)]")]
-fn rule_on_fork_despite_equivocating_proposers_with_witness_votes() {
-    let statuses = run_fork(FinalityMode::Witness, 0.05, 2);
+fn rule_on_fork_despite_equivocating_proposers_with_plain_witness_votes() {
+    let statuses = run_fork(FinalityMode::Witness, 0.05, 2, &[]);
     assert!(statuses.iter().all(|status| matches!(status, Some(Orphaned | RootFinal))), "{statuses:?}");
 }

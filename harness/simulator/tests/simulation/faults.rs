@@ -205,6 +205,11 @@ fn keep_promises_on_random_seeds() {
 }
 
 #[test]
+fn keep_promises_with_faulty_endorsers_on_random_seeds() {
+    assert_seeds_pass_in_mode(10_000..10_012, FinalityMode::Endorsed);
+}
+
+#[test]
 fn keep_promises_in_default_mode_on_random_seeds() {
     assert_seeds_pass_in_mode(24..40, FinalityMode::default());
 }

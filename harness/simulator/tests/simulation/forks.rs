@@ -22,7 +22,7 @@ fn start_simulation(scenario: &Scenario, fork: ForkOptions) -> Simulation {
 /// For 5 hours the honest validators stay apart, and only `branch` reaches a gateway.
 fn hide_other_branch(branch: Branch) -> ForkOptions {
     let gateways = [Branch::First, Branch::Second].map(|other| (other != branch).then(Vec::new));
-    ForkOptions { partition_ms: Some(5 * 3_600_000), gateways, is_data_withheld: false }
+    ForkOptions { partition_ms: Some(5 * 3_600_000), gateways, ..ForkOptions::default() }
 }
 
 fn log_on_both_branches(simulation: &mut Simulation) -> [EntryKey; 2] {
@@ -108,7 +108,7 @@ fn rule_once_if_branches_reach_different_satellites() {
     scenario.faults.push(create_fault(FaultKind::StationByzantine { nodes: vec![CENTER] }, 0.0, None));
     let gateways = [Some(vec![CENTERS[0]]), Some(vec![CENTERS[1]])];
     let mut simulation =
-        start_simulation(&scenario, ForkOptions { partition_ms: None, gateways, is_data_withheld: false });
+        start_simulation(&scenario, ForkOptions { partition_ms: None, gateways, ..ForkOptions::default() });
     let branches = log_on_both_branches(&mut simulation);
     let report = simulation.finish_without_violation();
     assert!(report.forks[0].resolved_s.is_some());

@@ -41,6 +41,8 @@ fn finalize_a_burn_in_the_same_pass_with_a_healthy_or_a_dead_mirror() {
     let measure_finality_s = |has_mirrors, centers: &[NodeId], dead_count| {
         let kind = FaultKind::ValidatorDown { nodes: centers.to_vec(), validators: list_validators(1..=dead_count) };
         let scenario = create_scenario(&[(1.0, CENTERS[0], 1)], vec![create_fault(kind, 0.99, None)]);
+        // A dead mirror would also be an absent endorser.
+        let scenario = Scenario { finality: FinalityMode::Witness, ..scenario };
         let mut simulation = Simulation::new(&scenario, &SimulationOptions { has_mirrors, ..create_options() });
         simulation.run_to_hour(4.0);
         simulation.create_report().commands[0].root_final_s.unwrap()

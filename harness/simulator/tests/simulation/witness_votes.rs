@@ -1,4 +1,4 @@
-//! Witness votes through sequencer, links, validators, proofs and gate.
+//! Plain witness votes, which a fleet in format 3 may have, through sequencer, links, validators, proofs and gate.
 
 use crate::*;
 use std::sync::Arc;

@@ -90,7 +90,7 @@ impl Terminal {
 
 /// Returns the time at which the burn is due, which allows for the sweeps that `finality` needs.
 fn get_burn_time(finality: FinalityMode) -> MissionTime {
-    MissionTime::from_seconds(if finality == FinalityMode::Witness { 16_200 } else { 27_000 })
+    MissionTime::from_seconds(if finality == FinalityMode::TwoPhase { 27_000 } else { 16_200 })
 }
 
 /// Prints a stage from a background task.

@@ -48,7 +48,7 @@ pub(super) fn plan_passes(
     ));
     let options = OptimizeOptions {
         time_limit: Some(SEARCH_TIME_LIMIT),
-        has_witness_votes: *finality == FinalityMode::Witness,
+        has_witness_votes: *finality != FinalityMode::TwoPhase,
         ..OptimizeOptions::default()
     };
     let status_line = &terminal.status_line;

@@ -6,6 +6,7 @@ mod checkpoints;
 mod command_index;
 mod command_shares;
 mod commands;
+mod endorser;
 mod forks;
 mod governance;
 mod mirror_limit;

@@ -239,6 +239,7 @@ impl Driver {
         match kind {
             JobKind::Verification { .. } => drop(tokio::task::spawn_blocking(run_job)),
             JobKind::Root => self.workers.spawn_task(&self.node, Worker::Root, run_job)?,
+            JobKind::Endorsement => self.workers.spawn_task(&self.node, Worker::Endorser, run_job)?,
             JobKind::Finality(log) => self.workers.spawn_task(&self.node, Worker::Finality(log), run_job)?,
             JobKind::Transfer(log) => self.workers.spawn_task(&self.node, Worker::Transfer(log), run_job)?,
             JobKind::Control(_) => self.workers.spawn_task(&self.node, Worker::Mirrors, run_job)?,

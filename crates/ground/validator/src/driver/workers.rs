@@ -14,6 +14,7 @@ type Task = Box<dyn FnOnce() -> anyhow::Result<()> + Send>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Worker {
     Root,
+    Endorser,
     Finality(LogId),
     Transfer(LogId),
     /// Opens mirrors, and runs the jobs of all control copies.
@@ -54,6 +55,7 @@ impl Workers {
                 Worker::PastFinality => ("past-finality", false),
                 Worker::PastTransfer => ("past-transfer", false),
                 Worker::Root => ("root", false),
+                Worker::Endorser => ("endorser", false),
                 Worker::Mirrors => ("mirrors", true),
             };
             let (sender, tasks) = crossbeam_channel::unbounded::<Task>();

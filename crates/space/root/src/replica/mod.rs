@@ -3,6 +3,7 @@
 mod catch_up;
 mod chain;
 mod dispute;
+mod endorse;
 mod jump;
 mod monitor;
 mod pacing;

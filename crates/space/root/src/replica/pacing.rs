@@ -91,7 +91,8 @@ impl Replica {
     }
 
     fn list_due_times(&self, add_delay: impl Fn(MissionTime) -> MissionTime) -> impl Iterator<Item = MissionTime> {
-        self.pool.list_waits().filter_map(move |(center, start)| match center {
+        self.pool.list_waits().chain(self.pool.list_endorsement_waits()).filter_map(move |(center, start)| match center
+        {
             Some(center) => Some(add_delay(start).max(self.get_release_time(self.now, center)?)),
             None => Some(add_delay(start)),
         })

@@ -1,6 +1,7 @@
 //! The sequencer under faults of the gateways. All times are virtual.
 
 mod byzantine;
+mod endorsements;
 mod network;
 
 use network::{Disk, Network};

@@ -55,10 +55,14 @@ pub struct Network {
 
 impl Network {
     pub fn new(center_count: u16, twin_count: usize) -> Self {
-        let spec = FleetSpec::new(4, center_count).with_witness_votes();
+        Self::from_spec(&FleetSpec::new(4, center_count).with_witness_votes(), twin_count)
+    }
+
+    pub fn from_spec(spec: &FleetSpec, twin_count: usize) -> Self {
+        let center_count = spec.center_count;
         let process_count = usize::from(center_count) + twin_count;
         let mut network = Self {
-            fleet: TestFleet::create_stand_in(&spec),
+            fleet: TestFleet::create_stand_in(spec),
             now: MissionTime::ZERO,
             gateways: (0..process_count).map(|_| None).collect(),
             disks: vec![Disk::default(); process_count],

@@ -1,0 +1,285 @@
+//! The rules of an endorsing validator: one branch per log, its ranges, abstention and limits.
+
+use orbital_finality::*;
+use orbital_fixtures::{FillerLog, TestFleet};
+use orbital_merkle::CompactRange;
+use orbital_protocol::*;
+use std::sync::Arc;
+
+const LOG: LogId = TestFleet::LOG;
+const OWN_LOG: LogId = LogId { center: NodeId(1002), epoch: 0 };
+const GATEWAY: NodeId = NodeId(1001);
+/// The two branches share this many entries.
+const FORK_SIZE: u64 = 10;
+const LOG_SIZE: u64 = 4_000;
+
+#[derive(Clone, Copy)]
+enum Branch {
+    First,
+    Second,
+}
+use Branch::{First, Second};
+
+/// Validator 1 of [`OWN_LOG`], with a disk.
+struct Harness {
+    fleet: TestFleet,
+    branches: [FillerLog; 2],
+    head: Arc<RootSnapshot>,
+    signer: EndorsementSigner,
+    stored_record: Option<EndorsementRecord>,
+    now: MissionTime,
+}
+
+impl Harness {
+    fn create_without_record() -> Self {
+        let fleet = TestFleet::create_stand_in(&FleetSpec { finality: FinalityMode::Endorsed, ..FleetSpec::new(4, 3) });
+        let branches = [1, 2].map(|byte| {
+            let mut log = FillerLog::default();
+            log.fill_to_size(FORK_SIZE);
+            log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, Entry::OperatorAction { bytes: vec![byte] }));
+            log.fill_to_size(LOG_SIZE);
+            log
+        });
+        let head = Arc::new(fleet.genesis.create_snapshot());
+        let signer = start_signer(&fleet, &head, None);
+        Self { fleet, branches, head, signer, stored_record: None, now: MissionTime::ZERO }
+    }
+
+    fn new() -> Self {
+        let mut harness = Self::create_without_record();
+        (2..=5).for_each(|peer| harness.report_certificates(peer, Vec::new()).unwrap());
+        harness
+    }
+
+    fn restart_signer(&mut self) {
+        self.signer = start_signer(&self.fleet, &self.head, self.stored_record.clone());
+    }
+
+    fn poll_effects(&mut self) -> EndorserEffects {
+        let mut effects = self.signer.poll_effects();
+        self.stored_record = effects.record.take().or(self.stored_record.take());
+        effects
+    }
+
+    fn report_certificates(&mut self, peer: u8, certificates: Vec<AnchorCertificate>) -> Result<(), FinalityError> {
+        self.signer.handle_peer_message(OWN_LOG, ValidatorId(peer), EndorserMessage::Report(certificates))
+    }
+
+    fn create_anchor(&self, branch: Branch, start: u64, end: u64) -> Anchor {
+        let view = &self.branches[branch as usize];
+        let statement = AnchorStatement { checkpoint: Checkpoint::read(view, LOG, end).unwrap(), is_closing: false };
+        let sign_share = |number| {
+            let signer = self.fleet.create_signer(KeyOwner::Validator(LOG, ValidatorId(number)));
+            (ValidatorId(number), self.fleet.context.sign_bls(&*signer, &statement))
+        };
+        let validators = self.fleet.genesis.registry.get_validators(LOG).unwrap();
+        let shares = Vec::from_iter((1..=5).map(sign_share));
+        let certificate = AnchorCertificate::aggregate(&self.fleet.context, validators, statement, &shares).unwrap();
+        Anchor { certificate, range: CompactRange::read(view, start, end).unwrap() }
+    }
+
+    fn create_certificate(&self, branch: Branch, size: u64) -> AnchorCertificate {
+        self.create_anchor(branch, 0, size).certificate
+    }
+
+    fn send_message(&mut self, message: ToEndorser) -> Result<Option<FromEndorser>, FinalityError> {
+        self.signer.handle_gateway_message(self.now, GATEWAY, message)?;
+        Ok(self.poll_effects().gateway_messages.pop().map(|message| match message {
+            (GATEWAY, ToGateway::Endorser(answer)) => answer,
+            message => panic!("unexpected answer {message:?}"),
+        }))
+    }
+
+    /// Returns whether the answer is a valid share.
+    fn request_share(&mut self, branch: Branch, start: u64, end: u64) -> bool {
+        let anchor = self.create_anchor(branch, start, end);
+        let checkpoint = *anchor.get_checkpoint();
+        let answer = self.send_message(ToEndorser::Request(anchor)).unwrap();
+        let Some(FromEndorser::Share { signature, .. }) = answer else { return false };
+        let share = EndorsementShare { endorser: OWN_LOG, validator: ValidatorId(1), signature };
+        assert!(self.head.state.registry.committee.endorsers.verify_share(&self.fleet.context, checkpoint, &share));
+        true
+    }
+
+    fn finalize_change(&mut self, change_state: impl FnOnce(&TestFleet, &mut RootState)) {
+        self.head = Arc::new(self.fleet.finalize_block(&self.head, |state| change_state(&self.fleet, state)));
+        self.signer.handle_head(self.head.clone());
+    }
+
+    fn finalize_anchor(&mut self, branch: Branch, size: u64) {
+        let anchor = self.create_anchor(branch, self.head.state.get_log_size(LOG), size);
+        self.finalize_change(|fleet, state| state.apply_anchor(&fleet.context, &anchor).unwrap());
+    }
+
+    fn request_links(&mut self, claims: &[(Branch, u64)]) -> Vec<Anchor> {
+        let claims = Claims::new(LOG, claims.iter().map(|&(branch, size)| self.create_certificate(branch, size)));
+        self.signer.answer_claims(GATEWAY, &ResolutionRequest { start_size: 0, claims });
+        match self.poll_effects().gateway_messages.pop() {
+            Some((GATEWAY, ToGateway::Resolution(resolution))) => resolution.anchors,
+            message => message.map(|message| panic!("unexpected answer {message:?}")).unwrap_or_default(),
+        }
+    }
+}
+
+fn start_signer(fleet: &TestFleet, head: &Arc<RootSnapshot>, record: Option<EndorsementRecord>) -> EndorsementSigner {
+    let signers = vec![fleet.create_signer(KeyOwner::Validator(OWN_LOG, ValidatorId(1)))];
+    EndorsementSigner::new(fleet.context.clone(), signers, head.clone(), record)
+}
+
+#[test]
+fn endorse_only_anchors_that_extend_the_last_checkpoint() {
+    let mut harness = Harness::new();
+    assert!(harness.request_share(First, 0, 20));
+    for (start, end) in [(0, 30), (20, 30), (0, 20), (0, 15)] {
+        assert!(!harness.request_share(Second, start, end), "endorsed the second branch from {start} to {end}");
+    }
+    let answer = harness.send_message(ToEndorser::Request(harness.create_anchor(First, 0, 30))).unwrap();
+    assert_eq!(
+        answer,
+        Some(FromEndorser::ChainEnd { log: LOG, certificate: Some(harness.create_certificate(First, 20)) })
+    );
+    assert!(harness.request_share(First, 20, 30));
+    assert!(harness.request_share(First, 0, 20), "a repeated request gets its share again");
+}
+
+#[test]
+fn refuse_anchor_without_a_valid_certificate() {
+    let mut harness = Harness::new();
+    let mut anchor = harness.create_anchor(First, 0, 20);
+    anchor.certificate.signature = harness.create_certificate(First, 21).signature;
+    let result = harness.send_message(ToEndorser::Request(anchor));
+    assert_eq!(result, Err(CertificateError::InvalidSignature.into()));
+    assert!(harness.request_share(Second, 0, 20));
+}
+
+#[test]
+fn keep_the_chain_across_a_restart() {
+    let mut harness = Harness::new();
+    assert!(harness.request_share(First, 0, 20));
+    harness.restart_signer();
+    assert!(!harness.request_share(Second, 0, 30), "endorsed a second branch after a restart");
+    assert!(harness.request_share(First, 20, 30));
+}
+
+#[test]
+fn restart_the_chain_only_at_a_final_head_of_at_least_its_size() {
+    let mut harness = Harness::new();
+    assert!(harness.request_share(First, 0, 30));
+    harness.finalize_anchor(Second, 29);
+    assert!(!harness.request_share(Second, 29, 40), "restarted at a smaller head");
+    harness.finalize_anchor(Second, 30);
+    assert!(harness.request_share(Second, 30, 40));
+    assert!(!harness.request_share(First, 30, 50));
+}
+
+#[test]
+fn serve_the_range_between_any_two_endorsed_checkpoints() {
+    let mut harness = Harness::new();
+    for (start, end) in [(0, 5), (5, 20), (20, 33), (33, 47)] {
+        assert!(harness.request_share(First, start, end));
+    }
+    harness.finalize_anchor(First, 8);
+    assert!(harness.request_share(First, 47, 60));
+    harness.restart_signer();
+    let links = harness.request_links(&[(First, 20), (Second, 33), (First, 40), (First, 47), (First, 60)]);
+    assert_eq!(links, [harness.create_anchor(First, 20, 47), harness.create_anchor(First, 47, 60)]);
+}
+
+#[test]
+fn serve_ranges_after_a_replacement_until_the_tail_is_decided() {
+    let mut harness = Harness::new();
+    assert!(harness.request_share(First, 0, 20) && harness.request_share(First, 20, 30));
+    let head = harness.fleet.close_disputed_log(&harness.head, &harness.branches[0], LOG);
+    harness.head = Arc::new(head);
+    harness.finalize_change(|fleet, state| {
+        let validators = fleet.fleet.create_validator_set(LogId { epoch: 1, ..OWN_LOG }, 7);
+        let actions = vec![GovernanceAction::ReplaceValidators { center: OWN_LOG.center, validators }];
+        state
+            .apply_governance(&fleet.context, &fleet.sign_governance(state.registry.governance_sequence, actions))
+            .unwrap();
+    });
+    assert_eq!(harness.head.state.registry.committee.endorsers.get_member(OWN_LOG), None);
+    let claims = [(First, 20), (First, 30)];
+    assert_eq!(harness.request_links(&claims), [harness.create_anchor(First, 20, 30)]);
+    let mut head = RootSnapshot::clone(&harness.head);
+    head.head.header.height += 1;
+    head.state.chain.logs.get_mut(&LOG).unwrap().dispute = Dispute::Ruled;
+    harness.signer.handle_head(Arc::new(head));
+    assert_eq!(harness.request_links(&claims), []);
+}
+
+#[test]
+fn abstain_on_evidence() {
+    let mut harness = Harness::new();
+    let create_evidence = |branches: [Branch; 2]| {
+        let [smaller, larger] =
+            branches.map(|branch| CheckpointCertificate::Anchor(harness.create_certificate(branch, 20)));
+        ToEndorser::Evidence(Box::new(ForkEvidence { smaller, larger, prefix: None }))
+    };
+    let [invalid, valid] = [[First, First], [First, Second]].map(create_evidence);
+    assert!(harness.send_message(invalid).is_err());
+    assert!(harness.request_share(First, 0, 20));
+    assert_eq!(harness.send_message(valid), Ok(None));
+    assert!(!harness.request_share(First, 20, 30), "endorsed a log with known evidence");
+}
+
+#[test]
+fn abstain_while_a_closing_is_pending() {
+    let mut harness = Harness::new();
+    let closing = harness.fleet.sign_governance(0, vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    let unsigned = SignedGovernance::create_unsigned(closing.operation.clone());
+    assert!(harness.send_message(ToEndorser::Closing(unsigned)).is_err());
+    assert!(harness.request_share(First, 0, 20));
+    assert_eq!(harness.send_message(ToEndorser::Closing(closing.clone())), Ok(None));
+    assert!(!harness.request_share(First, 20, 30), "endorsed a log with a pending closing");
+    harness.finalize_change(|fleet, state| {
+        let rival = fleet.sign_governance(0, vec![GovernanceAction::RevokePrincipal { id: FleetSpec::AUDITOR }]);
+        state.apply_governance(&fleet.context, &rival).unwrap();
+    });
+    assert_eq!(harness.send_message(ToEndorser::Closing(closing)), Ok(None));
+    assert!(harness.request_share(First, 20, 30), "a superseded closing still counts");
+}
+
+#[test]
+fn abstain_after_a_lost_record_until_a_head_reaches_the_reports_of_five_peers() {
+    let mut harness = Harness::create_without_record();
+    assert_eq!(harness.poll_effects().peer_messages, [(OWN_LOG, None, EndorserMessage::ReportRequest)]);
+    let mut forged = harness.create_certificate(First, 20);
+    forged.statement.checkpoint.size = u64::MAX;
+    assert!(harness.report_certificates(7, vec![forged]).is_err());
+    for peer in [2, 2, 3, 4, 5] {
+        harness.report_certificates(peer, vec![harness.create_certificate(First, 5)]).unwrap();
+    }
+    harness.finalize_anchor(First, 8);
+    assert!(!harness.request_share(Second, 8, 50), "endorsed after the reports of four peers");
+    harness.report_certificates(6, vec![harness.create_certificate(First, 30)]).unwrap();
+    assert!(!harness.request_share(Second, 8, 50), "endorsed below a peer's report");
+    harness.restart_signer();
+    harness.finalize_anchor(First, 29);
+    assert!(!harness.request_share(First, 29, 50), "a restart ended the abstention");
+    harness.signer.handle_peer_message(OWN_LOG, ValidatorId(2), EndorserMessage::ReportRequest).unwrap();
+    let report = EndorserMessage::Report(vec![harness.create_certificate(First, 30)]);
+    assert_eq!(harness.poll_effects().peer_messages, [(OWN_LOG, Some(ValidatorId(2)), report)]);
+    harness.finalize_anchor(First, 30);
+    assert!(harness.request_share(First, 30, 50));
+}
+
+#[test]
+fn limit_the_rate_and_the_length_of_a_chain() {
+    let mut harness = Harness::new();
+    let mut size = 0;
+    while harness.request_share(First, size, size + 1) {
+        size += 1;
+    }
+    assert_eq!(size, ENDORSEMENT_BURST_COUNT);
+    let interval_ms = harness.head.state.registry.parameters.anchor_delay_ms / 2;
+    harness.now = harness.now.add_ms(interval_ms);
+    while harness.request_share(First, size, size + 1) {
+        size += 1;
+        harness.now = harness.now.add_ms(interval_ms);
+    }
+    assert_eq!(size, MAX_CHAIN_LENGTH as u64);
+    harness.finalize_anchor(First, 1);
+    harness.now = MissionTime::ZERO;
+    assert!(harness.request_share(First, size, size + 1), "neither a head nor a clock step has lifted the limit");
+}

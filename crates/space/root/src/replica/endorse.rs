@@ -1,0 +1,56 @@
+//! What a gateway needs to collect endorsements, and to hold the sequencer's leader to them.
+
+use super::Replica;
+use crate::{Block, Item};
+use orbital_protocol::*;
+
+impl Replica {
+    /// Returns the certificate at which `log` ends once the tip and its pending anchors are final.
+    pub fn get_newest_certificate(&self, log: LogId) -> Option<&AnchorCertificate> {
+        let last_pending = self.pool.get_graph(log).and_then(|graph| graph.get_path().last());
+        let in_tip = || self.tree.get_tip().state.chain.logs.get(&log)?.certificate.as_ref();
+        last_pending.map(|pending| &pending.anchor.certificate).or_else(in_tip)
+    }
+
+    /// Returns one anchor from `start` to `end`, if pending anchors lead there. Without `start`, it is the shortest.
+    pub fn find_pending_anchor(&self, start: Option<&Checkpoint>, end: &Checkpoint) -> Option<Anchor> {
+        let graph = self.pool.get_graph(end.log)?;
+        match start {
+            Some(start) => graph.find_anchor(start, end).map(|anchor| Anchor::clone(&anchor)),
+            None => {
+                let mut anchors = graph.list_anchors().map(|pending| &*pending.anchor);
+                anchors.rfind(|anchor| anchor.get_checkpoint() == end).cloned()
+            }
+        }
+    }
+
+    /// Returns whether an endorsement of `checkpoint` is pending or in the tip.
+    pub fn has_endorsement(&self, checkpoint: &Checkpoint) -> bool {
+        let log = checkpoint.log;
+        let tip_state = self.tree.get_tip().state.chain.logs.get(&log);
+        self.pool.get_endorsement(log).is_some_and(|(pending, _)| pending.get_checkpoint() == checkpoint)
+            || tip_state.is_some_and(|state| state.is_endorsed && state.get_checkpoint(log) == *checkpoint)
+    }
+
+    /// Returns a log that `block`, a child of the tip, leaves unendorsed at or beyond an endorsement that has been
+    /// pending since `latest_arrival` or longer.
+    pub fn find_stripped_endorsement(&self, block: &Block, latest_arrival: MissionTime) -> Option<LogId> {
+        let is_endorsed = |log: LogId| {
+            let mut endorsements = block.items.iter().filter_map(Item::as_endorsement);
+            endorsements.any(|endorsement| endorsement.get_checkpoint().log == log)
+        };
+        // An honest proposer then takes every pending anchor, whether or not the last one is endorsed.
+        let has_other_items = block.items.iter().any(|item| item.get_center().is_none());
+        let is_stripped = |anchored: &&Checkpoint| {
+            self.pool.get_endorsement(anchored.log).is_some_and(|(pending, arrival)| {
+                let size = pending.get_checkpoint().size;
+                arrival <= latest_arrival
+                    && (size == anchored.size || (size < anchored.size && !has_other_items))
+                    && self.pool.can_apply_endorsement(anchored.log)
+                    && !is_endorsed(anchored.log)
+            })
+        };
+        let mut checkpoints = block.items.iter().filter_map(Item::as_anchor).map(Anchor::get_checkpoint);
+        checkpoints.find(is_stripped).map(|checkpoint| checkpoint.log)
+    }
+}

@@ -1,0 +1,102 @@
+//! Which anchors and endorsements a block holds.
+
+use crate::network::Network;
+use orbital_fixtures::TestFleet;
+use orbital_protocol::*;
+use orbital_root::{Item, Proposal, Replica};
+
+fn create_network() -> Network {
+    Network::from_spec(&FleetSpec { finality: FinalityMode::Endorsed, ..FleetSpec::new(4, 6) }, 0)
+}
+
+fn sign_endorsement(network: &Network, endorsers: &Endorsers, anchor: &Item) -> Item {
+    Item::Endorsement(network.fleet.sign_endorsement(endorsers, *anchor.as_anchor().unwrap().get_checkpoint()).into())
+}
+
+fn submit_endorsement(network: &mut Network, anchor: &Item) {
+    let endorsement = sign_endorsement(network, &network.fleet.genesis.registry.committee.endorsers, anchor);
+    network.submit_item(&endorsement);
+}
+
+/// Lists the size of the first log in each block, and whether it is endorsed.
+fn list_records(network: &Network) -> Vec<(u64, bool)> {
+    let blocks = network.list_running().last().unwrap().root.list_tip_chain();
+    blocks
+        .map(|(block, _)| &block.state.chain.logs[&TestFleet::LOG])
+        .map(|log| (log.get_size(), log.is_endorsed))
+        .collect()
+}
+
+#[test]
+fn merge_anchors_up_to_the_last_endorsed_one() {
+    let mut network = create_network();
+    let anchors = [0; 3].map(|center_index| network.create_anchor(center_index));
+    anchors.iter().for_each(|anchor| network.submit_item(anchor));
+    anchors[..2].iter().for_each(|anchor| submit_endorsement(&mut network, anchor));
+    network.run_for(60_000);
+    assert_eq!(list_records(&network), [(2048, true), (3072, false)]);
+    assert_eq!(network.get_leader(), (0, 1));
+}
+
+#[test]
+fn propose_anchor_without_waiting_and_its_late_endorsement_in_the_next_block() {
+    let mut network = create_network();
+    let anchor = network.create_anchor(0);
+    network.submit_item(&anchor);
+    network.run_for(4_000);
+    assert_eq!(list_records(&network), [(1024, false)]);
+    submit_endorsement(&mut network, &anchor);
+    network.run_for(21_000);
+    assert_eq!(list_records(&network), [(1024, false), (1024, true)]);
+    network.run_for(60_000);
+    assert_eq!((list_records(&network).len(), network.get_leader()), (2, (0, 1)));
+}
+
+#[test]
+fn take_every_anchor_before_an_operation_that_can_close_the_log() {
+    let mut network = create_network();
+    let anchors = [0; 2].map(|center_index| network.create_anchor(center_index));
+    anchors.iter().for_each(|anchor| network.submit_item(anchor));
+    submit_endorsement(&mut network, &anchors[0]);
+    let closing = network.fleet.sign_governance(0, vec![GovernanceAction::CloseEpoch { log: TestFleet::LOG }]);
+    network.submit_item(&Item::Governance(closing.into()));
+    network.run_for(4_000);
+    assert_eq!(list_records(&network), [(2048, false)]);
+}
+
+#[test]
+fn drop_endorsement_of_other_endorsers_but_not_its_anchor() {
+    let mut network = create_network();
+    let anchor = network.create_anchor(0);
+    network.submit_item(&anchor);
+    let endorsers = network.fleet.genesis.registry.committee.endorsers.clone();
+    let subset = Endorsers { members: endorsers.members[..2].to_vec(), threshold: 2, ..endorsers.clone() };
+    for other_endorsers in [Endorsers { epoch: 1, ..endorsers }, subset] {
+        network.submit_item(&sign_endorsement(&network, &other_endorsers, &anchor));
+    }
+    network.run_for(60_000);
+    assert_eq!(list_records(&network), [(1024, false)]);
+}
+
+#[test]
+fn refuse_proposal_that_strips_an_endorsement() {
+    for anchor_count in [1, 2] {
+        let mut network = create_network();
+        let anchors = Vec::from_iter((0..anchor_count).map(|_| network.create_anchor(0)));
+        let merged = anchors
+            .iter()
+            .map(|item| item.as_anchor().unwrap().clone())
+            .reduce(|left, right| left.merge(&right).unwrap());
+        let items = [Item::Anchor(merged.unwrap().into())];
+        let context = network.fleet.context.clone();
+        let build_proposal = move |now, root: &Replica| {
+            let block = orbital_root::Block::build(&context, root.get_tip(), root.get_view(), items.clone());
+            root.build_sequencer_proposal(now).map(|_| Proposal::Block(block))
+        };
+        network.faulty_leader = Some((0, Box::new(build_proposal)));
+        anchors.iter().for_each(|anchor| network.submit_item(anchor));
+        submit_endorsement(&mut network, &anchors[0]);
+        network.run_for(15_000);
+        assert_eq!((list_records(&network), network.get_leader().0), (vec![(1024, true)], 1));
+    }
+}
