@@ -28,7 +28,7 @@ were not measured with it.
 | | [disk-writes](disk-writes.md) | Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync` |
 | | [tree-hashing](tree-hashing.md) | Batched SHA-256 near the limit of the compression function |
 | | [retention](retention.md) | One format for archive, backup and audit |
-| | [archive-marker](archive-marker.md) | Only a command starts an archive directory |
+| | [archive-marker](archive-marker.md) | Telling a new archive directory from an unmounted mount point |
 | | [incomplete-copies](incomplete-copies.md) | Second sources that show what a gauge, a backup or an audit lacks |
 | | [mirrors](mirrors.md) | Every validator of the next center pulls the log, with one transfer protocol |
 | | [source-rotation](source-rotation.md) | Sources take turns whose time only verified data refills |

@@ -1,23 +1,31 @@
-# Only a command starts an archive directory
+# Telling a new archive directory from an unmounted mount point
 
-**Problem.** An unmounted mount point and a new, empty directory are the same input. Three fixes had guessed between them from the state of the data directory
-([upgrade](bug-upgrade-marks-mount-point.md), [restore](bug-restore-marks-mount-point.md), [new disk](bug-new-disk-marks-mount-point.md)), and the first use still guessed wrong.
-A backup had no check: it created missing parents on the local disk, also for `host:/path`, and reported the copy as intact.
+**Problem.** The two are the same input: an empty directory. Three fixes had guessed between them from the state of the data directory
+([upgrade](bug-upgrade-marks-mount-point.md), [restore](bug-restore-marks-mount-point.md), [new disk](bug-new-disk-marks-mount-point.md)). The first use still guessed wrong,
+and so did a new disk before its key's first anchor. A backup had no check: it created missing parents on the local disk, also for `host:/path`, and reported the copy as intact.
 
-**Decision.** `orbital store init` writes the marker, and a validator never starts an archive. That removes the state store `archive-path` and the archiver's wait for the disk's origin.
-A directory with objects of a known epoch gets the marker, which keeps earlier archives and backups working. A start no longer touches the archive, so a missing
-directory is an alert instead of a failed start.
+**First decision, withdrawn.** Only `orbital store init` wrote the marker (5e733be0). That is sound, and it removed the guesses. But a validator that was set up by the released
+manual archived nothing, as two acceptance scripts showed. A backup kept its guess, so its first run to an unmounted share only warned.
 
-A backup is itself an explicit command, and scripts start one in a new directory. So it may write the marker, with a warning, unless the data directory
-records an earlier backup at that path. It creates no parent, and no name that looks like a remote location.
+**Decision.** Use the evidence outside the directory. A directory is new only if none of these speaks against it:
+
+| Evidence | Catches |
+|---|---|
+| The data directory's record of the path, and the root head's anchors of the key | every later use, as in the release |
+| A record beside the key file | a new disk before the key's first anchor |
+| `/etc/fstab` and the administrator's mount units | the first use, a first backup, and a mistaken `store init` |
+| The path is in `/mnt` or `/media`, on the root's device | the first use of a file system that is mounted by hand |
+
+A mount is recognized by its device, because `ReadWritePaths=` binds an empty mount point to itself, and the kernel's table then lists it.
+An automounted path needs no rule, since an access mounts it or fails. A backup creates no parent, and no name that looks like a remote location.
+
+**Wrong guess.** `fstab` was first rejected because it is incomplete. It need not be complete: each source only adds refusals.
 
 | Rejected option | Why |
 |---|---|
 | Upload to an unmarked directory, and release nothing | It fills the disk below the mount point |
 | Require `store init` before each new backup | It breaks every script that uses a dated directory |
 | Refuse only missing parents | It misses a location that is the mount point, or directly below it |
-| Read `/etc/fstab` | Mount units, automounts and containers are not in it |
 
-**Limit.** The first backup to an unmounted mount point, or to a directory directly below it, only warns. So does one from a write-protected data directory.
-
-**Cost.** One command per new archive directory.
+**Limit.** The very first use of a file system that no configuration names, outside `/mnt` and `/media`, leaves no evidence anywhere. A validator then archives below the mount point,
+and a backup warns. After the mount the marker is missing, so the alert fires, and after `store init` the archive is filled from the peers.

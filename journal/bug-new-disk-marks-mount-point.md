@@ -21,4 +21,4 @@ The archiver waits for that decision. At first only a quorum counted, so a lone 
 
 **Cost.** Whoever gives a new disk a new archive directory after the first anchor must create `orbital-archive`. One more state store, `disk-origin`.
 
-**Replaced.** The guess failed before a key's first anchor, so [only a command starts an archive now](archive-marker.md).
+**Extended.** The guess failed before a key's first anchor, so [further evidence decides now](archive-marker.md).

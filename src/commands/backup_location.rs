@@ -1,14 +1,13 @@
 //! Opens the location of a backup, and keeps a backup from going to the local disk in place of an unmounted file system.
 
 use anyhow::{bail, ensure};
-use orbital_protocol::Hash;
 use orbital_storage::DirectoryLock;
 use orbital_storage::archive::ObjectStore;
-use orbital_storage::durable_file::replace_file;
-use orbital_storage::marked_directory::{MarkedDirectory, initialize_directory};
+use orbital_storage::location_records::{LocationRecords, normalize_path};
+use orbital_storage::marked_directory::{MarkedDirectory, start_directory};
 use orbital_storage::object_stores::{OpenError, RetryPolicy, open_exclusive_bucket, open_with_retry_policy};
 use orbital_validator::list_stored_epochs;
-use std::path::{Component, Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 /// The directory, in the data directory, with one file for each directory that has held a backup.
@@ -40,14 +39,14 @@ impl BackupLocation {
 
     fn open_directory(location: &str, data_directory: &Path) -> anyhow::Result<Self> {
         let path = normalize_path(Path::new(location))?;
-        let directory = MarkedDirectory::new(location, list_stored_epochs(data_directory)?);
+        let directory = MarkedDirectory::new(location, list_stored_epochs(data_directory)?, None);
         if !directory.is_initialized()? {
             ensure!(
-                !get_record_path(data_directory, &path).try_exists()?,
+                !get_records(data_directory).has_location(&path)?,
                 "{location} has held a backup of this validator, and holds none now: mount its file system, or start a \
                  new backup there with `orbital store init {location}`"
             );
-            initialize_directory(location)?;
+            start_directory(location)?;
             eprintln!("warning: {} held no backup, so this starts one; is its file system mounted?", path.display());
         }
         let lock = DirectoryLock::acquire(Path::new(location))?;
@@ -58,33 +57,16 @@ impl BackupLocation {
 
 /// Records that `location` holds a backup. The data directory may be write-protected.
 pub fn record_location(data_directory: &Path, location: &str) {
-    let write_record = || {
-        let path = normalize_path(Path::new(location))?;
-        let record_path = get_record_path(data_directory, &path);
-        if record_path.exists() { Ok(()) } else { replace_file(&record_path, path.as_os_str().as_encoded_bytes()) }
-    };
     if !location.contains("://")
-        && let Err(error) = write_record()
+        && let Err(error) = get_records(data_directory).add_location(Path::new(location))
     {
         eprintln!(
-            "warning: cannot record {location} in {}, so a later backup only warns if it is unmounted: {error}",
+            "warning: cannot record {location} in {}, so a later backup may not notice that it is unmounted: {error}",
             data_directory.display()
         );
     }
 }
 
-fn get_record_path(data_directory: &Path, path: &Path) -> PathBuf {
-    data_directory.join(RECORD_DIRECTORY_NAME).join(Hash::compute(path.as_os_str().as_encoded_bytes()).to_string())
-}
-
-/// Returns a spelling of `path` that depends neither on the working directory nor on what is mounted.
-fn normalize_path(path: &Path) -> std::io::Result<PathBuf> {
-    let mut normalized = PathBuf::new();
-    for component in std::path::absolute(path)?.components() {
-        match component {
-            Component::ParentDir => drop(normalized.pop()),
-            _ => normalized.push(component),
-        }
-    }
-    Ok(normalized)
+fn get_records(data_directory: &Path) -> LocationRecords {
+    LocationRecords(data_directory.join(RECORD_DIRECTORY_NAME))
 }

@@ -134,7 +134,9 @@ impl ArchivedCenter {
 
     async fn check_start_writes_no_object(&mut self, number: u8) {
         let location = self.mount_path.join(number.to_string());
-        self.center.start_process(number);
+        if !self.center.supervisor.is_running(get_process_id(number)) {
+            self.center.start_process(number);
+        }
         let log_path = self.center.cluster.get_log_path(get_process_id(number));
         let has_failed = || fs::read_to_string(&log_path).unwrap().contains("cannot archive the log");
         let has_objects = || fs::read_dir(&location).is_ok_and(|mut entries| entries.next().is_some());
@@ -234,23 +236,35 @@ async fn mark_no_empty_mount_point_at_the_first_start_on_a_new_disk() {
 async fn mark_no_empty_mount_point_before_the_first_anchor_of_a_key() {
     let mut center = TestCenter::create();
     let mount_path = center.cluster.get_directory().join("mount");
-    // The location is the mount point itself at validator 1, and a directory below it at validator 2.
-    fs::create_dir_all(mount_path.join("1")).unwrap();
-    for number in [1, 2] {
-        let archive = ArchiveConfig { location: mount_path.join(number.to_string()), retained_bytes: 0 };
+    let get_location = |number: u8| mount_path.join(number.to_string());
+    // Validator 1 has a mount point, validator 2 a directory below one, and validator 3 a new directory.
+    [1, 3].into_iter().for_each(|number| fs::create_dir_all(get_location(number)).unwrap());
+    let table_path = mount_path.with_extension("fstab");
+    fs::write(&table_path, format!("nas:/archive {} nfs defaults 0 0", get_location(1).display())).unwrap();
+    for number in 1..=3 {
+        let archive = ArchiveConfig { location: get_location(number), retained_bytes: 0 };
         let config_path = center.cluster.get_config_path(get_process_id(number));
         ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
     }
+    let environment = [("LIBMOUNT_FSTAB", table_path.to_str().unwrap())];
+    center.supervisor.start_process_with(get_process_id(1), &["validator"], &environment).unwrap();
     (3..=7).for_each(|number| center.start_process(number));
-    let mut archived = ArchivedCenter { gateway: TestGateway::start(&center), center, mount_path, size: 0 };
-    assert_eq!(archived.get_archive_status(3).await, None);
-    for number in [1, 2] {
+    let gateway = TestGateway::start(&center);
+    let mut archived = ArchivedCenter { gateway, center, mount_path: mount_path.clone(), size: 0 };
+    assert_eq!(archived.get_archive_status(4).await, None);
+    wait_until("validator 3 archives", async || get_location(3).join("epoch-0/owner").exists()).await;
+
+    // The archive of validator 3 is unmounted, and its disk is replaced.
+    archived.center.kill_process(3);
+    archived.center.cluster.wipe_data(get_process_id(3)).unwrap();
+    fs::rename(get_location(3), get_location(3).with_extension("hidden")).unwrap();
+    fs::create_dir(get_location(3)).unwrap();
+    for number in 1..=3 {
         archived.check_start_writes_no_object(number).await;
         let expected = ArchiveStatus { is_failing: true, lacks_marker: true };
         assert_eq!(archived.get_archive_status(number).await, Some(expected));
-        let location = archived.mount_path.join(number.to_string());
-        initialize_archive(&location);
-        wait_until("the validator archives", async || location.join("epoch-0/owner").exists()).await;
+        initialize_archive(&get_location(number));
+        wait_until("the validator archives", async || get_location(number).join("epoch-0/owner").exists()).await;
         assert!(!archived.get_archive_status(number).await.unwrap().lacks_marker);
     }
 }

@@ -4,10 +4,12 @@ use super::{archives::*, backups::StoredCenter, center::get_process_id};
 use std::{fs, path::Path, process::Command};
 
 /// Runs a backup of validator 1 in the directory `work`, and returns its success and its standard error.
+/// The file `fstab` beside that directory stands for `/etc/fstab`.
 fn back_up_to(stored: &StoredCenter, location: &str) -> (bool, String) {
     let directory = stored.center.cluster.get_directory().join("work");
     fs::create_dir_all(&directory).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_orbital"));
+    command.env("LIBMOUNT_FSTAB", directory.with_file_name("fstab"));
     command.args(["store", "backup", "--to", location, "--config"]);
     let output = command.arg(stored.center.cluster.get_config_path(get_process_id(1))).current_dir(directory).output();
     let output = output.unwrap();
@@ -38,6 +40,21 @@ async fn refuse_a_backup_to_an_unmounted_location() {
         initialize_archive(&directory.join(location));
         assert_eq!(back_up_to(&stored, location), (true, String::new()));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_the_first_backup_to_an_unmounted_file_system() {
+    let stored = StoredCenter::create(2);
+    let mount_point = stored.center.cluster.get_directory().join("work/nas");
+    fs::create_dir_all(&mount_point).unwrap();
+    let table = format!("nas:/backups {} nfs noauto 0 0", mount_point.display());
+    fs::write(stored.center.cluster.get_directory().join("fstab"), table).unwrap();
+    for location in ["nas", "nas/one"] {
+        let (has_succeeded, messages) = back_up_to(&stored, location);
+        assert!(!has_succeeded && messages.contains("which is not mounted"), "{location}: {messages}");
+        assert!(is_empty(&mount_point));
+    }
+    assert!(back_up_to(&stored, "local").0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

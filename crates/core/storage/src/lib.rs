@@ -18,10 +18,14 @@ pub mod disk;
 pub mod durable_file;
 mod error;
 mod item_file;
+#[cfg(feature = "object-stores")]
+pub mod location_records;
 mod lock;
 pub mod log;
 #[cfg(feature = "object-stores")]
 pub mod marked_directory;
+#[cfg(feature = "object-stores")]
+mod mounts;
 #[cfg(feature = "object-stores")]
 pub mod object_stores;
 mod revocation_store;

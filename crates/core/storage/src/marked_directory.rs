@@ -1,9 +1,12 @@
 //! A directory of objects that is told apart from the empty mount point that an unmounted file system leaves.
 //!
-//! No rule can tell such a mount point from a new directory, so only [`initialize_directory`] starts an archive.
+//! The two look alike, so a directory without a marker is new only if neither its [`DirectoryHistory`] nor the system's
+//! configuration shows that a file system belongs there.
 
 use crate::archive::{LogArchive, ObjectStore};
+use crate::mounts::{find_manual_mount_directory, find_unmounted_point};
 use crate::object_stores::{OpenError, open_directory_store};
+use parking_lot::Mutex;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -13,11 +16,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 /// An empty object.
 const MARKER_NAME: &str = "orbital-archive";
 
+/// What the user of a directory knows about its earlier use.
+pub trait DirectoryHistory: Send + Sync {
+    /// Returns whether the directory is known to have held none of the user's objects before this process started.
+    fn is_unused(&self) -> bool;
+    /// Makes [`Self::is_unused`] false for every later process.
+    fn record_use(&self) -> io::Result<()>;
+}
+
 /// Every request fails while the directory lacks its marker.
 pub struct MarkedDirectory {
     objects: Arc<dyn ObjectStore>,
     /// The epochs whose objects stand for the marker, which release 59c83e23 and the backups of a96668e5 lack.
     epochs: Vec<u32>,
+    /// Without it, no request starts an archive.
+    history: Option<Arc<dyn DirectoryHistory>>,
+    is_use_recorded: Mutex<bool>,
     /// Once it is set, objects no longer stand for the marker: a write during an unmount can leave one on the mount point.
     has_seen_marker: AtomicBool,
     lacks_marker: AtomicBool,
@@ -25,10 +39,12 @@ pub struct MarkedDirectory {
 
 impl MarkedDirectory {
     /// Performs no I/O. `epochs` are those of the logs that the directory can already hold.
-    pub fn new(location: &str, epochs: Vec<u32>) -> Self {
+    pub fn new(location: &str, epochs: Vec<u32>, history: Option<Arc<dyn DirectoryHistory>>) -> Self {
         Self {
             objects: open_directory_store(location),
             epochs,
+            history,
+            is_use_recorded: Mutex::new(false),
             has_seen_marker: AtomicBool::new(false),
             lacks_marker: AtomicBool::new(false),
         }
@@ -69,10 +85,28 @@ impl MarkedDirectory {
             return Ok(());
         }
         let location = self.get_location();
+        if self.history.as_ref().is_some_and(|history| history.is_unused())
+            && !self.has_seen_marker.load(Ordering::Relaxed)
+            && Path::new(location).is_dir()
+        {
+            start_directory(location).map_err(io::Error::other)?;
+            if self.is_initialized()? {
+                return Ok(());
+            }
+        }
         Err(io::Error::other(format!(
             "{location}/{MARKER_NAME} is missing: mount its file system, or start an empty archive there with \
              `orbital store init {location}`"
         )))
+    }
+
+    fn record_use(&self) -> io::Result<()> {
+        let mut is_use_recorded = self.is_use_recorded.lock();
+        if let Some(history) = self.history.as_ref().filter(|_| !*is_use_recorded) {
+            history.record_use()?;
+            *is_use_recorded = true;
+        }
+        Ok(())
     }
 }
 
@@ -93,8 +127,19 @@ impl ObjectStore for MarkedDirectory {
     /// The second check fails a write during which the directory was unmounted.
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         self.require_marker()?;
+        // A full local disk fails the record, and needs the uploads to gain space. The next write repeats it.
+        let _disk_full = self.record_use();
         self.objects.write_object(name, bytes)?;
         self.require_marker()
+    }
+}
+
+/// Does what [`initialize_directory`] does for a caller that has not been told that the file system is mounted.
+pub fn start_directory(location: &str) -> Result<(), OpenError> {
+    match find_manual_mount_directory(Path::new(location)) {
+        Ok(None) => initialize_directory(location),
+        Ok(Some(directory)) => Err(OpenError::NoManualMount { location: location.into(), directory }),
+        Err(error) => Err(OpenError::Unusable { location: location.into(), reason: error.to_string() }),
     }
 }
 
@@ -105,6 +150,9 @@ pub fn initialize_directory(location: &str) -> Result<(), OpenError> {
     }
     let create_error = |error: io::Error| OpenError::Unusable { location: location.into(), reason: error.to_string() };
     let path = std::path::absolute(location).map_err(create_error)?;
+    if let Some(mount_point) = find_unmounted_point(&path).map_err(create_error)? {
+        return Err(OpenError::Unmounted { location: location.into(), mount_point });
+    }
     if !path.is_dir() {
         let parent = path.parent().unwrap_or(&path);
         if !parent.is_dir() {

@@ -54,6 +54,14 @@ pub enum OpenError {
     MissingDirectory(String),
     #[error("cannot create {location}: {} is not an existing directory; is its file system mounted?", parent.display())]
     MissingParent { location: String, parent: std::path::PathBuf },
+    #[error("{location} is on the file system of {}, which is not mounted", mount_point.display())]
+    Unmounted { location: String, mount_point: std::path::PathBuf },
+    #[error(
+        "{location} is in {}, and no file system is mounted there: mount it, or use the local disk after \
+         `orbital store init {location}`",
+        directory.display()
+    )]
+    NoManualMount { location: String, directory: std::path::PathBuf },
     #[error("cannot open the archive {location}: {reason}")]
     Unusable { location: String, reason: String },
     #[error("the server of {0} does not enforce conditional writes")]

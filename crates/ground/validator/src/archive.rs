@@ -1,7 +1,9 @@
 //! The validator's access to its archive. Only the `archiver` threads wait for it without a timeout.
 
+use crate::archive_history::ArchiveHistory;
+use crate::disk_origin::DiskOriginStore;
 use crate::mirror::get_mirror_directory_name;
-use orbital_config::ArchiveConfig;
+use orbital_config::ValidatorConfig;
 use orbital_protocol::{LogId, ledger::ArchiveStatus};
 use orbital_storage::Directory;
 use orbital_storage::archive::{LogArchive, ObjectStore};
@@ -22,6 +24,7 @@ pub(crate) struct Archive {
     reads: Arc<BoundedStore>,
     uploads: Arc<BoundedStore>,
     directory: Option<Arc<MarkedDirectory>>,
+    history: Option<Arc<ArchiveHistory>>,
     health: Mutex<ArchiveHealth>,
 }
 
@@ -47,25 +50,39 @@ impl ArchiveHealth {
 
 impl Archive {
     /// Does not access the archive.
-    pub fn open(config: &ArchiveConfig, data_directory: &Directory) -> anyhow::Result<Self> {
-        let location = &config.location.to_string_lossy();
+    pub fn open(
+        config: &ValidatorConfig,
+        data_directory: &Directory,
+        disk_origin: &Arc<DiskOriginStore>,
+    ) -> anyhow::Result<Option<Self>> {
+        ArchiveHistory::record_start(data_directory, config.archive.is_some())?;
+        let Some(archive) = &config.archive else { return Ok(None) };
+        let location = &archive.location.to_string_lossy();
         let mut directory = None;
+        let mut history = None;
         let (reads, uploads) = if location.contains("://") {
             (open_with_retry_policy(location, RetryPolicy::Interactive)?, open_object_store(location)?)
         } else {
             // A new disk has no epoch yet.
             let mut epochs = crate::list_stored_epochs(data_directory.get_path()).unwrap_or_default();
             epochs.extend((!epochs.contains(&0)).then_some(0));
-            let objects: Arc<dyn ObjectStore> =
-                directory.insert(Arc::new(MarkedDirectory::new(location, epochs))).clone();
+            let stored = ArchiveHistory::read_history(config, &archive.location, data_directory, disk_origin.clone())?;
+            let marked = MarkedDirectory::new(location, epochs, Some(history.insert(Arc::new(stored)).clone()));
+            let objects: Arc<dyn ObjectStore> = directory.insert(Arc::new(marked)).clone();
             (objects.clone(), objects)
         };
-        Ok(Self {
+        Ok(Some(Self {
             reads: Arc::new(BoundedStore::new(reads, Some(READ_TIMEOUT))),
             uploads: Arc::new(BoundedStore::new(uploads, None)),
             directory,
+            history,
             health: Mutex::default(),
-        })
+        }))
+    }
+
+    /// Returns whether it is not known yet if an empty directory is a new archive.
+    pub fn awaits_disk_origin(&self) -> bool {
+        self.history.as_ref().is_some_and(|history| history.awaits_disk_origin())
     }
 
     pub fn get_log_archives(&self, log: LogId, is_mirror: bool) -> LogArchives {

@@ -20,6 +20,7 @@
 //! The mirror of another center's log counts as an epoch. `docs/ground-ledger.md` describes the behavior.
 
 mod archive;
+mod archive_history;
 mod clients;
 mod disk_origin;
 mod driver;

@@ -48,7 +48,7 @@ pub(crate) struct Identity {
 pub(crate) struct Node {
     pub config: ValidatorConfig,
     pub directory: Directory,
-    pub disk_origin: DiskOriginStore,
+    pub disk_origin: Arc<DiskOriginStore>,
     /// `node.key`, then `node.next_key` if there is one.
     pub identities: Vec<Identity>,
     pub clock: MissionClock,
@@ -103,9 +103,10 @@ impl Node {
         let key_paths = [&config.node.key].into_iter().chain(&config.node.next_key);
         let identities: Vec<_> = key_paths.map(read_identity).collect::<Result<_, _>>()?;
         let clock = config.node.read_clock()?;
+        let disk_origin = Arc::new(DiskOriginStore::open(&directory)?);
         Ok(Self {
-            archive: config.archive.as_ref().map(|archive| Archive::open(archive, &directory)).transpose()?,
-            disk_origin: DiskOriginStore::open(&directory)?,
+            archive: Archive::open(&config, &directory, &disk_origin)?,
+            disk_origin,
             operations: KnownOperations::open(&directory)?,
             revocations: crate::open_revocation_store(&directory)?,
             client_limits: ClientLimits::new(),

@@ -92,6 +92,9 @@ impl RetentionTask {
     fn run_due_steps(&mut self, epoch: &EpochView<LogReader>) -> Duration {
         let node = self.node.clone();
         let archive = node.archive.as_ref().expect("only a validator with an archive runs an archiver");
+        if archive.awaits_disk_origin() {
+            return super::MIN_SLEEP;
+        }
         let compute_deadline = |result: anyhow::Result<Duration>| {
             if let Err(error) = &result
                 && !node.stop_signal.is_cancelled()
