@@ -7,7 +7,7 @@ use orbital_protocol::{
 };
 use orbital_storage::archive::{LogArchive, ObjectStore, is_receipt_lost};
 use orbital_storage::log::{LogInspection, inspect_log};
-use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
+use orbital_storage::object_stores::{RetryPolicy, open_log_archive, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, list_stored_epochs,
@@ -344,7 +344,7 @@ impl CenterCopy {
                 self.unmatched_receipts.extend(receipts.into_iter().flatten().map(|receipt| (epoch, receipt)));
                 continue;
             };
-            objects.iter().for_each(|objects| reader.attach_archive(LogArchive::new(objects.clone(), epoch)));
+            objects.iter().for_each(|objects| reader.attach_archive(open_log_archive(objects.clone(), epoch)));
             // The other receipts must be those of orphaned branches. The audit finds damage to the tree by itself.
             let is_held = |receipt: &Receipt| reader.holds_checkpoint(&receipt.checkpoint).unwrap_or(false);
             let (held, unmatched): (Vec<_>, _) = receipts.into_iter().flatten().partition(is_held);
@@ -362,7 +362,7 @@ impl CenterCopy {
         let mut last_epoch = 0;
         let mut absent_epochs = Vec::new();
         while epoch <= last_epoch + MAX_ABSENT_EPOCH_COUNT {
-            let archive = LogArchive::new(objects.clone(), epoch);
+            let archive = open_log_archive(objects.clone(), epoch);
             let has_objects = archive.has_objects()?;
             if !has_objects {
                 absent_epochs.push(epoch);

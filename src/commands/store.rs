@@ -128,7 +128,7 @@ fn back_up_logs(
     keys: &KeyArguments,
 ) -> anyhow::Result<()> {
     let data_directory = config.node.data_directory.to_str().context("data_directory is not UTF-8")?;
-    let archive_location = config.archive.as_ref().map(|archive| archive.location.to_string_lossy());
+    let archive_location = config.get_archive().map(|archive| archive.location.to_string_lossy().into_owned());
     let mut copy = CenterCopy::open_location(data_directory, archive_location.as_deref())?;
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
@@ -430,8 +430,8 @@ fn restore_logs(
         fs::remove_dir_all(&staging_directory)?;
     }
     let genesis = config.node.read_genesis()?;
-    let own_archive =
-        config.archive.as_ref().filter(|archive| is_same_location(&archive.location, Path::new(location)));
+    let own_archive = config.get_archive().filter(|archive| is_same_location(&archive.location, Path::new(location)));
+    let own_archive = own_archive.as_ref();
     let mut restored_logs = BTreeMap::new();
     let (reports, head) = copy.audit_logs(&genesis, None, |log, records| {
         let restored = match restored_logs.entry(log) {

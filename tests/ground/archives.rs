@@ -10,10 +10,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 fn create_location(center: &TestCenter) -> String {
+    create_named_location(center, "archive")
+}
+
+pub fn create_named_location(center: &TestCenter, name: &str) -> String {
     if let Ok(bucket) = std::env::var("ORBITAL_TEST_S3_BUCKET") {
-        return format!("s3://{bucket}/{}", center.fleet.context.genesis_hash);
+        return format!("s3://{bucket}/{}/{name}", center.fleet.context.genesis_hash);
     }
-    let path = center.cluster.get_directory().join("archive");
+    let path = center.cluster.get_directory().join(name);
     initialize_archive(&path);
     path.to_str().unwrap().into()
 }

@@ -4,8 +4,9 @@
 //! address, so an entry may point at a proxy, and a missing entry removes that link.
 
 use crate::{ClockConfig, ConfigError, ConfigFile, FormatVersion, MissionClock};
-use orbital_protocol::{Genesis, NodeId, SecretKeys, ValidatorId};
+use orbital_protocol::{Genesis, MAX_VALIDATOR_COUNT, NodeId, SecretKeys, ValidatorId};
 pub use orbital_protocol::{gateway::GatewayAddress, ledger::ValidatorAddress};
+use orbital_storage::shards::MIN_GROUP_SIZE;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -84,6 +85,10 @@ pub struct ValidatorConfig {
     /// The center's epochs whose validators will never connect. The status does not wait for their entries.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub destroyed_epochs: Vec<u32>,
+    /// The archives of the center's validators, in the order of their numbers. Each then keeps a third of the old entries, and
+    /// reads the others' shards. Without `archive`, this validator uses its location in this list. See `journal/archive-shards.md`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archive_group: Vec<PathBuf>,
     pub node: NodeFiles,
     /// Off by default, because it needs a location. It bounds the local disk and allows the center to be restored at
     /// another site, so set it on every validator in production. See `journal/retention.md`.
@@ -148,19 +153,49 @@ impl ValidatorConfig {
     }
 }
 
+impl ValidatorConfig {
+    /// Returns `archive`, or else this validator's member of `archive_group`.
+    pub fn get_archive(&self) -> Option<ArchiveConfig> {
+        let retained_bytes = ArchiveConfig::get_default_retained_bytes();
+        let member = self.archive_group.get(usize::from(self.number.0).wrapping_sub(1));
+        self.archive.clone().or_else(|| Some(ArchiveConfig { location: member?.clone(), retained_bytes }))
+    }
+
+    fn validate_archive_group(&self) -> Result<(), String> {
+        let group = &self.archive_group;
+        let location_count = group.len();
+        if !group.is_empty() && !(MIN_GROUP_SIZE..=MAX_VALIDATOR_COUNT).contains(&location_count) {
+            return Err(format!(
+                "archive_group has {location_count} locations; expected {MIN_GROUP_SIZE} to {MAX_VALIDATOR_COUNT}"
+            ));
+        }
+        if let Some(location) =
+            (1..location_count).find_map(|index| group[..index].iter().find(|other| **other == group[index]))
+        {
+            return Err(format!("archive_group lists {} twice; each validator needs its own", location.display()));
+        }
+        if !group.is_empty() && self.get_archive().is_none() {
+            return Err(format!("archive_group has {location_count} locations, and none for number {}", self.number));
+        }
+        Ok(())
+    }
+}
+
 impl ConfigFile for ValidatorConfig {
     const REMOVED_KEYS: &[&str] = &["propose_early", "leader_broadcast"];
 
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
         let location = self.archive.as_mut().map(|archive| &mut archive.location);
-        let directory = location.filter(|location| !location.to_string_lossy().contains("://"));
-        self.node.get_paths().into_iter().chain(directory).collect()
+        let locations = location.into_iter().chain(&mut self.archive_group);
+        let directories = locations.filter(|location| !location.to_string_lossy().contains("://"));
+        self.node.get_paths().into_iter().chain(directories).collect()
     }
 
     fn validate_fields(&self) -> Result<(), String> {
         if let Some(latency_ms @ (..10 | 101..)) = self.target_latency_ms {
             return Err(format!("target_latency_ms is {latency_ms}; expected 10 to 100"));
         }
+        self.validate_archive_group()?;
         match self.validators.iter().find(|peer| peer.center != self.center) {
             Some(peer) => Err(format!("validators lists center {}; expected only {}", peer.center.0, self.center.0)),
             None => Ok(()),

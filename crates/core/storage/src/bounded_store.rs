@@ -118,4 +118,9 @@ impl ObjectStore for BoundedStore {
         let name = name.to_owned();
         self.run_request(move |objects| objects.write_object(&name, bytes))
     }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        let name = name.to_owned();
+        self.run_request(move |objects| objects.delete_object(&name))
+    }
 }

@@ -43,6 +43,8 @@ pub enum StorageError {
     WrongGenesis { path: PathBuf, genesis_hash: orbital_protocol::Hash },
     #[error("{path} holds ground-final entries of another branch of the log; use an empty location")]
     WrongBranch { path: PathBuf },
+    #[error("{path} holds shard {shard_number} of {shard_count}; restore the order and the length of archive_group")]
+    WrongShard { path: PathBuf, shard_number: u32, shard_count: usize },
     #[error("fork_index {fork_index} lies among archived entries, which are root-final")]
     ForkBelowArchive { fork_index: u64 },
     #[error(transparent)]

@@ -29,6 +29,7 @@ mod mounts;
 #[cfg(feature = "object-stores")]
 pub mod object_stores;
 mod revocation_store;
+pub mod shards;
 mod state_store;
 pub mod wal;
 

@@ -132,6 +132,11 @@ impl ObjectStore for MarkedDirectory {
         self.objects.write_object(name, bytes)?;
         self.require_marker()
     }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.require_marker()?;
+        self.objects.delete_object(name)
+    }
 }
 
 /// Does what [`initialize_directory`] does for a caller that has not been told that the file system is mounted.

@@ -1,6 +1,6 @@
 //! [`crate::archive::ObjectStore`] on an S3-compatible server or in a directory.
 
-use crate::archive::ObjectStore;
+use crate::archive::{LogArchive, ObjectStore};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
@@ -106,6 +106,17 @@ fn open_blocking_store(location: &str, policy: RetryPolicy) -> Result<BlockingSt
     let bucket = open_bucket(bucket_and_prefix, policy)
         .map_err(|error| OpenError::Unusable { location: location.into(), reason: error.to_string() })?;
     Ok(BlockingStore { bucket: Some(bucket), policy, ..BlockingStore::from_directory(location) })
+}
+
+/// Performs no I/O, and accepts a directory that does not exist.
+pub fn open_group_member(location: &str, policy: RetryPolicy) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    if location.contains("://") { open_with_retry_policy(location, policy) } else { Ok(open_directory_store(location)) }
+}
+
+/// Returns the objects of `epoch` for a tool, which finds the shards of old entries through the archive itself.
+pub fn open_log_archive(objects: Arc<dyn ObjectStore>, epoch: u32) -> LogArchive {
+    let open_member = |location: &str| open_group_member(location, RetryPolicy::Brief).map_err(io::Error::other);
+    LogArchive::new(objects, epoch).with_stored_group(open_member)
 }
 
 /// Performs no I/O. Each request fails while the directory `location` does not exist.
@@ -271,6 +282,21 @@ impl ObjectStore for BlockingStore {
         let e_tag = self.run_request(async move { upload.put_conditionally(condition, e_tag_format).await })?;
         by_name.lock().insert(name.into(), e_tag_format.create_condition(e_tag.as_deref()));
         Ok(())
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        let store = self.open_store()?;
+        let path = Path::from(name);
+        self.run_request(async move {
+            match store.delete(&path).await {
+                Err(Error::NotFound { .. }) => Ok(()),
+                Err(error @ Error::PermissionDenied { .. }) => {
+                    let source = format!("{error}; a member of an archive group needs s3:DeleteObject").into();
+                    Err(Error::Generic { store: "S3", source })
+                }
+                result => result,
+            }
+        })
     }
 }
 

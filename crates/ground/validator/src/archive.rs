@@ -8,10 +8,13 @@ use orbital_protocol::{LogId, ledger::ArchiveStatus};
 use orbital_storage::Directory;
 use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::bounded_store::BoundedStore;
+use orbital_storage::location_records::normalize_path;
 use orbital_storage::marked_directory::MarkedDirectory;
-use orbital_storage::object_stores::{RetryPolicy, open_object_store, open_with_retry_policy};
+use orbital_storage::object_stores::{RetryPolicy, open_group_member, open_object_store, open_with_retry_policy};
+use orbital_storage::shards::ArchiveGroup;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,8 +24,11 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const FAILURE_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) struct Archive {
+    pub retained_bytes: u64,
     reads: Arc<BoundedStore>,
     uploads: Arc<BoundedStore>,
+    /// The archives of `archive_group`, with `None` in place of the own one. They are only read.
+    peers: Vec<Option<Arc<BoundedStore>>>,
     directory: Option<Arc<MarkedDirectory>>,
     history: Option<Arc<ArchiveHistory>>,
     health: Mutex<ArchiveHealth>,
@@ -55,9 +61,21 @@ impl Archive {
         data_directory: &Directory,
         disk_origin: &Arc<DiskOriginStore>,
     ) -> anyhow::Result<Option<Self>> {
-        ArchiveHistory::record_start(data_directory, config.archive.is_some())?;
-        let Some(archive) = &config.archive else { return Ok(None) };
-        let location = &archive.location.to_string_lossy();
+        let archive = config.get_archive();
+        ArchiveHistory::record_start(data_directory, archive.is_some())?;
+        let Some(archive) = archive else { return Ok(None) };
+        let location = &normalize_location(&archive.location)?;
+        let mut peers = Vec::new();
+        for (number, member) in (1..).zip(&config.archive_group) {
+            let member = normalize_location(member)?;
+            if member == *location {
+                anyhow::ensure!(number == config.number.0, "archive_group lists {location} for validator {number}");
+                peers.push(None);
+            } else {
+                let objects = open_group_member(&member, RetryPolicy::Interactive)?;
+                peers.push(Some(Arc::new(BoundedStore::new(objects, Some(READ_TIMEOUT)))));
+            }
+        }
         let mut directory = None;
         let mut history = None;
         let (reads, uploads) = if location.contains("://") {
@@ -74,6 +92,8 @@ impl Archive {
         Ok(Some(Self {
             reads: Arc::new(BoundedStore::new(reads, Some(READ_TIMEOUT))),
             uploads: Arc::new(BoundedStore::new(uploads, None)),
+            retained_bytes: archive.retained_bytes,
+            peers,
             directory,
             history,
             health: Mutex::default(),
@@ -87,11 +107,13 @@ impl Archive {
 
     pub fn get_log_archives(&self, log: LogId, is_mirror: bool) -> LogArchives {
         let create_archive = |store: &Arc<BoundedStore>| {
-            if is_mirror {
+            let archive = if is_mirror {
                 LogArchive::with_prefix(store.clone(), &get_mirror_directory_name(log.center), log.epoch)
             } else {
                 LogArchive::new(store.clone(), log.epoch)
-            }
+            };
+            let members = self.peers.iter().map(|peer| peer.as_ref().unwrap_or(store).clone() as Arc<dyn ObjectStore>);
+            archive.with_group(ArchiveGroup::new(members.collect(), self.peers.iter().position(Option::is_none)))
         };
         LogArchives { reads: create_archive(&self.reads), uploads: create_archive(&self.uploads) }
     }
@@ -118,7 +140,16 @@ impl Archive {
     pub fn cancel_requests(&self) {
         self.reads.close_store();
         self.uploads.close_store();
+        self.peers.iter().flatten().for_each(|peer| peer.close_store());
     }
+}
+
+fn normalize_location(location: &Path) -> std::io::Result<String> {
+    let text = location.to_string_lossy();
+    if text.contains("://") {
+        return Ok(text.trim_end_matches('/').into());
+    }
+    Ok(normalize_path(location)?.to_string_lossy().into())
 }
 
 #[cfg(test)]

@@ -60,6 +60,7 @@ impl ProcessWriter<'_> {
                     scrub_bytes_per_s,
                     target_latency_ms: None,
                     destroyed_epochs: Vec::new(),
+                    archive_group: Vec::new(),
                     node,
                     archive: None,
                     mirror: Default::default(),

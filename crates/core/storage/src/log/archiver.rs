@@ -363,6 +363,7 @@ impl Archiver {
         }
         if self.scrubbed_offset == 0 {
             self.restore_metadata()?;
+            self.scrubbed_offset = self.get_first_offset();
         }
         let released_offset = self.reader.get_released_offset();
         let end_offset =
@@ -380,7 +381,9 @@ impl Archiver {
         // The pass advances also on an error, so that one span cannot hide the later ones.
         self.scrubbed_offset = end;
         let end = end.min(end_offset);
-        if self.archive.may_lack_record_bytes(start..end)? && self.repair_span(&span, end)? {
+        if self.archive.may_lack_record_bytes(start.max(self.get_first_offset()).min(end)..end)?
+            && self.repair_span(&span, end)?
+        {
             self.lost_offset.get_or_insert(start);
             self.is_repairing = true;
         }
@@ -465,9 +468,18 @@ impl Archiver {
         Ok(!part.is_empty() && self.archive.read_record_bytes(part.clone())? != self.reader.read_record_bytes(part)?)
     }
 
+    /// Returns the offset below which the [`Sharder`](super::Sharder) rebuilds what the archive has lost.
+    fn get_first_offset(&self) -> u64 {
+        if self.archive.is_group_member() { self.reader.get_released_offset() / PART_BYTES * PART_BYTES } else { 0 }
+    }
+
     /// Uploads the first part of `range`, if the checksums of its records hold. Returns the offset to continue at:
     /// the one after it, or an earlier one if the archive has lost the preceding bytes.
     fn upload_part(&mut self, range: Range<u64>) -> Result<u64, StorageError> {
+        let first_offset = self.get_first_offset();
+        if range.start < first_offset {
+            return Ok(first_offset);
+        }
         let branch = &self.reader.branch;
         let part = limit_to_first_part(range);
         // Checksums cover whole records, so the read starts at a known record boundary and ends after the part.
@@ -485,7 +497,7 @@ impl Archiver {
             self.has_tail_object = true;
         }
         let part_bytes = &bytes[(part.start - start) as usize..(part.end - start) as usize];
-        if self.archive.extend_record_bytes(part.start, part_bytes)? {
+        if self.archive.extend_record_bytes(first_offset, part.start, part_bytes)? {
             return Ok(part.end);
         }
         self.is_repairing = true;

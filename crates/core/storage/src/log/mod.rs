@@ -7,6 +7,7 @@
 //! | [`LogReader`] | any | entries, tree nodes and lookups |
 //! | [`Scrubber`] | background | rehashes stored entries and repairs damage |
 //! | [`Archiver`] | background | copies root-final records to an object store and frees local segments |
+//! | [`Sharder`] | background | replaces the archive's copy of those segments by erasure-coded shards |
 //!
 //! An append is not durable until the next sync. The caller keeps its own write-ahead log until then.
 
@@ -24,6 +25,7 @@ mod pinned;
 mod prepared;
 mod reader;
 mod scrubber;
+mod sharder;
 mod span;
 mod stream;
 mod syncer;
@@ -37,6 +39,7 @@ pub use inspection::{LogInspection, inspect_log};
 pub use prepared::PreparedBatch;
 pub use reader::LogReader;
 pub use scrubber::{Damage, ScrubOutcome, Scrubber};
+pub use sharder::Sharder;
 pub use syncer::{DurablePosition, LogSyncer};
 
 use crate::disk::PAGE_BYTES;

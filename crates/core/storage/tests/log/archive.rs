@@ -14,9 +14,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 #[derive(Default)]
-struct MemoryStore {
-    objects: Mutex<BTreeMap<String, Vec<u8>>>,
-    is_down: AtomicBool,
+pub struct MemoryStore {
+    pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
+    pub is_down: AtomicBool,
 }
 
 impl MemoryStore {
@@ -24,7 +24,7 @@ impl MemoryStore {
         if self.is_down.load(Ordering::Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 
-    fn flip_bit(&self, offset: usize) {
+    pub fn flip_bit(&self, offset: usize) {
         self.objects.lock().get_mut("epoch-0/records-00000000").unwrap()[offset] ^= 1;
     }
 }
@@ -45,10 +45,14 @@ impl ObjectStore for MemoryStore {
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         self.check_reachable().map(|()| drop(self.objects.lock().insert(name.into(), bytes)))
     }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.check_reachable().map(|()| drop(self.objects.lock().remove(name)))
+    }
 }
 
 /// Returns a root head that anchors the first `size` entries of `model`. A larger `size` gives a newer head.
-fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
+pub fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
     let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes());
     let mut anchored = orbital_fixtures::FillerLog::default();
     model.list_leaves().into_iter().take(size as usize).for_each(|leaf| _ = anchored.append_leaf(leaf));
@@ -72,7 +76,9 @@ fn open_archiver(log: &EntryLog, store: &Arc<MemoryStore>) -> Archiver {
     .unwrap()
 }
 
-fn run_steps(mut step: impl FnMut() -> Result<ArchiveProgress, StorageError>) -> Result<ArchiveProgress, StorageError> {
+pub fn run_steps(
+    mut step: impl FnMut() -> Result<ArchiveProgress, StorageError>,
+) -> Result<ArchiveProgress, StorageError> {
     std::iter::repeat_with(&mut step).find(|result| !matches!(result, Ok(ArchiveProgress::Unfinished))).unwrap()
 }
 

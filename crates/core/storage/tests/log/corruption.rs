@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 /// A span of [`OPTIONS`] fits in one chunk.
-fn request_span(peer: &mut HonestPeer, indexes: Range<u64>) -> Option<Vec<LogRecord>> {
+pub fn request_span(peer: &mut HonestPeer, indexes: Range<u64>) -> Option<Vec<LogRecord>> {
     Some(request_chunk(peer, indexes.start, indexes.end).ok()?.records)
 }
 

@@ -6,3 +6,4 @@ mod corruption;
 mod crash;
 mod fork;
 mod model;
+mod shards;

@@ -4,7 +4,7 @@ use super::final_prefix::PrefixProver;
 use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::{Checkpoint, LogView, Receipt, SignedGovernance};
 use orbital_storage::archive::LogArchive;
-use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload};
+use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload, Sharder};
 use orbital_storage::{LogReader, LogSyncer, StorageError};
 use orbital_validator_proto::EpochView;
 use std::sync::{Arc, atomic::Ordering};
@@ -21,6 +21,8 @@ const PREFIX_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_STEPS_PER_CALL: usize = 4;
 /// The time per span, which takes one or two small reads, unless the archive is being repaired.
 const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
+/// The time per shard, which is downloaded. The pass then covers as many records per second as that over the spans.
+const SHARD_SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) fn spawn_archiver(
@@ -33,8 +35,9 @@ pub(crate) fn spawn_archiver(
         node: node.clone(),
         syncer,
         archive,
-        retained_bytes: node.config.archive.as_ref().map_or(u64::MAX, |config| config.retained_bytes),
+        retained_bytes: node.archive.as_ref().map_or(u64::MAX, |archive| archive.retained_bytes),
         archiver: None,
+        sharder: None,
         orphaned_branch_count: 0,
         prefix_prover: PrefixProver::new(epoch.log),
         prefix: None,
@@ -47,6 +50,8 @@ pub(crate) fn spawn_archiver(
         uploaded_branches: Vec::new(),
         upload_at: Instant::now(),
         scrub_at: Instant::now(),
+        shard_at: Instant::now(),
+        shard_scrub_at: Instant::now(),
     };
     let epoch = epoch.clone();
     node.spawn_thread("archiver", move || {
@@ -69,6 +74,8 @@ struct RetentionTask {
     archive: LogArchive,
     retained_bytes: u64,
     archiver: Option<Archiver>,
+    /// `None` outside an archive group.
+    sharder: Option<Sharder>,
     /// Identifies the branch of `archiver`.
     orphaned_branch_count: usize,
     prefix_prover: PrefixProver,
@@ -85,10 +92,12 @@ struct RetentionTask {
     uploaded_branches: Vec<Checkpoint>,
     upload_at: Instant,
     scrub_at: Instant,
+    shard_at: Instant,
+    shard_scrub_at: Instant,
 }
 
 impl RetentionTask {
-    /// Returns the delay until the next call. Neither job waits for the other's retry: an upload may need a repair.
+    /// Returns the delay until the next call. No job waits for another's retry: an upload may need a repair.
     fn run_due_steps(&mut self, epoch: &EpochView<LogReader>) -> Duration {
         let node = self.node.clone();
         let archive = node.archive.as_ref().expect("only a validator with an archive runs an archiver");
@@ -116,7 +125,40 @@ impl RetentionTask {
         if self.scrub_at <= Instant::now() {
             self.scrub_at = compute_deadline(archive.monitor_step(epoch.log, || self.scrub_archive()));
         }
-        self.upload_at.min(self.scrub_at).saturating_duration_since(Instant::now())
+        if self.shard_at <= Instant::now() {
+            self.shard_at = compute_deadline(archive.monitor_step(epoch.log, || self.shard_part(epoch)));
+        }
+        if self.shard_scrub_at <= Instant::now() {
+            self.shard_scrub_at = compute_deadline(archive.monitor_step(epoch.log, || self.scrub_shard(epoch)));
+        }
+        let deadline = self.upload_at.min(self.scrub_at).min(self.shard_at).min(self.shard_scrub_at);
+        deadline.saturating_duration_since(Instant::now())
+    }
+
+    /// Returns the delay until the next call.
+    fn shard_part(&mut self, epoch: &EpochView<LogReader>) -> anyhow::Result<Duration> {
+        // The archiver has checked the archive's owner.
+        if self.sharder.is_none() && self.archiver.is_some() {
+            self.sharder = Sharder::open(epoch.active_branch.reader.clone(), self.archive.clone())?;
+        }
+        let progress = self.sharder.as_mut().map(Sharder::shard_part).transpose()?;
+        Ok(if progress == Some(ArchiveProgress::Unfinished) { Duration::ZERO } else { IDLE_DELAY })
+    }
+
+    /// Returns the delay until the next call.
+    fn scrub_shard(&mut self, epoch: &EpochView<LogReader>) -> anyhow::Result<Duration> {
+        let Some(sharder) = &mut self.sharder else { return Ok(IDLE_DELAY) };
+        match sharder.scrub_shard() {
+            Ok(ArchiveProgress::Unfinished) if sharder.is_repairing() => Ok(Duration::ZERO),
+            Ok(ArchiveProgress::Unfinished) => Ok(SHARD_SCRUB_INTERVAL),
+            Ok(_) => Ok(if sharder.is_repairing() { RETRY_DELAY } else { SCRUB_PASS_PAUSE }),
+            Err(error @ StorageError::Corrupt { .. }) => {
+                tracing::error!(log = %epoch.log, %error, "a shard is lost or corrupt, and is being rebuilt");
+                self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);
+                Ok(super::MIN_SLEEP)
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Returns the delay until the next call.
@@ -145,6 +187,7 @@ impl RetentionTask {
         if self.orphaned_branch_count != epoch.orphaned_branches.len() {
             self.orphaned_branch_count = epoch.orphaned_branches.len();
             self.archiver = None;
+            self.sharder = None;
             self.tail_receipt = None;
         }
         for _ in 0..MAX_STEPS_PER_CALL {

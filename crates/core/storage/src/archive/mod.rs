@@ -9,10 +9,16 @@
 //! `epoch-E/branches` lists the losing branches, whose records are in `epoch-E/branch-ROOT-N`. An absent list would read as
 //! an archive without a fork, so the head, whose absence is noticed, repeats it.
 //! `epoch-E/successor` shows that epoch E + 1 has had objects.
+//! In a [group](crate::shards), `epoch-E/shard-N` replaces an old `epoch-E/records-N`, and `epoch-E/group` names the other archives.
+
+mod group;
+
+pub(crate) use group::ShardProgress;
 
 use crate::checksum::{append_checksum, strip_checksum};
 use crate::{FORMAT_VERSION, LogRecord, StorageError};
 use borsh::{BorshDeserialize, BorshSerialize};
+use group::GroupSource;
 use orbital_protocol::{
     Checkpoint, Hash, LogId, LoggedOperation, Receipt, RootAnchor, RootSnapshot, RootVerifier, SignedGovernance, codec,
 };
@@ -32,6 +38,8 @@ pub trait ObjectStore: Send + Sync {
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>>;
     /// Replaces the object atomically and durably.
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()>;
+    /// Succeeds if the object does not exist.
+    fn delete_object(&self, name: &str) -> io::Result<()>;
 }
 
 /// What an archive holds of one log. The snapshot is not verified.
@@ -86,16 +94,17 @@ pub struct LogArchive {
     epoch: u32,
     /// What precedes `epoch-E` in each object's name.
     prefix: String,
+    group: GroupSource,
 }
 
 impl LogArchive {
     pub fn new(objects: Arc<dyn ObjectStore>, epoch: u32) -> Self {
-        Self { objects, epoch, prefix: String::new() }
+        Self { objects, epoch, prefix: String::new(), group: GroupSource::default() }
     }
 
     /// Like [`Self::new`] for the location `prefix` below that of `objects`.
     pub fn with_prefix(objects: Arc<dyn ObjectStore>, prefix: &str, epoch: u32) -> Self {
-        Self { objects, epoch, prefix: format!("{prefix}/") }
+        Self { prefix: format!("{prefix}/"), ..Self::new(objects, epoch) }
     }
 
     pub fn read_head(&self) -> Result<Option<ArchiveHead>, StorageError> {
@@ -137,8 +146,8 @@ impl LogArchive {
 
     /// Returns whether a part holds the byte at `offset` of the record stream.
     pub fn has_record_byte(&self, offset: u64) -> Result<bool, StorageError> {
-        let part = self.read_object(&get_part_name(offset / PART_BYTES), None)?;
-        Ok(part.is_some_and(|part| part.len() as u64 > offset % PART_BYTES))
+        let part_offset = offset % PART_BYTES;
+        Ok(!self.read_part(offset / PART_BYTES, part_offset..part_offset + 1)?.is_empty())
     }
 
     fn has_object(&self, name: &str) -> Result<bool, StorageError> {
@@ -270,7 +279,7 @@ impl LogArchive {
     pub(crate) fn may_lack_record_bytes(&self, range: Range<u64>) -> Result<bool, StorageError> {
         for (part_number, part) in split_by_part(range) {
             let probed_range = part.end.saturating_sub(PROBE_BYTES).max(part.start)..part.end;
-            let bytes = self.read_object(&get_part_name(part_number), Some(probed_range.clone()))?.unwrap_or_default();
+            let bytes = self.read_part(part_number, probed_range.clone())?;
             if bytes.len() < probed_range.count() || bytes.iter().all(|byte| *byte == 0) {
                 return Ok(true);
             }
@@ -283,7 +292,7 @@ impl LogArchive {
         let mut bytes = Vec::new();
         for (part_number, part) in split_by_part(range) {
             let expected_length = bytes.len() + (part.end - part.start) as usize;
-            bytes.extend(self.read_object(&get_part_name(part_number), Some(part))?.unwrap_or_default());
+            bytes.extend(self.read_part(part_number, part)?);
             bytes.resize(expected_length, 0);
         }
         Ok(bytes)
@@ -317,19 +326,29 @@ impl LogArchive {
     /// Writes only the parts that differ, and keeps their other bytes.
     pub(crate) fn overwrite_record_bytes(&self, offset: u64, mut bytes: &[u8]) -> Result<(), StorageError> {
         for (part_number, part) in split_by_part(offset..offset + bytes.len() as u64) {
-            let name = get_part_name(part_number);
             let replacement = bytes.split_off(..(part.end - part.start) as usize).expect("the parts cover bytes");
-            self.update_part(&name, self.read_object(&name, None)?.unwrap_or_default(), part.start, replacement)?;
+            let content = match self.read_full_part(part_number)? {
+                Some(content) => content,
+                None if self.get_group()?.is_some() => self.read_part(part_number, 0..PART_BYTES)?,
+                None => Vec::new(),
+            };
+            self.update_part(&get_part_name(part_number), content, part.start, replacement)?;
         }
         Ok(())
     }
 
     /// Like [`Self::overwrite_record_bytes`] within one part. Returns false, and writes nothing, if the archive lacks the
-    /// byte before `offset`.
-    pub(crate) fn extend_record_bytes(&self, offset: u64, bytes: &[u8]) -> Result<bool, StorageError> {
+    /// byte before `offset`. The parts below `first_offset` count as present.
+    pub(crate) fn extend_record_bytes(
+        &self,
+        first_offset: u64,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<bool, StorageError> {
         let name = get_part_name(offset / PART_BYTES);
         let content = self.read_object(&name, None)?.unwrap_or_default();
         let has_previous_byte = match (offset / PART_BYTES, offset % PART_BYTES) {
+            _ if offset <= first_offset => true,
             (part_number @ 1.., 0) => {
                 let last_byte = self.read_object(&get_part_name(part_number - 1), Some(PART_BYTES - 1..PART_BYTES))?;
                 last_byte.is_some_and(|bytes| !bytes.is_empty())
@@ -340,6 +359,10 @@ impl LogArchive {
             self.update_part(&name, content, offset % PART_BYTES, bytes)?;
         }
         Ok(has_previous_byte)
+    }
+
+    pub(crate) fn read_full_part(&self, part_number: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        self.read_object(&get_part_name(part_number), None)
     }
 
     fn update_part(
