@@ -344,6 +344,7 @@ impl CenterCopy {
                 self.unmatched_receipts.extend(receipts.into_iter().flatten().map(|receipt| (epoch, receipt)));
                 continue;
             };
+            reader.require_prefix()?;
             objects.iter().for_each(|objects| reader.attach_archive(open_log_archive(objects.clone(), epoch)));
             // The other receipts must be those of orphaned branches. The audit finds damage to the tree by itself.
             let is_held = |receipt: &Receipt| reader.holds_checkpoint(&receipt.checkpoint).unwrap_or(false);

@@ -7,7 +7,7 @@ use orbital_protocol::*;
 use orbital_storage::archive::ObjectStore;
 use orbital_storage::object_stores::open_object_store;
 use orbital_storage::{Directory, EntryLog, LogOptions};
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
 const SHARD_NAMES: [&str; 2] = ["epoch-0/shard-00000000", "epoch-0/shard-00000001"];
 
@@ -24,11 +24,7 @@ impl ArchivedGroup {
         let locations =
             Vec::from_iter(NUMBERS.map(|number| create_named_location(&center, &format!("archive-{number}"))));
         for (number, location) in NUMBERS.zip(&locations) {
-            let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
-            let mut log =
-                EntryLog::open(&Directory::open(get_log_path(&center, number)).unwrap(), LOG, options).unwrap();
-            log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
-            log.get_syncer().sync_log().unwrap();
+            create_empty_log(&get_log_path(&center, number));
             let archive = ArchiveConfig { location: location.into(), retained_bytes: 0 };
             let config_path = center.cluster.get_config_path(get_process_id(number));
             ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
@@ -80,6 +76,14 @@ impl ArchivedGroup {
     fn read_object(&self, number: u8, name: &str) -> Option<Vec<u8>> {
         self.open_archive(number).read_object(name, None).unwrap()
     }
+}
+
+/// Creates a log with segments of 1 MiB.
+pub fn create_empty_log(path: &Path) {
+    let options = LogOptions { segment_bytes: 1 << 20, ..LogOptions::default() };
+    let mut log = EntryLog::open(&Directory::open(path).unwrap(), LOG, options).unwrap();
+    log.append_records(&[], b"segment_bytes is stored", |_| true).unwrap();
+    log.get_syncer().sync_log().unwrap();
 }
 
 fn has_released(center: &TestCenter, number: u8) -> bool {

@@ -27,4 +27,5 @@ mod processes;
 mod read_limits;
 mod recovery;
 mod revocations;
+mod snapshots;
 mod submissions;

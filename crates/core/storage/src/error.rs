@@ -45,6 +45,8 @@ pub enum StorageError {
     WrongBranch { path: PathBuf },
     #[error("{path} holds shard {shard_number} of {shard_count}; restore the order and the length of archive_group")]
     WrongShard { path: PathBuf, shard_number: u32, shard_count: usize },
+    #[error("the validator has started {log} from a snapshot, and is still fetching the entries below {first_index}")]
+    PrefixAbsent { log: LogId, first_index: u64 },
     #[error("fork_index {fork_index} lies among archived entries, which are root-final")]
     ForkBelowArchive { fork_index: u64 },
     #[error(transparent)]
@@ -68,6 +70,8 @@ pub enum RecordError {
     InvalidSize { entry_count: usize, encoded_bytes: usize },
     #[error("the records do not lead to the expected tree at size {size}")]
     RootMismatch { size: u64 },
+    #[error("the snapshot at size {size} has another format or tree, or the log is not empty")]
+    UnusableSnapshot { size: u64 },
 }
 
 impl From<StorageError> for SourceError {

@@ -3,7 +3,7 @@
 use crate::SharedSubmission;
 use orbital_merkle::SourceError;
 use orbital_protocol::{Hash, Leaf, LogView, MissionTime, PrincipalId, SubmissionStream};
-use orbital_transfer::LogRecord;
+use orbital_transfer::{LogRecord, LogSnapshot};
 
 /// The state of a log after an append.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -62,4 +62,10 @@ pub trait LedgerLog {
 
     /// Appends verified records if they continue the log. Otherwise returns `None` and leaves the log unchanged.
     fn append_records(&mut self, records: &[LogRecord]) -> Result<Option<AppendedBatch>, SourceError>;
+
+    /// Continues an empty log after a verified snapshot. Otherwise returns `None`. It may wait for the disk, and the result
+    /// lists no control leaves.
+    fn install_snapshot(&mut self, _snapshot: &LogSnapshot) -> Option<AppendedBatch> {
+        None
+    }
 }

@@ -1,6 +1,6 @@
 //! Consecutive records, and the proof that they belong to a tree.
 
-use crate::SourceFault;
+use crate::{LogSnapshot, SourceFault};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{CompactRange, MerkleError, SourceError};
 use orbital_protocol::{Checkpoint, Leaf, LogView, MissionTime, PrincipalId, SignedSubmission};
@@ -47,6 +47,21 @@ pub trait IndexedLog: RecordSource {
 
     /// Returns those indexes with their leaves.
     fn read_control_leaves(&self, from_index: u64, max_count: usize) -> Result<Vec<(u64, Leaf)>, SourceError>;
+
+    /// Returns whether the log is empty, and can start from a [`LogSnapshot`].
+    fn accepts_snapshot(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the log has started from a snapshot, and reads of the entries before it still fail.
+    fn lacks_prefix(&self) -> bool {
+        false
+    }
+
+    /// Answers [`LogRequest::Snapshot`](crate::LogRequest::Snapshot).
+    fn read_safe_snapshot(&self, _max_size: u64) -> Option<LogSnapshot> {
+        None
+    }
 }
 
 /// Requests the records from the one that holds `from_index`, toward `tree_size`.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`RecordChunk`] | whether records belong to a trusted tree |
 //! | [`CopyTally`] | whether their signatures, which the tree does not cover, are the original ones |
+//! | [`SnapshotOffers`] | whether an empty log may skip the records that are safe in archives |
 //! | [`ForkSearch`] | where a local log leaves a trusted tree |
 //! | [`Replicator`] | what to fetch from whom, for a repair, a closed epoch or a mirror |
 //! | [`ControlFollower`] | the same for the control entries of a log that is not mirrored in full |
@@ -18,6 +19,7 @@ mod fork_search;
 mod message;
 mod replicator;
 mod rotation;
+mod snapshot;
 mod trust;
 mod window;
 
@@ -34,4 +36,5 @@ pub use replicator::{
     BranchView, LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, STRIPE_DURATION,
     SURVEY_TIMEOUT,
 };
+pub use snapshot::{LogSnapshot, SnapshotOffers};
 pub use trust::{CopyTally, CopyVerdict};

@@ -1,6 +1,6 @@
 //! The requests and responses of the transfer protocol. Each request names its log on the wire.
 
-use crate::{CertifiedChunk, ChunkRequest, RecordChunk, RecordSource};
+use crate::{CertifiedChunk, ChunkRequest, LogSnapshot, RecordChunk, RecordSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{Hash, PrefixProof};
 use orbital_protocol::{
@@ -99,6 +99,10 @@ pub enum LogRequest {
     },
     /// The largest witnessed anchor that the source's log holds beyond that of its [`Self::MatchingHead`].
     MatchingAnchor,
+    /// The last snapshot, of at most `max_size` entries, whose records are safe in the source's archive.
+    Snapshot {
+        max_size: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -117,6 +121,7 @@ pub enum LogResponse {
     /// Affirms [`LogRequest::Completeness`].
     Complete,
     MatchingAnchor(Box<RootAnchor>),
+    Snapshot(LogSnapshot),
 }
 
 /// What a source claims to hold. Only the receipt can be verified.

@@ -50,12 +50,7 @@ impl CopyTally {
             let senders = validators.members.iter().filter(|keys| self.copy_hashes.get(&keys.ed25519) == Some(&hash));
             senders.count() > validators.members.len() - validators.get_quorum_size()
         };
-        // A retired center, or the replaced machines of any center, can be the last holder of a log that takes no more entries.
-        let is_superseded = registry.get_current_log(log.center) != Some(log) || registry.is_center_retired(log.center);
-        let is_confirmed = registry.centers.values().any(|center| match is_superseded {
-            true => center.epochs.iter().any(has_honest_sender),
-            false => !center.is_retired() && center.epochs.last().is_some_and(has_honest_sender),
-        });
+        let is_confirmed = list_trusted_sets(registry, log).any(has_honest_sender);
         Ok(match (is_confirmed, is_signed) {
             (true, _) => CopyVerdict::Confirmed,
             (false, true) => CopyVerdict::Signed,
@@ -71,6 +66,16 @@ impl CopyTally {
     pub(crate) fn is_unanimous(&self) -> bool {
         self.copy_hashes.values().min() == self.copy_hashes.values().max()
     }
+}
+
+/// Lists the validator sets whose members may vouch for `log`.
+pub(crate) fn list_trusted_sets(registry: &Registry, log: LogId) -> impl Iterator<Item = &Hashed<ValidatorSet>> {
+    // A retired center, or the replaced machines of any center, can be the last holder of a log that takes no more entries.
+    let is_superseded = registry.get_current_log(log.center) != Some(log) || registry.is_center_retired(log.center);
+    registry.centers.values().flat_map(move |center| {
+        let set_count = if is_superseded { usize::MAX } else { usize::from(!center.is_retired()) };
+        center.epochs.iter().rev().take(set_count)
+    })
 }
 
 fn has_current_signatures(context: &CryptoContext, registry: &Registry, records: &[LogRecord]) -> bool {

@@ -84,6 +84,8 @@ pub enum LogEffect {
     RequestSource(CopyKind, SourceId, LogRequest),
     /// No request follows soon.
     CloseSources(CopyKind),
+    /// Ask the sources for a snapshot of the empty log, verify it, and call `handle_snapshot`.
+    FindSnapshot,
     /// The verified records of the span of `handle_damage`.
     Repair(Vec<LogRecord>),
 }

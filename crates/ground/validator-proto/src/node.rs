@@ -154,6 +154,11 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         get_copy(&mut self.epochs, end.log).transfer.push_input(Origin::Local, TransferInput::Damage { start, end });
     }
 
+    /// Takes the result of [`LogEffect::FindSnapshot`].
+    pub fn handle_snapshot(&mut self, log: LogId, snapshot: Option<orbital_transfer::LogSnapshot>) {
+        get_copy(&mut self.epochs, log).transfer.push_input(Origin::Local, TransferInput::Snapshot(snapshot));
+    }
+
     /// Reports that a replaced validator, whose last log is `last_log`, can be asked as [`SourceId::PREDECESSOR_CENTER`].
     pub fn handle_predecessor(&mut self, last_log: LogId, number: ValidatorId) {
         // Its mirrors may be the last copies of a retired center's logs.

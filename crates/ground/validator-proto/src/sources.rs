@@ -97,6 +97,7 @@ impl<Reader: BranchReader> EpochView<Reader> {
                 );
                 chunk.map(Box::new).map(LogResponse::CertifiedRecords)
             }
+            LogRequest::Snapshot { max_size } => branch.reader.read_safe_snapshot(*max_size).map(LogResponse::Snapshot),
             LogRequest::Branches => Some(LogResponse::Branches(self.list_branch_receipts().cloned().collect())),
             LogRequest::OnBranch { tree, request } => {
                 Some(serve_tree_request(&self.find_branch(tree)?.reader, request))

@@ -132,9 +132,12 @@ impl<Reader: BranchReader> EpochView<Reader> {
         self.get_matching_size().max(witnessed_anchor.map_or(0, RootAnchor::get_size))
     }
 
-    /// Returns whether the copy lacks the anchor of its head, or may lack a losing branch or entries above that anchor.
+    /// Returns whether the copy lacks its oldest entries or the anchor of its head, or may lack a losing branch or entries above that anchor.
     pub(crate) fn is_incomplete(&self) -> bool {
-        self.may_lack_branch || self.may_lack_tail || self.get_matching_size() < self.get_root_log().get_size()
+        self.active_branch.reader.lacks_prefix()
+            || self.may_lack_branch
+            || self.may_lack_tail
+            || self.get_matching_size() < self.get_root_log().get_size()
     }
 
     pub fn is_running_consensus(&self) -> bool {

@@ -508,6 +508,7 @@ impl Step<'_> {
                 node.handle_control_store_opened(log, Arc::new(MemoryControlStore::new(config.verifier.clone())))
             }
             LogEffect::CloseSources(_) => {}
+            LogEffect::FindSnapshot => node.handle_snapshot(log, None),
             LogEffect::Disconnect(peer) => self.outputs.push(Output::Disconnected(peer)),
             LogEffect::Repair(records) => {
                 let expected = self.process.damaged_records.remove(&log);

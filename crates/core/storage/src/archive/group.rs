@@ -79,7 +79,7 @@ impl LogArchive {
     }
 
     /// Returns whether a [`Sharder`](crate::log::Sharder) keeps the released parts of this archive.
-    pub(crate) fn is_group_member(&self) -> bool {
+    pub fn is_group_member(&self) -> bool {
         matches!(&self.group, GroupSource::Configured(Some(group)) if group.get_own_index().is_some())
     }
 

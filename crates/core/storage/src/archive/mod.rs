@@ -329,7 +329,7 @@ impl LogArchive {
             let replacement = bytes.split_off(..(part.end - part.start) as usize).expect("the parts cover bytes");
             let content = match self.read_full_part(part_number)? {
                 Some(content) => content,
-                None if self.get_group()?.is_some() => self.read_part(part_number, 0..PART_BYTES)?,
+                None if self.is_group_member() => self.read_part(part_number, 0..PART_BYTES)?,
                 None => Vec::new(),
             };
             self.update_part(&get_part_name(part_number), content, part.start, replacement)?;

@@ -74,7 +74,7 @@ impl Archiver {
             archive.write_witnessed_anchor(None)?;
         }
         let uploaded_offset = match &tail {
-            Some(tail) if reader.holds_checkpoint(&tail.receipt.checkpoint)? => tail.end_offset,
+            Some(tail) if reader.may_hold_checkpoint(&tail.receipt.checkpoint)? => tail.end_offset,
             _ => head.as_ref().map_or(0, |head| head.last_record_offset),
         };
         let verified_offset = reader.branch.cold_records.get_released_offset();
@@ -113,12 +113,16 @@ impl Archiver {
                     && head.snapshot.state.registry == snapshot.state.registry)
         });
         let anchor = state.get_checkpoint(log);
-        if !self.reader.holds_checkpoint(&anchor)? {
+        let has_forked = matches!(state.status, EpochStatus::Forked { .. });
+        self.drop_tail_before_snapshot(has_forked)?;
+        if (1..=self.reader.branch.get_first_index()).contains(&anchor.size)
+            || !self.reader.holds_checkpoint(&anchor)?
+        {
             return Ok(if is_head_current { ArchiveProgress::Finished } else { ArchiveProgress::MissingAnchor });
         }
         let (last_record_offset, end_offset) = self.locate_last_record(&anchor)?;
         if self.uploaded_offset < end_offset {
-            self.detach_conflicting_tail(end_offset, matches!(state.status, EpochStatus::Forked { .. }))?;
+            self.detach_conflicting_tail(end_offset, has_forked)?;
             self.uploaded_offset = self.upload_part(self.uploaded_offset..end_offset)?;
             return Ok(ArchiveProgress::Unfinished);
         }
@@ -166,6 +170,27 @@ impl Archiver {
         Ok(())
     }
 
+    /// Returns whether the log lacks its prefix, and the archive has no tail there that may be a losing branch.
+    pub fn may_fill_prefix(&self) -> bool {
+        let first_index = self.reader.branch.get_first_index();
+        first_index > 0 && self.tail.as_ref().is_none_or(|tail| tail.receipt.checkpoint.size >= first_index)
+    }
+
+    /// The log cannot compare a tail that ends before its snapshot. After a fork, that may be the only copy of a losing branch.
+    fn drop_tail_before_snapshot(&mut self, has_forked: bool) -> Result<(), StorageError> {
+        let first_index = self.reader.branch.get_first_index();
+        let Some(tail) = self.tail.as_ref().filter(|tail| tail.receipt.checkpoint.size < first_index) else {
+            return Ok(());
+        };
+        let (start_offset, end_offset) =
+            self.head.as_ref().map_or((0, 0), |head| (head.last_record_offset, head.end_offset));
+        if has_forked && tail.end_offset > end_offset {
+            self.archive.detach_tail(start_offset, tail)?;
+        }
+        self.tail = None;
+        Ok(())
+    }
+
     /// Returns whether the local records exceed `retained_bytes` by a segment.
     pub fn has_excess_segment(&self, retained_bytes: u64) -> bool {
         let local_bytes = self.reader.get_record_stream_length().saturating_sub(self.reader.get_released_offset());
@@ -195,7 +220,7 @@ impl Archiver {
         if !self.reader.holds_checkpoint(&receipt.checkpoint)? {
             return Err(self.describe_wrong_branch());
         }
-        if !self.reader.holds_checkpoint(&archived)? {
+        if !self.reader.may_hold_checkpoint(&archived)? {
             return self.upload_tail_as_branch(receipt, &anchor);
         }
         let (_, end_offset) = self.locate_last_record(&receipt.checkpoint)?;
@@ -303,6 +328,7 @@ impl Archiver {
         if branch.locate_page(anchored_size.saturating_sub(1))?.record_range.start < segment_end {
             return Ok(ArchiveProgress::Finished);
         }
+        self.verified_offset = self.verified_offset.max(branch.get_first_offset(StreamKind::Records));
         if self.verified_offset >= segment_end {
             let is_disk_full = |result| match result {
                 Err(StorageError::DiskFull { .. }) => Ok(true),
@@ -363,8 +389,8 @@ impl Archiver {
         }
         if self.scrubbed_offset == 0 {
             self.restore_metadata()?;
-            self.scrubbed_offset = self.get_first_offset();
         }
+        self.scrubbed_offset = self.scrubbed_offset.max(self.get_first_offset());
         let released_offset = self.reader.get_released_offset();
         let end_offset =
             self.uploaded_offset.max(released_offset).min(durable.position.get_length(StreamKind::Records));
@@ -398,7 +424,7 @@ impl Archiver {
     /// Only a log that holds the archived anchor may overwrite the archive.
     fn may_overwrite_archive(&self) -> Result<bool, StorageError> {
         let anchor = self.head.as_ref().and_then(ArchiveHead::get_anchor);
-        anchor.map_or(Ok(true), |anchor| self.reader.holds_checkpoint(&anchor))
+        anchor.map_or(Ok(true), |anchor| self.reader.may_hold_checkpoint(&anchor))
     }
 
     fn restore_metadata(&self) -> Result<(), StorageError> {
@@ -442,7 +468,7 @@ impl Archiver {
     pub fn restore_pinned_pages(&mut self) -> Result<ArchiveProgress, StorageError> {
         let branch = &self.reader.branch;
         let damaged_numbers = &branch.cold_records.pinned.damaged_numbers;
-        while !self.unchecked_segments.is_empty() {
+        while !self.unchecked_segments.is_empty() && branch.get_first_index() == 0 {
             if !branch.has_pinned_file(self.unchecked_segments.start)? {
                 damaged_numbers.lock().insert(self.unchecked_segments.start);
             }
@@ -468,9 +494,12 @@ impl Archiver {
         Ok(!part.is_empty() && self.archive.read_record_bytes(part.clone())? != self.reader.read_record_bytes(part)?)
     }
 
-    /// Returns the offset below which the [`Sharder`](super::Sharder) rebuilds what the archive has lost.
+    /// Returns the offset below which the [`Sharder`](super::Sharder) or the [`PrefixFiller`](super::PrefixFiller) writes
+    /// what the archive lacks.
     fn get_first_offset(&self) -> u64 {
-        if self.archive.is_group_member() { self.reader.get_released_offset() / PART_BYTES * PART_BYTES } else { 0 }
+        let released_offset = self.reader.get_released_offset() / PART_BYTES * PART_BYTES;
+        let sharded_offset = if self.archive.is_group_member() { released_offset } else { 0 };
+        sharded_offset.max(self.reader.branch.get_first_offset(StreamKind::Records))
     }
 
     /// Uploads the first part of `range`, if the checksums of its records hold. Returns the offset to continue at:
@@ -533,6 +562,11 @@ impl LogReader {
     /// Reads from the record stream *without* checking it. Pass the bytes to [`decode_records`].
     pub fn read_record_bytes(&self, range: Range<u64>) -> Result<Vec<u8>, StorageError> {
         self.branch.get_stream(StreamKind::Records).read_bytes(range)
+    }
+
+    /// Like [`Self::holds_checkpoint`], and true for a tree within the absent prefix.
+    fn may_hold_checkpoint(&self, checkpoint: &Checkpoint) -> Result<bool, StorageError> {
+        Ok(checkpoint.size < self.branch.get_first_index() || self.holds_checkpoint(checkpoint)?)
     }
 
     /// Whether the first `checkpoint.size` entries have `checkpoint.root`.

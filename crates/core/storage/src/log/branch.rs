@@ -132,7 +132,7 @@ impl Branch {
         predicate: impl Fn(&T) -> bool,
     ) -> Result<Range<u64>, StorageError> {
         let item_count = self.tip.read().position.get_length(kind) / item_bytes;
-        let mut candidates = 0..item_count;
+        let mut candidates = (self.get_first_offset(kind) / item_bytes).min(item_count)..item_count;
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);
             match predicate(&self.read_item(kind, middle * item_bytes, item_bytes)?) {
@@ -167,6 +167,13 @@ impl Branch {
     /// Returns the state after `span_count` spans, or `None` if that snapshot is corrupt.
     pub fn read_snapshot(&self, span_count: u64) -> Result<Option<LogState>, StorageError> {
         let Some(snapshot_index) = span_count.checked_sub(1) else { return Ok(Some(LogState::default())) };
+        match self.get_first_state() {
+            Some(first) if span_count < first.position.get_snapshot_count() => {
+                return Err(self.describe_absent_prefix());
+            }
+            Some(first) if span_count == first.position.get_snapshot_count() => return Ok(Some((*first).clone())),
+            _ => {}
+        }
         let state = self
             .read_location(StreamKind::Spans, snapshot_index * LOCATION_ITEM_BYTES, StreamKind::Snapshots)
             .and_then(|range| self.read_item(StreamKind::Snapshots, range.start, range.end - range.start));
@@ -195,8 +202,11 @@ impl Branch {
     /// Returns the last intact snapshot that satisfies `predicate`, which must hold for a prefix of the snapshots.
     /// The state of the empty log counts as satisfying it.
     pub fn search_snapshots(&self, predicate: impl Fn(&LogState) -> bool) -> Result<LogState, StorageError> {
-        let mut found = LogState::default();
-        let mut candidates = 1..self.tip.read().position.get_snapshot_count() + 1;
+        let mut found = match self.get_first_state() {
+            Some(first) if !predicate(&first) => return Err(self.describe_absent_prefix()),
+            first => first.map(Arc::unwrap_or_clone).unwrap_or_default(),
+        };
+        let mut candidates = found.position.get_snapshot_count() + 1..self.tip.read().position.get_snapshot_count() + 1;
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);
             match self.find_intact_snapshot(middle..candidates.end)? {

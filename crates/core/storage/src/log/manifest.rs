@@ -3,7 +3,10 @@
 
 use super::encoder::{LogFormat, LogState};
 use super::format::{STREAM_COUNT, StreamKind};
+use super::prefix::AbsentPrefix;
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_protocol::codec;
+use std::io;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Manifest {
@@ -12,6 +15,17 @@ pub(super) struct Manifest {
     pub released_offset: u64,
     /// Each branch forks from the one before it. The last is active, and the others have been detached.
     pub branches: Vec<BranchRecord>,
+    /// `None` takes no bytes, as in the releases without snapshots.
+    #[borsh(serialize_with = "serialize_prefix", deserialize_with = "deserialize_prefix")]
+    pub absent_prefix: Option<AbsentPrefix>,
+}
+
+fn serialize_prefix(prefix: &Option<AbsentPrefix>, writer: &mut impl io::Write) -> io::Result<()> {
+    codec::serialize_suffix(prefix.as_slice(), writer)
+}
+
+fn deserialize_prefix(reader: &mut impl io::Read) -> io::Result<Option<AbsentPrefix>> {
+    Ok(codec::deserialize_suffix(reader)?.pop())
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

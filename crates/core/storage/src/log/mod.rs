@@ -8,6 +8,7 @@
 //! | [`Scrubber`] | background | rehashes stored entries and repairs damage |
 //! | [`Archiver`] | background | copies root-final records to an object store and frees local segments |
 //! | [`Sharder`] | background | replaces the archive's copy of those segments by erasure-coded shards |
+//! | [`PrefixFiller`] | background | adds the entries before the snapshot from which the log has started |
 //!
 //! An append is not durable until the next sync. The caller keeps its own write-ahead log until then.
 
@@ -22,6 +23,7 @@ mod inspection;
 mod manifest;
 mod page;
 mod pinned;
+mod prefix;
 mod prepared;
 mod reader;
 mod scrubber;
@@ -36,6 +38,7 @@ pub use branch_archive::BranchUpload;
 pub use copy::BranchCopy;
 pub use format::{LogRecord, decode_records, get_record_bytes, read_record_size};
 pub use inspection::{LogInspection, inspect_log};
+pub use prefix::PrefixFiller;
 pub use prepared::PreparedBatch;
 pub use reader::LogReader;
 pub use scrubber::{Damage, ScrubOutcome, Scrubber};
@@ -128,7 +131,7 @@ impl EntryLog {
             let segment_bytes = options.segment_bytes.max(1).next_multiple_of(PAGE_BYTES as u64);
             let format =
                 LogFormat { log, mark_bytes: options.mark_bytes, span_bytes: options.span_bytes, segment_bytes };
-            Manifest { format, released_offset: 0, branches: vec![BranchRecord::default()] }
+            Manifest { format, released_offset: 0, branches: vec![BranchRecord::default()], absent_prefix: None }
         });
         if manifest.format.log != log {
             let path = directory.get_path().into();
@@ -369,6 +372,7 @@ fn open_branches(
     cold_records: &Arc<ColdPrefix>,
 ) -> Result<(Arc<Branch>, Vec<OrphanedBranch>), StorageError> {
     cold_records.released_offset.store(manifest.released_offset, std::sync::atomic::Ordering::Release);
+    *cold_records.first_state.write() = manifest.absent_prefix.as_ref().map(|prefix| Arc::new(prefix.end.clone()));
     let open_branch = |branch_number| {
         Branch::open(directory, manifest.get_layout(branch_number), options, cold_records).map(Arc::new)
     };

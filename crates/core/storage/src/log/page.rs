@@ -90,6 +90,10 @@ impl Branch {
         if index >= size {
             return Err(StorageError::IndexOutOfRange { index, size });
         }
+        let first = self.get_first_state().filter(|first| group_start < first.position.get_size());
+        if first.as_ref().is_some_and(|first| index < first.position.get_size()) {
+            return Err(self.describe_absent_prefix());
+        }
         let end_index = size.min(group_start + GROUP_LEAF_COUNT);
         let record_range = match end_index % GROUP_LEAF_COUNT {
             0 => self.read_location(StreamKind::Tree, get_group_offset(index >> GROUP_LEVEL), StreamKind::Records)?,
@@ -101,7 +105,13 @@ impl Branch {
             end_index,
             expected: None,
         };
-        if location.record_range.end - location.record_range.start > self.format.mark_bytes {
+        let has_marks = location.record_range.end - location.record_range.start > self.format.mark_bytes;
+        // The snapshot divides its group as a mark does.
+        if let Some(first) = first {
+            location.record_range.start = first.position.get_length(StreamKind::Records);
+            location.preceding = Mark::new(&first.position.frontier, location.record_range.start).get_range();
+        }
+        if has_marks {
             self.narrow_to_marks(&mut location, index)?;
         }
         Ok(location)
@@ -109,7 +119,7 @@ impl Branch {
 
     /// Returns the first index whose page starts at or after `record_offset`, or the size.
     pub fn find_first_page_from(&self, record_offset: u64) -> Result<u64, StorageError> {
-        let mut candidates = 0..self.tip.read().position.get_size();
+        let mut candidates = self.get_first_index()..self.tip.read().position.get_size();
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);
             match self.locate_page(middle)?.record_range.start < record_offset {
@@ -196,11 +206,13 @@ impl Branch {
     }
 
     fn narrow_to_marks(&self, location: &mut PageLocation, index: u64) -> Result<(), StorageError> {
+        let first_number = self.get_first_offset(StreamKind::Marks) / MARK_ITEM_BYTES;
         let later_marks = self.search_items(StreamKind::Marks, MARK_ITEM_BYTES, |mark: &Mark| mark.index <= index)?;
         let group_start = location.preceding.get_start();
         let group_end = location.end_index;
-        for offset in
-            (later_marks.start.saturating_sub(1)..later_marks.end).take(2).map(|number| number * MARK_ITEM_BYTES)
+        for offset in (later_marks.start.saturating_sub(1).max(first_number)..later_marks.end)
+            .take(2)
+            .map(|number| number * MARK_ITEM_BYTES)
         {
             let mark: Mark = self.read_item(StreamKind::Marks, offset, MARK_ITEM_BYTES)?;
             if mark.index <= group_start || mark.index >= group_end || location.expected.is_some() {

@@ -86,6 +86,16 @@ impl Branch {
         Ok(self.directory.find_file(&get_file_name(segment_number), Caching::Buffered)?.is_some())
     }
 
+    /// Deletes the file of the segment at `record_offset`, if there is one.
+    pub fn remove_pinned_file(&self, record_offset: u64) -> Result<(), StorageError> {
+        let segment_number = record_offset / self.format.segment_bytes;
+        if self.has_pinned_file(segment_number)? {
+            self.directory.remove_file(&get_file_name(segment_number))
+        } else {
+            Ok(())
+        }
+    }
+
     fn load_pinned_segment(&self, segment_number: u64) -> Option<Arc<PinnedSegment>> {
         let cache = &self.cold_records.pinned.cache;
         if let Some((_, segment)) = cache.lock().iter().find(|(number, _)| *number == segment_number) {

@@ -6,7 +6,7 @@ use super::page::PageContent;
 use crate::StorageError;
 use orbital_merkle::{Hash, NodeSource, SourceError};
 use orbital_protocol::{Checkpoint, Leaf, LogId, LogView, MissionTime, PrincipalId};
-use orbital_transfer::{IndexedLog, RecordSource};
+use orbital_transfer::{IndexedLog, LogSnapshot, RecordSource};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -92,6 +92,9 @@ impl LogReader {
 
     /// Returns the indexes of [`Self::read_control_leaves`], without reading a record.
     pub fn read_control_indexes(&self, from_index: u64, max_count: usize) -> Result<Vec<u64>, StorageError> {
+        if from_index < self.branch.get_first_index() {
+            return Err(self.branch.describe_absent_prefix());
+        }
         let numbers =
             self.branch.search_items(StreamKind::Control, CONTROL_ITEM_BYTES, |index: &u64| *index < from_index)?;
         let read_index =
@@ -166,6 +169,11 @@ impl LogReader {
                 return Ok(hash);
             }
         }
+        if let Some(first) = self.branch.get_first_state().filter(|first| index < first.position.get_size() >> level) {
+            let mut subtrees = first.position.frontier.list_subtrees();
+            let subtree = subtrees.find(|subtree| (subtree.0, subtree.1) == (level, index));
+            return subtree.map(|(.., hash)| hash).ok_or_else(|| self.branch.describe_absent_prefix());
+        }
         if level >= GROUP_LEVEL {
             return self.branch.read_stored_node(level, index);
         }
@@ -214,5 +222,17 @@ impl IndexedLog for LogReader {
 
     fn read_control_leaves(&self, from_index: u64, max_count: usize) -> Result<Vec<(u64, Leaf)>, SourceError> {
         Ok(LogReader::read_control_leaves(self, from_index, max_count)?)
+    }
+
+    fn accepts_snapshot(&self) -> bool {
+        self.get_size() == 0 && self.branch.cold_records.archive.get().is_some()
+    }
+
+    fn lacks_prefix(&self) -> bool {
+        self.branch.get_first_index() > 0
+    }
+
+    fn read_safe_snapshot(&self, max_size: u64) -> Option<LogSnapshot> {
+        self.find_safe_snapshot(max_size).ok()?
     }
 }

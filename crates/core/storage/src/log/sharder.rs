@@ -29,6 +29,11 @@ impl Sharder {
         Ok(Some(Self { reader, archive, progress, unstored_step_count: 0, has_pass_losses: [false; 2] }))
     }
 
+    /// The archive has a verified shard of the record bytes below this offset.
+    pub fn get_sharded_offset(&self) -> u64 {
+        self.progress.sharded_count.min(self.count_released_parts()) * PART_BYTES
+    }
+
     /// Returns whether shards were found to be lost since the last pass of [`Self::scrub_shard`] without a loss.
     pub fn is_repairing(&self) -> bool {
         self.has_pass_losses.contains(&true)
@@ -64,7 +69,9 @@ impl Sharder {
     pub fn scrub_shard(&mut self) -> Result<ArchiveProgress, StorageError> {
         let part_number = self.progress.scrubbed_count;
         // A restored log may have released fewer parts than the archive has shards of.
-        if part_number >= self.progress.sharded_count.min(self.reader.get_record_stream_length() / PART_BYTES) {
+        let stored_count =
+            self.reader.require_prefix().map_or(0, |()| self.reader.get_record_stream_length() / PART_BYTES);
+        if part_number >= self.progress.sharded_count.min(stored_count) {
             self.progress.scrubbed_count = 0;
             self.has_pass_losses = [false, self.has_pass_losses[0]];
             self.store_progress()?;
@@ -80,8 +87,9 @@ impl Sharder {
         result.map(|()| ArchiveProgress::Unfinished)
     }
 
+    /// A log without its prefix cannot verify any part.
     fn count_released_parts(&self) -> u64 {
-        self.reader.get_released_offset() / PART_BYTES
+        self.reader.require_prefix().map_or(0, |()| self.reader.get_released_offset() / PART_BYTES)
     }
 
     fn store_progress(&mut self) -> Result<(), StorageError> {

@@ -55,7 +55,8 @@ impl Branch {
     /// Returns the smallest span between intact snapshots that follows `span_count` spans.
     pub fn load_span(&self, span_count: u64, durable: &LogState) -> Result<Span, StorageError> {
         let durable_count = durable.position.get_snapshot_count();
-        let span_count = span_count.min(durable_count);
+        let first_count = self.get_first_state().map_or(0, |first| first.position.get_snapshot_count());
+        let span_count = span_count.max(first_count).min(durable_count);
         let start = self.find_intact_snapshot((0..=span_count).rev())?.unwrap_or_default().1;
         Ok(match self.find_intact_snapshot(span_count + 1..=durable_count)? {
             Some((end_span_count, end)) => Span { start, end, end_span_count: Some(end_span_count) },

@@ -2,6 +2,7 @@
 //!
 //! Appending only copies to memory. Another thread writes and syncs, and readers hold a lock only to copy bytes.
 
+use super::encoder::LogState;
 use super::pinned::PinnedSegments;
 use crate::archive::LogArchive;
 use crate::directory::File;
@@ -35,6 +36,10 @@ pub(super) struct ColdPrefix {
     /// Whether another process may release segments, which only its manifest then shows.
     pub has_other_writer: bool,
     pub pinned: PinnedSegments,
+    /// The snapshot before which every stream is [absent](super::prefix).
+    pub first_state: RwLock<Option<Arc<LogState>>>,
+    /// See [`LogReader::set_safe_offset`](super::LogReader::set_safe_offset).
+    pub safe_offset: AtomicU64,
 }
 
 impl ColdPrefix {
@@ -74,6 +79,12 @@ struct Tail {
 }
 
 impl Tail {
+    /// The caller appends the bytes of the last page.
+    fn new(length: u64) -> Self {
+        let start_offset = align_down(length);
+        Self { start_offset, written_offset: length, end_offset: start_offset, chunks: VecDeque::new() }
+    }
+
     fn append_bytes(&mut self, mut bytes: &[u8]) {
         self.end_offset += bytes.len() as u64;
         while !bytes.is_empty() {
@@ -118,13 +129,24 @@ impl Tail {
 impl Stream {
     /// Opens the first `length` bytes of a stream. Whatever the files hold after them is overwritten by appends.
     pub fn open(directory: &Directory, layout: StreamLayout, length: u64) -> Result<Self, StorageError> {
-        let start_offset = align_down(length);
-        let tail = Tail { start_offset, written_offset: length, end_offset: start_offset, chunks: VecDeque::new() };
         let (open_files, dirty_files) = Default::default();
-        let stream = Self { directory: directory.clone(), layout, tail: RwLock::new(tail), open_files, dirty_files };
-        let last_page = stream.read_stored_bytes(start_offset..length)?;
+        let stream = Self {
+            directory: directory.clone(),
+            layout,
+            tail: RwLock::new(Tail::new(length)),
+            open_files,
+            dirty_files,
+        };
+        let last_page = stream.read_stored_bytes(align_down(length)..length)?;
         stream.tail.write().append_bytes(&last_page);
         Ok(stream)
+    }
+
+    /// Continues an empty stream at `offset`. The bytes before it read as zeros.
+    pub fn skip_to_offset(&self, offset: u64) {
+        let mut tail = Tail::new(offset);
+        tail.append_bytes(&vec![0; (offset - tail.start_offset) as usize]);
+        *self.tail.write() = tail;
     }
 
     pub fn append_bytes(&self, bytes: &[u8]) {

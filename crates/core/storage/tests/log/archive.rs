@@ -65,7 +65,7 @@ pub fn create_snapshot(model: &Model, size: u64) -> RootSnapshot {
     snapshot
 }
 
-fn open_archiver(log: &EntryLog, store: &Arc<MemoryStore>) -> Archiver {
+pub fn open_archiver(log: &EntryLog, store: &Arc<MemoryStore>) -> Archiver {
     let archive = LogArchive::new(store.clone(), 0);
     log.get_reader().attach_archive(archive.clone());
     Archiver::open(
@@ -82,7 +82,7 @@ pub fn run_steps(
     std::iter::repeat_with(&mut step).find(|result| !matches!(result, Ok(ArchiveProgress::Unfinished))).unwrap()
 }
 
-fn archive_log(
+pub fn archive_log(
     log: &EntryLog,
     store: &Arc<MemoryStore>,
     snapshot: &RootSnapshot,
@@ -92,7 +92,7 @@ fn archive_log(
     run_steps(|| archiver.release_segment(&log.get_syncer(), 0))
 }
 
-fn read_archived_records(store: &Arc<MemoryStore>) -> Vec<LogRecord> {
+pub fn read_archived_records(store: &Arc<MemoryStore>) -> Vec<LogRecord> {
     let archive = LogArchive::new(store.clone(), 0);
     decode_records(&archive.read_record_bytes(0..archive.read_head().unwrap().unwrap().end_offset).unwrap(), 0).0
 }

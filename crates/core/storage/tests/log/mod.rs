@@ -6,4 +6,5 @@ mod corruption;
 mod crash;
 mod fork;
 mod model;
+mod prefix;
 mod shards;

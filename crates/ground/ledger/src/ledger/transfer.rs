@@ -5,10 +5,10 @@
 //! [`orbital_transfer::Replicator`].
 
 use super::Ledger;
-use crate::{Effect, LedgerLog, Message, Share, committed_tree::read_frontier};
+use crate::{AppendedBatch, Effect, LedgerLog, Message, Share, committed_tree::read_frontier};
 use orbital_bft::Certificate;
 use orbital_protocol::{Checkpoint, Hash, ValidatorId, codec};
-use orbital_transfer::LogRecord;
+use orbital_transfer::{LogRecord, LogSnapshot};
 use std::{collections::BTreeMap, time::Duration};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,8 +68,23 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             Err(error) => return self.record_failure(Err(error.into())),
         };
         transfer.progress_at = self.now;
-        self.has_new_input = true;
         transfer.unsynced_bytes += codec::get_encoded_size(&records);
+        self.finish_fetched_append(appended);
+    }
+
+    /// Takes a verified snapshot. Returns whether the log now continues after it.
+    pub fn handle_snapshot(&mut self, snapshot: &LogSnapshot) -> bool {
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| snapshot.tree.size < transfer.get_target_size())
+        else {
+            return false;
+        };
+        let Some(appended) = self.log.install_snapshot(snapshot) else { return false };
+        transfer.progress_at = self.now;
+        self.finish_fetched_append(appended);
+        true
+    }
+
+    fn finish_fetched_append(&mut self, appended: AppendedBatch) {
         for client in self.mempool.list_clients().chain(self.admission.list_clients()).collect::<Vec<_>>() {
             let next_sequence = self.log.get_next_sequence(client);
             self.mempool.remove_committed(self.now, client, next_sequence);

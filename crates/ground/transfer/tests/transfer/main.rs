@@ -7,6 +7,7 @@ mod mirror_progress;
 mod network;
 mod replication;
 mod slow_sources;
+mod snapshots;
 mod stripes;
 mod tails;
 mod tcp_link;

@@ -23,9 +23,9 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
         size: progress.confirmed_size,
         lag_ms: Some(progress.unconfirmed_since.map_or(0, |since| measure_elapsed_ms(since, clocks))),
     });
-    let incomplete_epochs = (view.copies.values())
-        .filter(|other| may_lack_entries(view, other))
-        .map(|other| MirrorStatus { log: other.log, size: other.get_matching_size(), lag_ms: None });
+    let incomplete_epochs = (view.copies.values()).filter(|other| may_lack_entries(view, other)).map(|other| {
+        MirrorStatus { log: other.log, size: limit_to_held_prefix(other, other.get_matching_size()), lag_ms: None }
+    });
     ValidatorStatus {
         log: epoch.log,
         validator: epoch.own_id.unwrap_or(view.config.number),
@@ -54,7 +54,7 @@ fn may_lack_entries<Reader: BranchReader>(view: &NodeView<Reader>, copy: &EpochV
     let own_log = view.get_own_epoch().log;
     let is_own_center = copy.log.center == own_log.center;
     if copy.log == own_log {
-        return copy.own_id.is_none() || !view.has_opened_every_log();
+        return copy.own_id.is_none() || !view.has_opened_every_log() || copy.active_branch.reader.lacks_prefix();
     }
     if is_own_center && copy.log > own_log {
         return false;
@@ -73,13 +73,18 @@ fn describe_mirror<Reader: BranchReader>(copy: &EpochView<Reader>, clocks: Clock
     let has_lost = matching_size < anchor_size && anchor_size <= certified_size;
     MirrorStatus {
         log: copy.log,
-        size: if has_lost { matching_size } else { matching_size.max(certified_size) },
+        size: limit_to_held_prefix(copy, if has_lost { matching_size } else { matching_size.max(certified_size) }),
         lag_ms: Some(match copy.lag {
             CopyLag::Unknown => MirrorStatus::UNKNOWN_LAG_MS,
             CopyLag::Since(since) => measure_elapsed_ms(since, clocks),
             CopyLag::Complete => 0,
         }),
     }
+}
+
+/// A size in a status states that the copy has every entry below it.
+fn limit_to_held_prefix<Reader: BranchReader>(copy: &EpochView<Reader>, size: u64) -> u64 {
+    if copy.active_branch.reader.lacks_prefix() { 0 } else { size }
 }
 
 fn measure_elapsed_ms(since: Duration, clocks: Clocks) -> u64 {

@@ -332,6 +332,18 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                     self.append_fetched_records();
                     self.fetched_records = Some(records);
                 }
+                TransferEvent::Snapshot(snapshot) => {
+                    if let Ok(Consensus { ledger, .. }) = self.get_consensus()
+                        && ledger.handle_snapshot(&snapshot)
+                    {
+                        self.progress.end = Some((snapshot.tree.size, ledger.get_log().get_last_time()));
+                        self.progress.add_control_leaves(None);
+                    }
+                }
+                TransferEvent::SnapshotInstalled(appended) => {
+                    self.record_append(appended, Duration::ZERO);
+                    self.progress.add_control_leaves(None);
+                }
                 TransferEvent::BranchChanged { active, orphaned, end } => {
                     let new_branch = Some(active.reader.clone());
                     let receipt = active.receipt.clone();

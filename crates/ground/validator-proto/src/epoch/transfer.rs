@@ -21,6 +21,8 @@ pub(crate) enum TransferInput<Log> {
     Writer(Log),
     Reply(SourceId, Option<SourceReply>),
     StartMirrorSurvey,
+    /// The result of [`LogEffect::FindSnapshot`].
+    Snapshot(Option<LogSnapshot>),
     /// A replaced validator of this log of the own center has dialed from another address, to offer its copies.
     PredecessorConnected(LogId, ValidatorId),
     /// Fetch the records that extend `start` to `end`. It replaces an unfinished repair.
@@ -43,6 +45,10 @@ pub(crate) enum TransferEvent<Reader> {
     Appended(AppendedBatch),
     /// Records for consensus to append.
     CatchUp(Vec<LogRecord>),
+    /// A snapshot for consensus to install.
+    Snapshot(LogSnapshot),
+    /// The log now starts from a snapshot.
+    SnapshotInstalled(AppendedBatch),
     /// The active branch was set aside. `end` is the size of the new one and the time of its last leaf.
     BranchChanged {
         active: Branch<Reader>,
@@ -74,6 +80,14 @@ pub(crate) struct TransferOutput<Reader> {
     pub deadline: Option<Duration>,
 }
 
+/// An empty log looks for a snapshot once, and stores no record meanwhile.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SnapshotSearch {
+    NotStarted,
+    Running,
+    Finished,
+}
+
 pub(crate) struct TransferStage<Log: EpochLog> {
     config: Arc<NodeConfig>,
     machine: Replicator,
@@ -87,6 +101,9 @@ pub(crate) struct TransferStage<Log: EpochLog> {
     /// When to report that the log lacks the anchor of its closed epoch.
     alert_at: Option<Duration>,
     has_write_failed: bool,
+    snapshot_search: SnapshotSearch,
+    /// The size of the largest anchor or catch-up target.
+    target_size: u64,
     /// The newest receipt of each orphaned branch. The view follows after the job.
     orphaned_receipts: Vec<Arc<Receipt>>,
     events: Vec<TransferEvent<Log::Reader>>,
@@ -114,6 +131,8 @@ impl<Log: EpochLog> TransferStage<Log> {
             is_wal_replayed: !epoch.orphaned_branches.is_empty(),
             alert_at: None,
             has_write_failed: false,
+            snapshot_search: SnapshotSearch::NotStarted,
+            target_size: 0,
             orphaned_receipts: Vec::new(),
             events: Vec::new(),
         };
@@ -187,7 +206,9 @@ impl<Log: EpochLog> TransferStage<Log> {
             let (_, orphaned) = self.reload_branches(epoch);
             self.events.push(TransferEvent::OrphanedBranches(orphaned));
         }
-        if let Some(write) = effects.write {
+        if effects.write.as_ref().is_some_and(|write| self.defer_to_snapshot(write)) {
+            self.machine.handle_write_failure(now);
+        } else if let Some(write) = effects.write {
             let result = self.apply_write(epoch, write);
             if let Err(error) = &result {
                 self.machine.handle_write_failure(now);
@@ -209,6 +230,32 @@ impl<Log: EpochLog> TransferStage<Log> {
         if let Some(error) = effects.local_error {
             tracing::warn!(%log, %error, "cannot read the log for a transfer");
         }
+    }
+
+    /// Returns whether to drop `write`. The search starts at the first records, unless they are all that the log lacks.
+    fn defer_to_snapshot(&mut self, write: &LogWrite) -> bool {
+        let (LogWrite::Append(records) | LogWrite::CatchUp(records)) = write else { return false };
+        if self.snapshot_search == SnapshotSearch::NotStarted {
+            let has_backlog = records.last().is_some_and(|record| record.get_indexes().end < self.target_size);
+            self.snapshot_search = SnapshotSearch::Finished;
+            if has_backlog && self.reader.accepts_snapshot() {
+                self.snapshot_search = SnapshotSearch::Running;
+                self.events.push(TransferEvent::Effect(LogEffect::FindSnapshot));
+            }
+        }
+        self.snapshot_search == SnapshotSearch::Running
+    }
+
+    fn finish_snapshot_search(&mut self, now: Duration, epoch: &EpochView<Log::Reader>, snapshot: Option<LogSnapshot>) {
+        self.snapshot_search = SnapshotSearch::Finished;
+        let Some(snapshot) = snapshot else { return };
+        // The fetch from index 0 ends, and the next one starts after this job.
+        self.machine.handle_write_failure(now);
+        if epoch.own_id.is_some() && epoch.get_root_log().status.is_active() {
+            return self.events.push(TransferEvent::Snapshot(snapshot));
+        }
+        let appended = self.prepare_writer(epoch).ok().and_then(|writer| writer.install_snapshot(&snapshot));
+        self.events.extend(appended.map(TransferEvent::SnapshotInstalled));
     }
 
     fn apply_write(&mut self, epoch: &EpochView<Log::Reader>, write: LogWrite) -> Result<(), SourceError> {
@@ -309,6 +356,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         };
         self.machine.handle_witnessed_anchor(now, &self.reader, witnessed_anchor);
         self.machine.handle_catch_up_target(now, size, target);
+        self.target_size = epoch.get_root_log().get_size().max(target.map_or(0, |target| target.size));
         self.machine.handle_due_anchor(now, due_anchor_size);
         // A reply that was queued before the writer is handled under the newer head too.
         let (writers, others): (Vec<_>, _) =
@@ -324,6 +372,7 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
                     self.machine.handle_sources(list_validators(SourceId::PREDECESSOR_CENTER, validators));
                     self.machine.handle_source_connected(SourceId { center: SourceId::PREDECESSOR_CENTER, number });
                 }
+                TransferInput::Snapshot(snapshot) => self.finish_snapshot_search(now, &epoch, snapshot),
                 TransferInput::StartMirrorSurvey => self.machine.start_mirror_survey(now),
                 TransferInput::Damage { start, end } => self.machine.handle_damage(now, start, end),
             }

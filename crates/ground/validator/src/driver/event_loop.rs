@@ -152,6 +152,7 @@ impl Driver {
                 });
             }
             (LogEffect::CloseSources(kind), _) => self.get_source_links(log, kind).close_connections(&self.node),
+            (LogEffect::FindSnapshot, _) => crate::maintenance::start_snapshot_search(&self.node, log)?,
             (LogEffect::Repair(records), _) => self.node.get_epoch(log).maintenance.deliver_repair(records),
             (_, None) => unreachable!("consensus does not run for {log}"),
             (LogEffect::Send(peer, message), Some((mesh, _))) => {

@@ -7,6 +7,7 @@ use orbital_merkle::{CompactRange, SourceError};
 use orbital_protocol::{LogView, MissionTime, PrincipalId, SubmissionStream, codec};
 use orbital_storage::log::BranchCopy;
 use orbital_storage::{EntryLog, LogReader, LogRecord, PreparedBatch, StorageError, Wal};
+use orbital_transfer::LogSnapshot;
 use orbital_validator_proto::EpochLog;
 use std::{
     collections::VecDeque,
@@ -141,6 +142,16 @@ impl LedgerLog for StoredLog {
             Err(StorageError::InvalidRecords(_)) => Ok(None),
             Err(error) => Err(error.into()),
         }
+    }
+
+    fn install_snapshot(&mut self, snapshot: &LogSnapshot) -> Option<AppendedBatch> {
+        let orbital_protocol::Checkpoint { log, size, root } = snapshot.tree;
+        if let Err(error) = self.writer.install_snapshot(snapshot) {
+            tracing::warn!(%log, %error, "cannot start from the snapshot; fetching the whole log");
+            return None;
+        }
+        tracing::info!(%log, size, "started the log from a snapshot");
+        Some(AppendedBatch { time: self.writer.get_last_time(), size, root, control_leaves: Vec::new() })
     }
 }
 

@@ -65,7 +65,8 @@ async fn request_proof(
     (proof.compute_prefix_root(prefix.size, anchor.size, anchor.root) == Ok(prefix.root)).then_some(())
 }
 
-fn list_sources(node: &Node) -> Vec<SourceId> {
+/// Lists every other validator that may hold a log.
+pub(super) fn list_sources(node: &Node) -> Vec<SourceId> {
     let registry = &node.get_snapshot().state.registry;
     let centers = registry.centers.iter().filter(|(id, _)| registry.parameters.has_wan || **id == node.config.center);
     let validator_counts = centers.filter_map(|(id, center)| Some((*id, center.epochs.last()?.members.len())));
@@ -73,5 +74,6 @@ fn list_sources(node: &Node) -> Vec<SourceId> {
     for (center, validator_count) in validator_counts.chain([(SourceId::PREDECESSOR_CENTER, MAX_VALIDATOR_COUNT)]) {
         sources.extend((0..validator_count).map(|index| SourceId { center, number: ValidatorId::from_index(index) }));
     }
+    sources.retain(|source| (source.center, source.number) != (node.config.center, node.config.number));
     sources
 }

@@ -2,11 +2,14 @@
 //! `docs/storage.md` describes scrubbing, repair and retention.
 
 mod final_prefix;
+mod prefix_fetch;
 mod retention;
 mod scrubbing;
+mod snapshot_search;
 
 pub(crate) use retention::spawn_archiver;
 pub(crate) use scrubbing::ScrubTask;
+pub(crate) use snapshot_search::start_snapshot_search;
 
 use crate::{epoch::Epoch, node::Node};
 use orbital_storage::LogRecord;

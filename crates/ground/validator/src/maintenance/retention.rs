@@ -1,6 +1,6 @@
 //! Runs the archiver, if the configuration names an archive. Its thread holds no lock while it waits for the archive.
 
-use super::final_prefix::PrefixProver;
+use super::{final_prefix::PrefixProver, prefix_fetch::PrefixFetch};
 use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::{Checkpoint, LogView, Receipt, SignedGovernance};
 use orbital_storage::archive::LogArchive;
@@ -38,6 +38,8 @@ pub(crate) fn spawn_archiver(
         retained_bytes: node.archive.as_ref().map_or(u64::MAX, |archive| archive.retained_bytes),
         archiver: None,
         sharder: None,
+        prefix_fetch: None,
+        failed_at: None,
         orphaned_branch_count: 0,
         prefix_prover: PrefixProver::new(epoch.log),
         prefix: None,
@@ -50,6 +52,7 @@ pub(crate) fn spawn_archiver(
         uploaded_branches: Vec::new(),
         upload_at: Instant::now(),
         scrub_at: Instant::now(),
+        fetch_at: Instant::now(),
         shard_at: Instant::now(),
         shard_scrub_at: Instant::now(),
     };
@@ -76,6 +79,8 @@ struct RetentionTask {
     archiver: Option<Archiver>,
     /// `None` outside an archive group.
     sharder: Option<Sharder>,
+    prefix_fetch: Option<PrefixFetch>,
+    failed_at: Option<Instant>,
     /// Identifies the branch of `archiver`.
     orphaned_branch_count: usize,
     prefix_prover: PrefixProver,
@@ -92,6 +97,7 @@ struct RetentionTask {
     uploaded_branches: Vec<Checkpoint>,
     upload_at: Instant,
     scrub_at: Instant,
+    fetch_at: Instant,
     shard_at: Instant,
     shard_scrub_at: Instant,
 }
@@ -104,7 +110,9 @@ impl RetentionTask {
         if archive.awaits_disk_origin() {
             return super::MIN_SLEEP;
         }
-        let compute_deadline = |result: anyhow::Result<Duration>| {
+        let mut has_failed = false;
+        let mut compute_deadline = |result: anyhow::Result<Duration>| {
+            has_failed |= result.is_err();
             if let Err(error) = &result
                 && !node.stop_signal.is_cancelled()
             {
@@ -131,8 +139,42 @@ impl RetentionTask {
         if self.shard_scrub_at <= Instant::now() {
             self.shard_scrub_at = compute_deadline(archive.monitor_step(epoch.log, || self.scrub_shard(epoch)));
         }
-        let deadline = self.upload_at.min(self.scrub_at).min(self.shard_at).min(self.shard_scrub_at);
+        if self.fetch_at <= Instant::now() {
+            self.fetch_at = compute_deadline(archive.monitor_step(epoch.log, || self.fetch_prefix_chunk(epoch)));
+        }
+        self.failed_at = has_failed.then(Instant::now).or(self.failed_at);
+        let reader = &epoch.active_branch.reader;
+        reader.set_safe_offset(self.find_safe_offset(reader).unwrap_or(0));
+        let deadline = self.upload_at.min(self.scrub_at).min(self.shard_at).min(self.shard_scrub_at).min(self.fetch_at);
         deadline.saturating_duration_since(Instant::now())
+    }
+
+    /// Returns the record offset up to which the archive is verified, unless it is failing or being repaired.
+    fn find_safe_offset(&self, reader: &LogReader) -> Option<u64> {
+        let has_failed = self.failed_at.is_some_and(|time| time.elapsed() < 2 * RETRY_DELAY);
+        self.archiver.as_ref().filter(|archiver| !has_failed && !archiver.is_repairing())?;
+        match &self.sharder {
+            Some(sharder) => (!sharder.is_repairing()).then(|| sharder.get_sharded_offset()),
+            None => (!self.archive.is_group_member()).then(|| reader.get_released_offset()),
+        }
+    }
+
+    /// Returns the delay until the next call.
+    fn fetch_prefix_chunk(&mut self, epoch: &EpochView<LogReader>) -> anyhow::Result<Duration> {
+        // The archiver has checked the archive's owner, and has kept a tail that the prefix would overwrite.
+        if !self.archiver.as_ref().is_some_and(Archiver::may_fill_prefix) {
+            return Ok(IDLE_DELAY);
+        }
+        let open_fetch = || Some(PrefixFetch::new(epoch.log, self.syncer.open_prefix_filler(self.archive.clone())?));
+        let Some(mut fetch) = self.prefix_fetch.take().or_else(open_fetch) else { return Ok(IDLE_DELAY) };
+        let Some(delay) = fetch.fetch_chunk(&self.node)? else {
+            tracing::info!(log = %epoch.log, "fetched the entries before the snapshot");
+            self.archiver = None;
+            self.upload_at = Instant::now();
+            return Ok(IDLE_DELAY);
+        };
+        self.prefix_fetch = Some(fetch);
+        Ok(delay)
     }
 
     /// Returns the delay until the next call.

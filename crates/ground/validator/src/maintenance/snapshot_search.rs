@@ -1,0 +1,80 @@
+//! Asks the sources of an empty log for a snapshot, on a thread of its own. [`SnapshotOffers`] has the rule.
+
+use super::final_prefix::{PrefixProver, list_sources};
+use crate::{node::Node, transfer::SourceLinks};
+use orbital_protocol::LogId;
+use orbital_transfer::{LogRequest, LogResponse, LogSnapshot, SnapshotOffers, SourceReply};
+use std::{sync::Arc, time::Duration};
+use tokio::task::JoinSet;
+
+/// A source that has not answered by then counts as having no offer.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
+/// While some sources offer a snapshot, the others get this many chances. The fetch without one can take days.
+const MAX_ATTEMPT_COUNT: usize = 10;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) fn start_snapshot_search(node: &Arc<Node>, log: LogId) -> std::io::Result<()> {
+    let thread_node = node.clone();
+    let thread = node.spawn_thread("snapshot", move || {
+        let snapshot = find_snapshot(&thread_node, log);
+        thread_node.driver.send_event(move |driver| driver.machine.handle_snapshot(log, snapshot));
+        Ok(())
+    })?;
+    node.get_epoch(log).threads.lock().push(thread);
+    Ok(())
+}
+
+fn find_snapshot(node: &Arc<Node>, log: LogId) -> Option<LogSnapshot> {
+    let links = Arc::new(SourceLinks::new(log));
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let head = node.get_snapshot();
+        let registry = &head.state.registry;
+        let offers = collect_offers(node, &links, log, u64::MAX, |offers| offers.find_common_size(registry).is_some())?;
+        if offers.is_empty() {
+            return None;
+        }
+        if let Some(size) = offers.find_common_size(registry) {
+            let offers =
+                collect_offers(node, &links, log, size, |offers| offers.find_agreed_snapshot(registry).is_some())?;
+            let anchor = head.state.chain.logs.get(&log)?.get_checkpoint(log);
+            if let Some(snapshot) = offers.find_agreed_snapshot(registry)
+                && PrefixProver::new(log).prove_prefix(node, snapshot.tree, anchor)
+            {
+                return Some(snapshot.clone());
+            }
+        }
+        node.runtime.block_on(node.stop_signal.run_until_cancelled(async { tokio::time::sleep(RETRY_DELAY).await }))?;
+    }
+    tracing::warn!(%log, "fewer than a quorum of validators offer the same snapshot; fetching the whole log");
+    None
+}
+
+/// Returns `None` if the validator stops.
+fn collect_offers(
+    node: &Arc<Node>,
+    links: &Arc<SourceLinks>,
+    log: LogId,
+    max_size: u64,
+    is_sufficient: impl Fn(&SnapshotOffers) -> bool,
+) -> Option<SnapshotOffers> {
+    let mut requests = JoinSet::new();
+    for source in list_sources(node) {
+        let (links, task_node) = (links.clone(), node.clone());
+        let send_request =
+            async move { links.send_request(&task_node, source, LogRequest::Snapshot { max_size }).await };
+        requests.spawn_on(send_request, &node.runtime);
+    }
+    let mut offers = SnapshotOffers::new(log);
+    let receive_offers = async {
+        while !is_sufficient(&offers)
+            && let Some(reply) = requests.join_next().await
+        {
+            if let Ok(Some(SourceReply { key, response: LogResponse::Snapshot(snapshot) })) = reply {
+                offers.add_offer(key, snapshot);
+            }
+        }
+    };
+    let run_round = async { drop(tokio::time::timeout(ROUND_TIMEOUT, receive_offers).await) };
+    node.runtime.block_on(node.stop_signal.run_until_cancelled(run_round))?;
+    Some(offers)
+}

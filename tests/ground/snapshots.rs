@@ -1,0 +1,127 @@
+//! Validators and mirrors that start from a snapshot.
+
+use super::archive_groups::{ArchivedGroup, create_empty_log};
+use super::archives::create_named_location;
+use super::{audit::*, center::*, load::*, maintenance::*, mirrors::*};
+use orbital_cluster::ProcessId;
+use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
+use orbital_net::ledger::{Refusal, Request};
+use orbital_protocol::*;
+use orbital_storage::object_stores::open_object_store;
+use orbital_validator::{get_log_directory, get_mirror_directory};
+use serde_json::Value;
+use std::fs;
+
+const SNAPSHOT_MESSAGE: &str = "started the log from a snapshot";
+
+fn has_logged(center: &TestCenter, id: ProcessId, message: &str) -> bool {
+    fs::read_to_string(center.cluster.get_log_path(id)).unwrap().contains(message)
+}
+
+/// Returns whether `orbital_validator_incomplete` is 1.
+async fn is_incomplete(center: &TestCenter, number: u8) -> bool {
+    center.get_status(number).await.mirrors.iter().any(|copy| copy.log == LOG && copy.lag_ms.is_none())
+}
+
+/// With `blocks_prefix`, the validator's new archive is a directory that does not exist, so it can store no earlier record.
+async fn replace_disk(group: &mut ArchivedGroup, number: u8, blocks_prefix: bool) {
+    let center = &mut group.center;
+    let id = get_process_id(number);
+    center.kill_process(number);
+    center.cluster.wipe_data(id).unwrap();
+    create_empty_log(&get_log_path(center, number));
+    let location = if blocks_prefix { "absent" } else { &group.locations[usize::from(number) - 1] };
+    set_archive(center, id, location);
+    center.start_process(number);
+    center.wait_until_ready([number]).await;
+}
+
+fn set_archive(center: &TestCenter, id: ProcessId, location: &str) {
+    let archive = ArchiveConfig { location: location.into(), retained_bytes: 0 };
+    ValidatorConfig::update_file(&center.cluster.get_config_path(id), |config| config.archive = Some(archive)).unwrap();
+}
+
+fn assert_intact(report: Result<Value, String>, min_size: u64) {
+    let report = report.unwrap();
+    assert!(report["finding"].is_null() && report["root_final_count"].as_u64() >= Some(min_size), "{report}");
+}
+
+/// Each disk is replaced as soon as the previous validator votes. Two of those lack the old entries until the end.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lose_nothing_when_every_disk_is_replaced_under_load() {
+    let mut group = ArchivedGroup::start(TestCenter::create());
+    let governance = group.center.fleet.sign_governance(9, Vec::new());
+    let submitter = group.center.create_client(FleetSpec::FIRST_OPERATOR, NUMBERS).open_submitter(CENTER);
+    submitter.submit_entries(vec![Entry::Governance(Box::new(governance))]).await.unwrap();
+    group.size += 1;
+    group.release_entries(8).await;
+    group.form_group(2).await;
+    let load = Load::start(&group.center, create_digests);
+    for number in [1, 2] {
+        replace_disk(&mut group, number, true).await;
+        assert!(has_logged(&group.center, get_process_id(number), SNAPSHOT_MESSAGE), "validator {number}");
+        assert!(is_incomplete(&group.center, number).await);
+        let mut connection = group.center.connect_client(FleetSpec::AUDITOR, number).await;
+        let result = connection.send_request(Request::GetEntry { log: LOG, index: 0, leaf_hash: None }).await;
+        assert!(matches!(result, Err(Refusal::StorageFailure(_))), "{result:?}");
+    }
+
+    // Each receipt and the anchor now need both of them.
+    [6, 7].into_iter().for_each(|number| group.center.kill_process(number));
+    load.wait_for_receipts(20).await;
+    let size = group.center.get_status(3).await.size;
+    group.gateway.finalize_anchors(&mut group.center, LOG, |state| state.get_size() >= size).await;
+    [6, 7].into_iter().for_each(|number| group.center.start_process(number));
+    group.center.wait_until_ready([6, 7]).await;
+
+    // Only four peers can vouch for the old entries.
+    replace_disk(&mut group, 3, false).await;
+    assert!(!has_logged(&group.center, get_process_id(3), SNAPSHOT_MESSAGE));
+    for number in [1, 2] {
+        group.center.kill_process(number);
+        set_archive(&group.center, get_process_id(number), &group.locations[usize::from(number) - 1]);
+        group.center.start_process(number);
+        wait_until("the validator has the old entries", async || !is_incomplete(&group.center, number).await).await;
+        group.center.wait_until_ready([number]).await;
+    }
+    for number in 4..=7 {
+        replace_disk(&mut group, number, false).await;
+        load.wait_for_receipts(20).await;
+    }
+    for number in NUMBERS {
+        wait_until("the validator has the old entries", async || !is_incomplete(&group.center, number).await).await;
+        let find_governance = async || {
+            let mut connection = group.center.connect_client(FleetSpec::AUDITOR, number).await;
+            connection.send_request(Request::FindGovernance { log: LOG, skip_count: 0 }).await.is_ok()
+        };
+        wait_until("the validator has indexed the control entries", find_governance).await;
+        let location = &group.locations[usize::from(number) - 1];
+        assert_intact(
+            audit_source(&group.center, &[&get_data_path(&group.center, number), &"--archive", location]),
+            group.size,
+        );
+    }
+    check_all_validators(&group.center, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn start_a_mirror_from_a_snapshot_and_fetch_the_entries_of_a_revoked_key() {
+    let mut group = ArchivedGroup::start(TestCenter::create_in_fleet(2));
+    group.release_entries(4).await;
+    let center = &mut group.center;
+    group.gateway.finalize_governance(center, GovernanceAction::RevokePrincipal { id: FleetSpec::FIRST_OPERATOR });
+    let mirror_path = get_mirror_directory(&center.cluster.get_data_directory(MIRROR), CENTER);
+    create_empty_log(&get_log_directory(&mirror_path, LOG));
+    orbital_validator::write_stored_head(&mirror_path, LOG, center.head.clone()).unwrap();
+    let location = create_named_location(center, "mirror-archive");
+    set_archive(center, MIRROR, &location);
+    start_mirror(center, |_| {});
+    wait_for_mirrored_receipt(center, group.size).await;
+    assert!(has_logged(center, MIRROR, SNAPSHOT_MESSAGE));
+    let objects = open_object_store(&location).unwrap();
+    let has_head = async || objects.read_object("mirror-1001/epoch-0/head", None).unwrap().is_some();
+    wait_until("the mirror has archived the head", has_head).await;
+    let mirror_location = format!("{location}/mirror-1001");
+    assert_intact(audit_source(center, &[&mirror_location]), group.size);
+    assert_intact(audit_source(center, &[&mirror_path, &"--archive", &mirror_location]), group.size);
+}
