@@ -2,6 +2,7 @@
 
 use super::absent_epoch::AbsentEpochArguments;
 use super::audit_fleet::{FleetConnection, find_default_profile};
+use super::audit_progress::AuditProgress;
 use super::center_copy::CenterCopy;
 use anyhow::{Context, ensure};
 use orbital_audit::{Cause, LogReport, find_first_altered_entry};
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// A copy of another center, whose governance operations name keys of this center's authors. Repeatable.
     #[arg(long, value_name = "SOURCE")]
     keys_from: Vec<String>,
+    /// Skip the root-final entries that an earlier audit with this file has passed, and record the new ones in it.
+    #[arg(long, value_name = "FILE")]
+    progress: Option<PathBuf>,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
@@ -48,11 +52,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
     copy.add_operations_from(&arguments.keys_from)?;
     if arguments.history.is_requested() {
+        ensure!(arguments.progress.is_none(), "a history proof needs every entry, so --progress does not apply");
         // A history proof states how far it reaches, so an old copy gives no wrong one.
         let profile = arguments.profile.as_deref();
         let current_head = profile.map(FleetConnection::open).transpose()?.map(|fleet| fleet.get_head());
         return arguments.history.write_proof(&genesis, copy, current_head, profile, arguments.json);
     }
+    let verifier = super::store::create_verifier(&genesis);
+    let read_progress = |path| AuditProgress::read_file(path, verifier.get_context().genesis_hash, &arguments.source);
+    let progress = arguments.progress.as_deref().map(read_progress).transpose()?;
+    copy.start_positions = progress.as_ref().map(|progress| progress.positions.clone()).unwrap_or_default();
     let fleet = if arguments.is_offline {
         None
     } else {
@@ -74,7 +83,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let mut mirror_reports = Vec::new();
     let archive_location = if copy.is_archive() { Some(&*arguments.source) } else { arguments.archive.as_deref() };
-    let verifier = super::store::create_verifier(&genesis);
     copy.audit_archived_branches(verifier.get_context(), &head);
     copy.audit_absent_epoch(&genesis, &head, arguments.absent_epoch)?;
     for mut mirror in copy.open_mirrors(archive_location, &head)? {
@@ -122,7 +130,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(is_narrow, "the copy is altered; pass --reference with another validator's copy to name the exact entry");
     copy.check_omissions().context("the copy is incomplete")?;
     ensure!(is_intact, "the copy is altered or incomplete");
-    Ok(())
+    progress.map_or(Ok(()), |progress| progress.write_file(reports.iter().chain(&mirror_reports)))
 }
 
 /// A mirror follows its center asynchronously, so it may end before an anchor.

@@ -1,7 +1,7 @@
 //! Opens the logs of one center in a validator's data directory or in an archive, without writing.
 
 use anyhow::{Context, ensure};
-use orbital_audit::{Auditor, Cause, Finding, LogCopy, LogReport};
+use orbital_audit::{Auditor, Cause, Finding, LogCopy, LogReport, ScanPosition};
 use orbital_protocol::{
     Genesis, LogId, LoggedOperation, NodeId, Receipt, RootAnchor, RootSnapshot, SignedGovernance, StandardScheme,
 };
@@ -46,6 +46,8 @@ pub struct CenterCopy {
     pub operations: Vec<LoggedOperation>,
     /// Unverified revocations that were not root-final yet, of any center.
     pub revocations: Vec<SignedGovernance>,
+    /// Where the audit of each log starts, if not at index 0.
+    pub start_positions: BTreeMap<LogId, ScanPosition>,
     /// `None` for an archive.
     data_directory: Option<PathBuf>,
     is_mirror: bool,
@@ -101,6 +103,7 @@ impl CenterCopy {
             tail_offsets: BTreeMap::new(),
             operations: Vec::new(),
             revocations: Vec::new(),
+            start_positions: BTreeMap::new(),
             data_directory: None,
             is_mirror: false,
         }
@@ -177,7 +180,8 @@ impl CenterCopy {
     }
 
     fn create_mirror(&self, center: NodeId) -> Self {
-        Self { operations: self.operations.clone(), is_mirror: true, ..Self::create_empty(center) }
+        let start_positions = self.start_positions.clone();
+        Self { operations: self.operations.clone(), start_positions, is_mirror: true, ..Self::create_empty(center) }
     }
 
     /// Opens the orphaned branches of a log in a data directory that have a receipt, each with its largest one.
@@ -247,7 +251,9 @@ impl CenterCopy {
     pub fn list_operations(&self) -> anyhow::Result<Vec<LoggedOperation>> {
         let mut operations = self.operations.clone();
         for log in self.logs.values() {
-            operations.extend(log.list_operations()?);
+            let start = self.start_positions.get(&log.get_log_id());
+            operations.extend(start.into_iter().flat_map(ScanPosition::list_operations));
+            operations.extend(log.list_operations(start.map_or(0, ScanPosition::get_record_offset))?);
         }
         Ok(operations)
     }
@@ -278,11 +284,17 @@ impl CenterCopy {
         let mut reports = Vec::new();
         for epoch in BTreeSet::from_iter((0..center.epochs.len().try_into()?).chain(self.logs.keys().copied())) {
             let log = LogId { center: self.center, epoch };
-            let mut report =
-                auditor.audit_log(log, self.logs.get(&epoch), self.receipts.get(&log), |records, byte_count| {
+            let start = self.start_positions.get(&log);
+            let mut report = auditor.audit_log(
+                log,
+                self.logs.get(&epoch),
+                self.receipts.get(&log),
+                start,
+                |records, byte_count| {
                     progress.inc(byte_count);
                     visit_records(log, records)
-                })?;
+                },
+            )?;
             // A log that ends early is still served, so the rest of its store is checked too.
             if report.finding.as_ref().is_none_or(|finding| matches!(finding.cause, Cause::Missing { .. })) {
                 report.finding = self.audit_store(&auditor, &report)?.or(report.finding);
@@ -298,7 +310,9 @@ impl CenterCopy {
         let LogReport { log, root_final_count, .. } = *report;
         let inspection = match (&self.data_directory, self.logs.get(&log.epoch)) {
             (Some(data_directory), Some(LogCopy::Store(reader))) => {
-                inspect_log(&Directory::open(get_log_directory(data_directory, log))?, reader)?
+                let start = self.start_positions.get(&log).filter(|_| report.skipped_count > 0);
+                let record_offset = start.map_or(0, ScanPosition::get_record_offset);
+                inspect_log(&Directory::open(get_log_directory(data_directory, log))?, reader, record_offset)?
             }
             _ => LogInspection::default(),
         };
@@ -442,7 +456,7 @@ impl CenterCopy {
 
 /// A store finds its operations through the index of control entries, which stay local when a segment is released.
 fn list_indexed_operations(log: &LogCopy) -> Result<Vec<LoggedOperation>, StorageError> {
-    let LogCopy::Store(reader) = log else { return log.list_operations() };
+    let LogCopy::Store(reader) = log else { return log.list_operations(0) };
     let mut operations = Vec::new();
     let mut from_index = 0;
     while let leaves @ [.., (last_index, _)] = &reader.read_control_leaves(from_index, CONTROL_PAGE_LEAF_COUNT)?[..] {

@@ -41,6 +41,7 @@ mod workload;
 // Shared by several subcommands.
 mod audit_fleet;
 mod audit_history;
+mod audit_progress;
 mod backup_location;
 mod capture;
 mod center_copy;

@@ -256,3 +256,43 @@ async fn report_rolled_back_copy_without_profile() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("--offline"), "{output:?}");
     assert_eq!(run_audit(&center, &[&source]).unwrap()["is_offline"], true);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_only_the_entries_after_an_earlier_audit() {
+    let mut center = TestCenter::create();
+    let create_record = |center: &TestCenter, sequence: u64, tag| {
+        let signed = center.sign_submission(LOG, CLIENTS[0], sequence, 4000, tag);
+        LogRecord { first_index: 4000 * sequence, time: MissionTime::ZERO, signed }
+    };
+    // The log exceeds the largest window of the audit.
+    let records = Vec::from_iter((0..140).map(|sequence| create_record(&center, sequence, 0)));
+    let [first_head, second_head] = [10, 140].map(|record_count| {
+        let reader = replace_log(&mut center, 1, &records[..record_count]);
+        center.head = center.fleet.finalize_log(&center.head, &reader, LOG);
+        center.head.clone()
+    });
+    let data_path = get_data_path(&center, 1);
+    let progress_path = center.cluster.get_directory().join("progress");
+    let mut audit_records = |records: &[LogRecord], head: &RootSnapshot| {
+        replace_log(&mut center, 1, records);
+        orbital_validator::write_stored_head(&data_path, LOG, head.clone()).unwrap();
+        let report = audit_source(&center, &[&data_path, &"--progress", &progress_path]).unwrap();
+        json!([report["skipped_count"], report["root_final_count"], report["finding"]["cause"]["kind"]])
+    };
+    assert_eq!(audit_records(&records[..12], &first_head), json!([0, 40_000, null]));
+
+    // The entries above the first anchor are read again, and a failed audit records nothing.
+    let mut altered = records.clone();
+    altered[11].signed.signature.0[0] ^= 1;
+    assert_eq!(audit_records(&altered, &second_head), json!([36_000, 36_000, "signature"]));
+    altered[11] = records[11].clone();
+    altered[139].time = MissionTime(1);
+    assert_eq!(audit_records(&altered, &second_head), json!([36_000, 36_000, "anchor"]));
+    assert_eq!(audit_records(&records, &second_head), json!([36_000, 560_000, null]));
+    assert_eq!(audit_records(&records, &second_head), json!([556_000, 560_000, null]));
+    assert_eq!(audit_records(&records[..100], &second_head), json!([0, 0, "missing"]));
+
+    replace_log(&mut center, 2, &records[..1]);
+    let result = audit_source(&center, &[&get_data_path(&center, 2), &"--progress", &progress_path]);
+    assert!(result.unwrap_err().contains("use one file per copy"));
+}

@@ -4,10 +4,15 @@ use orbital_protocol::{Entry, LogId, LoggedOperation, MAX_SUBMISSION_BYTES};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{decode_records, read_record_size};
 use orbital_storage::{LogReader, LogRecord, StorageError};
+use rayon::prelude::*;
 use std::ops::Range;
 
 /// Several times the largest record.
 const READ_BYTES: u64 = 16 * MAX_SUBMISSION_BYTES as u64;
+/// Each thread reads this much of a window, and decodes it in runs of half that size.
+const THREAD_BYTES: u64 = 1 << 20;
+/// Decoded and hashed, a window takes about six times its size in memory.
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
 
 pub enum LogCopy {
     Store(LogReader),
@@ -29,21 +34,43 @@ impl LogCopy {
         }
     }
 
-    /// Lists the unverified governance entries before the first corrupt record.
-    pub fn list_operations(&self) -> Result<Vec<LoggedOperation>, StorageError> {
+    /// Lists the unverified governance entries from `offset` up to the first corrupt record.
+    pub fn list_operations(&self, mut offset: u64) -> Result<Vec<LoggedOperation>, StorageError> {
         let mut operations = Vec::new();
-        let mut offset = 0;
-        while let (records, byte_count @ 1..) = self.read_records(offset)? {
-            for record in records {
-                for entry in record.signed.submission.entries {
-                    if let Entry::Governance(governance) = entry {
-                        operations.push(LoggedOperation { logged_at: record.time, governance: *governance });
-                    }
-                }
-            }
+        let list_run = |records: Vec<LogRecord>| Vec::from_iter(records.iter().flat_map(list_record_operations));
+        while let (runs, byte_count @ 1..) = self.map_window(offset, list_run)? {
+            operations.extend(runs.into_iter().flatten());
             offset += byte_count;
         }
         Ok(operations)
+    }
+
+    /// Reads the next megabytes from `offset`, and converts consecutive runs of their records, on all cores. Returns the
+    /// size of those records too. Before the end, 0 means that the first is corrupt.
+    pub(crate) fn map_window<T: Send>(
+        &self,
+        offset: u64,
+        convert_run: impl Fn(Vec<LogRecord>) -> T + Sync,
+    ) -> Result<(Vec<T>, u64), StorageError> {
+        let window_bytes = (rayon::current_num_threads() as u64 * THREAD_BYTES).clamp(READ_BYTES, MAX_WINDOW_BYTES);
+        let starts =
+            Vec::from_iter((offset..self.get_byte_count().min(offset + window_bytes)).step_by(THREAD_BYTES as usize));
+        let pieces = starts.into_par_iter().map(|start| self.read_bytes(start..start + THREAD_BYTES));
+        let bytes = pieces.collect::<Result<Vec<_>, _>>()?.concat();
+        let decode_run = |range: Range<usize>| {
+            let (records, byte_count) = decode_records(&bytes[range.clone()], offset + range.start as u64);
+            (convert_run(records), byte_count, byte_count == range.len())
+        };
+        let mut runs = Vec::new();
+        let mut total_bytes = 0;
+        for (run, byte_count, is_whole) in split_runs(&bytes).into_par_iter().map(decode_run).collect::<Vec<_>>() {
+            runs.push(run);
+            total_bytes += byte_count as u64;
+            if !is_whole {
+                break;
+            }
+        }
+        Ok((runs, total_bytes))
     }
 
     /// The part of `range` beyond the end of the stream is left out.
@@ -66,4 +93,27 @@ impl LogCopy {
         let Some(size) = read_record_size(&self.read_bytes(offset..offset + READ_BYTES)?) else { return Ok(None) };
         Ok(self.read_records(offset + size as u64)?.0.first().map(|record| record.first_index))
     }
+}
+
+pub(crate) fn list_record_operations(record: &LogRecord) -> impl Iterator<Item = LoggedOperation> {
+    record.signed.submission.entries.iter().filter_map(|entry| match entry {
+        Entry::Governance(governance) => {
+            Some(LoggedOperation { logged_at: record.time, governance: (**governance).clone() })
+        }
+        _ => None,
+    })
+}
+
+/// Divides `bytes` at the record boundaries that the unchecked length prefixes state.
+fn split_runs(bytes: &[u8]) -> Vec<Range<usize>> {
+    let mut runs = Vec::new();
+    let mut run = 0..0;
+    while run.end < bytes.len() {
+        run.end = read_record_size(&bytes[run.end..]).map_or(bytes.len(), |size| bytes.len().min(run.end + size));
+        if run.len() as u64 >= THREAD_BYTES / 2 || run.end == bytes.len() {
+            runs.push(run.clone());
+            run.start = run.end;
+        }
+    }
+    runs
 }

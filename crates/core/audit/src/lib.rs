@@ -6,23 +6,22 @@
 mod copy;
 mod history;
 mod keys;
+mod progress;
 mod reference;
 mod report;
+mod scan;
 
 pub use copy::LogCopy;
 pub use history::HistoryCollector;
+pub use progress::ScanPosition;
 pub use reference::find_first_altered_entry;
 pub use report::{Cause, Finding, LogReport};
 
 use keys::KeyHistory;
-use orbital_merkle::{CompactRange, NodeSource};
 use orbital_protocol::*;
 use orbital_storage::{LogReader, LogRecord, StorageError};
-use std::collections::HashMap;
+use scan::{Scan, hash_records};
 use std::sync::Arc;
-
-/// The lowest level of a store's tree that is read and not recomputed.
-const STORED_LEVEL: u32 = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AuditError {
@@ -91,24 +90,34 @@ impl Auditor {
 
     /// Audits `log`, of which `copy` may be missing. Calls `visit_records` with each run of records that has passed the
     /// checks so far and with its size in bytes; only the report says whether they match the anchors.
+    ///
+    /// `start` is the [`LogReport::final_position`] of an earlier audit. It is ignored unless the copy and a head reach beyond it.
     pub fn audit_log(
         &self,
         log: LogId,
         copy: Option<&LogCopy>,
         receipt: Option<&Receipt>,
+        start: Option<&ScanPosition>,
         visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
     ) -> Result<LogReport, AuditError> {
         let states = self.heads.iter().rev().filter_map(|head| head.state.chain.logs.get(&log));
+        let final_size = states.clone().map(LogState::get_size).max().unwrap_or(0);
+        let start = start.filter(|start| {
+            start.frontier.get_end() < final_size
+                && copy.is_some_and(|copy| start.record_offset < copy.get_byte_count())
+        });
         let witnessed_state = self.witnessed_anchors.get_anchor(log).map(|anchor| &anchor.state);
         let states = witnessed_state.into_iter().chain(states);
         let anchors = states.map(|state| state.frontier.clone()).filter(|anchor| anchor.get_end() > 0).collect();
-        let scan = Scan { witnessed_size: witnessed_state.map(LogState::get_size), ..Scan::new(log, anchors) };
+        let mut scan = Scan::new(log, anchors, start.cloned().unwrap_or_default());
+        scan.witnessed_size = witnessed_state.map(LogState::get_size);
         self.audit_branch(scan, copy, receipt, visit_records)
     }
 
     /// Audits a branch that lost a fork, which no anchor covers. A missing signature is its finding only if it has no other.
     pub fn audit_orphaned_branch(&self, reader: LogReader) -> Result<LogReport, AuditError> {
-        let scan = Scan { is_orphaned: true, ..Scan::new(reader.get_log_id(), Vec::new()) };
+        let mut scan = Scan::new(reader.get_log_id(), Vec::new(), ScanPosition::default());
+        scan.is_orphaned = true;
         self.audit_branch(scan, Some(&LogCopy::Store(reader)), None, |_, _| Ok(()))
     }
 
@@ -117,34 +126,12 @@ impl Auditor {
         mut scan: Scan,
         copy: Option<&LogCopy>,
         receipt: Option<&Receipt>,
-        mut visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
+        visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
     ) -> Result<LogReport, AuditError> {
-        scan.unmatched_receipt = receipt.map(|receipt| receipt.checkpoint).filter(|checkpoint| checkpoint.size > 0);
-        let mut finding = None;
-        let mut offset = 0;
-        while let Some(copy) = copy.filter(|copy| finding.is_none() && offset < copy.get_byte_count()) {
-            let (records, byte_count) = copy.read_records(offset)?;
-            if records.is_empty() {
-                let index = scan.frontier.get_end();
-                let max_end = index + MAX_SUBMISSION_ENTRY_COUNT as u64;
-                let end = copy.read_next_index(offset)?.filter(|end| (index + 1..max_end).contains(end));
-                finding = Some(Finding { indexes: index..end.unwrap_or(max_end), cause: Cause::Checksum { offset } });
-                break;
-            }
-            let stored_tree = if let LogCopy::Store(reader) = copy { Some(reader) } else { None };
-            let are_signed = self.keys.verify_batch(&records);
-            for record in &records {
-                let is_signed = are_signed || self.keys.verify_record(record);
-                finding = scan.check_record(record, is_signed, self.has_all_keys(), stored_tree).err();
-                if finding.is_some() {
-                    break;
-                }
-            }
-            if finding.is_none() {
-                visit_records(&records, byte_count)?;
-                offset += byte_count;
-            }
-        }
+        let start_size = scan.position.frontier.get_end();
+        scan.unmatched_receipt =
+            receipt.map(|receipt| receipt.checkpoint).filter(|checkpoint| checkpoint.size > start_size);
+        let finding = copy.map(|copy| self.scan_records(&mut scan, copy, visit_records)).transpose()?.flatten();
         let validators = self.get_newest_head().state.registry.get_validators(scan.log);
         let is_invalid = |receipt: &&Receipt| {
             scan.unmatched_receipt.is_some()
@@ -157,155 +144,46 @@ impl Auditor {
             });
         Ok(scan.create_report(finding.or(receipt_finding)))
     }
-}
 
-/// The state of one pass over a log.
-struct Scan {
-    log: LogId,
-    /// The frontiers of the anchors that the scan has not reached, largest first.
-    anchors: Vec<CompactRange>,
-    frontier: CompactRange,
-    root_final_count: u64,
-    /// The size of the largest anchor, if only a witnessed header proves it.
-    witnessed_size: Option<u64>,
-    witnessed_count: u64,
-    last_time: MissionTime,
-    next_sequences: HashMap<PrincipalId, u64>,
-    unverified_signature_count: u64,
-    /// The first of those signatures.
-    unknown_key: Option<Finding>,
-    /// Whether the branch has lost a fork, whose culprits can have certified entries without a signature.
-    is_orphaned: bool,
-    /// The first such entry.
-    branch_signature: Option<Finding>,
-    /// The checkpoint of the stored receipt, until the scan has matched it.
-    unmatched_receipt: Option<Checkpoint>,
-}
-
-impl Scan {
-    fn new(log: LogId, anchors: Vec<CompactRange>) -> Self {
-        let (frontier, last_time, next_sequences) = Default::default();
-        Self {
-            log,
-            anchors,
-            frontier,
-            root_final_count: 0,
-            witnessed_size: None,
-            witnessed_count: 0,
-            last_time,
-            next_sequences,
-            unverified_signature_count: 0,
-            unknown_key: None,
-            is_orphaned: false,
-            branch_signature: None,
-            unmatched_receipt: None,
-        }
-    }
-
-    fn check_record(
-        &mut self,
-        record: &LogRecord,
-        is_signed: bool,
-        are_keys_complete: bool,
-        stored_tree: Option<&LogReader>,
-    ) -> Result<(), Finding> {
-        let submission = &record.signed.submission;
-        let start = self.frontier.get_end();
-        let client = submission.client;
-        let sequence = submission.sequence;
-        let create_finding = |cause| Finding { indexes: start..start + submission.entries.len().max(1) as u64, cause };
-        let next_sequence = self.next_sequences.entry(client).or_default();
-        if (submission.log, record.first_index, sequence) != (self.log, start, *next_sequence)
-            || record.time < self.last_time
-            || submission.check_limits().is_err()
-        {
-            return Err(create_finding(Cause::Order));
-        }
-        *next_sequence = sequence + 1;
-        self.last_time = record.time;
-        if !is_signed {
-            if !are_keys_complete {
-                self.unverified_signature_count += 1;
-                self.unknown_key.get_or_insert(create_finding(Cause::UnknownKey { client, sequence }));
-            } else if self.is_orphaned {
-                let submissions = vec![(start, Hash::compute(&codec::encode(&record.signed)))];
-                let finding = create_finding(Cause::BranchSignature { client, sequence, submissions });
-                self.branch_signature = Some(finding.merge_into(self.branch_signature.take()));
-            } else {
-                return Err(create_finding(Cause::Signature { client, sequence }));
+    /// Returns the first finding. The other cores read and hash the next window while this thread checks one.
+    fn scan_records(
+        &self,
+        scan: &mut Scan,
+        copy: &LogCopy,
+        mut visit_records: impl FnMut(&[LogRecord], u64) -> Result<(), StorageError>,
+    ) -> Result<Option<Finding>, StorageError> {
+        let stored_tree = if let LogCopy::Store(reader) = copy { Some(reader) } else { None };
+        let compared_sizes = scan.list_compared_sizes();
+        let read_window =
+            |offset| copy.map_window(offset, |records| (hash_records(&self.keys, &compared_sizes, &records), records));
+        let mut offset = scan.position.record_offset;
+        let mut window = read_window(offset);
+        while offset < copy.get_byte_count() {
+            let (runs, byte_count) = std::mem::replace(&mut window, Ok(Default::default()))?;
+            if byte_count == 0 {
+                let index = scan.position.frontier.get_end();
+                let max_end = index + MAX_SUBMISSION_ENTRY_COUNT as u64;
+                let end = copy.read_next_index(offset)?.filter(|end| (index + 1..max_end).contains(end));
+                return Ok(Some(Finding { indexes: index..end.unwrap_or(max_end), cause: Cause::Checksum { offset } }));
+            }
+            offset += byte_count;
+            let finding = rayon::in_place_scope(|scope| {
+                scope.spawn(|_| window = read_window(offset));
+                let mut checked_records = Vec::new();
+                for (hashed_records, records) in runs {
+                    for (record, hashed) in records.iter().zip(hashed_records) {
+                        if let Err(finding) = scan.check_record(record, hashed, self.has_all_keys(), stored_tree) {
+                            return Ok(Some(finding));
+                        }
+                    }
+                    checked_records.extend(records);
+                }
+                visit_records(&checked_records, byte_count).map(|()| None)
+            })?;
+            if finding.is_some() {
+                return Ok(finding);
             }
         }
-
-        let leaf_hashes: Vec<Hash> = submission.hash_leaves(record.time).collect();
-        let mut remaining = &leaf_hashes[..];
-        while !remaining.is_empty() {
-            let size = self.frontier.get_end();
-            let group_end = (size + 1).next_multiple_of(1 << STORED_LEVEL);
-            let end = self.anchors.last().map_or(group_end, |anchor| anchor.get_end().min(group_end));
-            let end = self
-                .unmatched_receipt
-                .filter(|receipt| receipt.size > size)
-                .map_or(end, |receipt| receipt.size.min(end));
-            let leaves;
-            (leaves, remaining) = remaining.split_at(remaining.len().min((end - size) as usize));
-            self.append_leaves(leaves, stored_tree)?;
-        }
-        Ok(())
-    }
-
-    /// `leaf_hashes` cross neither the end of a stored node nor an anchor.
-    fn append_leaves(&mut self, leaf_hashes: &[Hash], stored_tree: Option<&LogReader>) -> Result<(), Finding> {
-        let mut new_nodes = Vec::new();
-        self.frontier.append_leaves(leaf_hashes, |level, hashes| {
-            if level >= STORED_LEVEL
-                && let Some(hash) = hashes.first()
-            {
-                new_nodes.push((level, *hash));
-            }
-        });
-        let size = self.frontier.get_end();
-        for (level, hash) in new_nodes {
-            if stored_tree.is_some_and(|tree| tree.get_subtree_hash(level, (size >> level) - 1) != Ok(hash)) {
-                return Err(Finding { indexes: size - (1 << level)..size, cause: Cause::StoredTree });
-            }
-        }
-        if let Some(receipt) = self.unmatched_receipt.filter(|receipt| (receipt.log, receipt.size) == (self.log, size))
-            && self.frontier.compute_root() == Ok(receipt.root)
-        {
-            self.unmatched_receipt = None;
-        }
-        while let Some(anchor) = self.anchors.pop_if(|anchor| anchor.get_end() == size) {
-            let difference = anchor
-                .list_subtrees()
-                .zip(self.frontier.get_hashes())
-                .find(|((.., expected), actual)| expected != *actual);
-            if let Some(((level, index, _), _)) = difference {
-                let indexes = self.root_final_count.max(index << level).min(size - 1)..(index + 1) << level;
-                return Err(Finding { indexes, cause: Cause::Anchor { anchor_size: size } });
-            }
-            if self.witnessed_size == Some(size) {
-                self.witnessed_count = size - self.root_final_count;
-            } else {
-                self.root_final_count = size;
-            }
-        }
-        Ok(())
-    }
-
-    fn create_report(self, finding: Option<Finding>) -> LogReport {
-        let size = self.frontier.get_end();
-        let missing = self.anchors.first().map(|anchor| anchor.get_end());
-        let missing =
-            missing.map(|anchor_size| Finding { indexes: size..size + 1, cause: Cause::Missing { anchor_size } });
-        let finding = finding.or(missing).or(self.unknown_key).or(self.branch_signature);
-        LogReport {
-            log: self.log,
-            entry_count: size,
-            root: self.frontier.compute_root().expect("the frontier starts at index 0"),
-            root_final_count: self.root_final_count,
-            witnessed_count: self.witnessed_count,
-            unverified_signature_count: self.unverified_signature_count,
-            finding,
-        }
+        Ok(None)
     }
 }

@@ -1,3 +1,4 @@
+use crate::ScanPosition;
 use orbital_protocol::{Hash, LogId, PrincipalId};
 use serde::Serialize;
 use std::fmt;
@@ -16,7 +17,12 @@ pub struct LogReport {
     pub witnessed_count: u64,
     /// Submissions whose signature matches no known key, while some keys are not known. Any of them is a finding.
     pub unverified_signature_count: u64,
+    /// The entries that were not read, because an earlier audit has checked them. The other counts include them.
+    pub skipped_count: u64,
     pub finding: Option<Finding>,
+    /// Where the next audit can start, unless there is a finding.
+    #[serde(skip)]
+    pub final_position: ScanPosition,
 }
 
 /// The first thing that is wrong with a log.
@@ -88,7 +94,13 @@ impl fmt::Display for LogReport {
             Some(Finding { indexes: Range { start, end }, cause }) => {
                 write!(formatter, "{log}: FAILED among entries {start} to {}: {cause}", end - 1)
             }
-            None => write!(formatter, "{log}: {entry_count} entries intact, {root_final_count} of them root-final"),
+            None => {
+                write!(formatter, "{log}: {entry_count} entries intact, {root_final_count} of them root-final")?;
+                match self.skipped_count {
+                    0 => Ok(()),
+                    count => write!(formatter, "; the first {count} were not read again since an earlier audit"),
+                }
+            }
         }
     }
 }

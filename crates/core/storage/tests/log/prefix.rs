@@ -97,7 +97,7 @@ fn serve_release_and_restart_without_the_prefix_and_then_equal_a_whole_log() {
         let mut archiver = open_archiver(&log, &store);
         run_steps(|| archiver.restore_pinned_pages()).unwrap();
         assert!(read_archived_records(&store) == model.records && !reader.lacks_pinned_pages(), "seed {seed}");
-        assert_eq!(inspect_log(&disk.open_directory("/log"), &reader).unwrap().corrupt_indexes, None, "seed {seed}");
+        assert_eq!(inspect_log(&disk.open_directory("/log"), &reader, 0).unwrap().corrupt_indexes, None, "seed {seed}");
         assert_eq!(read_snapshot(&reader, first_index), snapshot);
         store.is_down.store(true, std::sync::atomic::Ordering::Relaxed);
         drop(log);
