@@ -231,6 +231,22 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} lacks entries of an earlier epoch or a mirrored log." }
+      - alert: OrbitalDiskFilling
+        # The days until the disk is full, at the rate of the last 6 hours. Two weeks suffice to set up an archive.
+        expr: >-
+          last_over_time(orbital_validator_available_disk_bytes[5m]) / 86400
+          / (-deriv(orbital_validator_available_disk_bytes[6h]) > 0) < 14
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "The disk of validator {{ $labels.validator }} of center {{ $labels.center }} will be full in {{ $value | humanize }} days." }
+      - alert: OrbitalDiskFillingFast
+        # The hours until the disk is full, at the rate of the last hour.
+        expr: >-
+          last_over_time(orbital_validator_available_disk_bytes[5m]) / 3600
+          / (-deriv(orbital_validator_available_disk_bytes[1h]) > 0) < 24
+        for: 15m
+        labels: { severity: critical }
+        annotations: { summary: "The disk of validator {{ $labels.validator }} of center {{ $labels.center }} will be full in {{ $value | humanize }} hours." }
       - alert: OrbitalDiskLow
         # One day at 20,000 entries/s.
         expr: last_over_time(orbital_validator_available_disk_bytes[5m]) < 100e9

@@ -159,3 +159,24 @@ fn refuse_a_genesis_that_format_3_cannot_carry() {
     let error = Workspace::new().run_orbital(&format!("{INIT} --format 3 --submitter-count 20000")).unwrap_err();
     assert!(error.contains("format 3 carries at most 983040"), "{error}");
 }
+
+#[test]
+fn set_up_an_archive_group_for_each_center() {
+    use orbital_config::{ConfigFile, ValidatorConfig};
+    let workspace = Workspace::new();
+    let root = workspace.0.path().canonicalize().unwrap();
+    let read_group = |path: &str| ValidatorConfig::read_file(&root.join(path).join("node.toml")).unwrap().archive_group;
+    let error = workspace.run_orbital(&format!("{INIT} --archive nas:archive")).unwrap_err();
+    assert!(error.contains("neither a directory"), "{error}");
+    workspace.run_orbital(&format!("{INIT} --directory remote --archive s3://orbital-{{center}}/log/")).unwrap();
+    let expected = (1..=7).map(|number| format!("s3://orbital-1001/log/validator-1001-{number}"));
+    assert!(read_group("remote/validator-1001-3").iter().map(|location| location.to_str().unwrap()).eq(expected));
+
+    workspace.run_orbital(&format!("{INIT} --archive archive")).unwrap();
+    workspace.run_orbital("cluster add 1002").unwrap();
+    assert_eq!(read_group("cluster/validator-1002-1")[6], root.join("archive/validator-1002-7"));
+    workspace.run_orbital("cluster up --only validator-1001").unwrap();
+    workspace.run_orbital("submit action archived").unwrap();
+    let has_group = |number| root.join(format!("archive/validator-1001-{number}/epoch-0/group")).exists();
+    assert!(wait_until(TIMEOUT, || (1..=7).all(has_group)));
+}

@@ -73,6 +73,9 @@ CASES = {
         "0 stale",
     ),
     "OrbitalValidatorIncomplete": ({"orbital_validator_incomplete": 0}, "1x900"),
+    # 230 GB a day.
+    "OrbitalDiskFilling": ({"orbital_validator_available_disk_bytes": 10**12}, "3000000000000-160000000x900"),
+    "OrbitalDiskFillingFast": ({"orbital_validator_available_disk_bytes": 10**12}, "300000000000-160000000x900"),
     "OrbitalDiskLow": ({"orbital_validator_available_disk_bytes": 10**12}, "1000000x900"),
 }
 # A fleet of one center has no mirrors. tests/center_loss checks these metrics.

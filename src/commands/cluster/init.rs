@@ -5,7 +5,7 @@ use super::planner_arguments::PlannerArguments;
 use crate::commands::input::parse_role;
 use crate::commands::plan::loader::NameOptions;
 use anyhow::Context;
-use orbital_cluster::{ClusterOptions, create_cluster};
+use orbital_cluster::{Cluster, ClusterOptions, create_cluster};
 use orbital_config::{ClockConfig, LinkConditions, MissionClock};
 use orbital_contact_plan::{ContactPlan, UtcScale, parse_timestamp};
 use orbital_protocol::NodeId;
@@ -74,6 +74,10 @@ pub struct InitArguments {
     link_loss: f64,
     #[command(flatten)]
     addresses: AddressArguments,
+    /// A directory or s3://BUCKET/PREFIX for old entries, with an archive per validator below it. {center} stands for the
+    /// center's number. Without it, the validators' disks keep every entry.
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
     /// Derive every key from this text, for reproducible tests. Anyone who knows it has every key.
     #[arg(long, value_name = "TEXT")]
     insecure_key_seed: Option<String>,
@@ -129,6 +133,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         placements: arguments.addresses.placement,
         first_port: arguments.addresses.first_port,
         public_key_directory: arguments.public_keys,
+        archive: arguments.archive,
         ..ClusterOptions::new(satellite_count, center_count, plan, !no_wan)
     };
     for number in 1..=arguments.submitter_count {
@@ -178,8 +183,28 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     if options.public_key_directory.is_some() {
         println!("Each node and principal needs its own key as secret.key beside its configuration.");
     }
+    report_archive(&cluster, &options);
     println!("Start it with: orbital cluster up --directory {}", directory.display());
     Ok(())
+}
+
+/// States what the operator must still do, so that old entries leave the disks.
+fn report_archive(cluster: &Cluster, options: &ClusterOptions) {
+    let is_remote = |id| cluster.get_address(id).is_ok_and(|address| !address.ip().is_loopback());
+    let has_remote_node = cluster.get_process_ids().into_iter().any(is_remote);
+    match &options.archive {
+        None if has_remote_node || options.public_key_directory.is_some() => eprintln!(
+            "warning: without --archive no entry ever leaves a disk, and at 20,000 entries/s a validator stores 77 GB a day \
+             for its own log and for each mirror"
+        ),
+        Some(location) if location.contains("://") => {
+            println!("Each validator needs S3 credentials that write its own archive, and read those of its center.")
+        }
+        Some(_) if has_remote_node => {
+            println!("Mount the center's archives on each validator, and run `orbital store init` for its own.")
+        }
+        _ => {}
+    }
 }
 
 #[cfg(feature = "harness")]

@@ -27,6 +27,9 @@ pub(crate) struct Manifest {
     pub version: FormatVersion,
     /// The first port of each block from which the addresses were taken.
     pub port_blocks: Vec<u16>,
+    /// The location above the validators' archives.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<String>,
     /// Where each process listens: TCP for validators and gateways, UDP for satellites and the emulator.
     pub processes: BTreeMap<ProcessId, SocketAddr>,
 }

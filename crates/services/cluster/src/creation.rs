@@ -1,6 +1,7 @@
 //! Writes a new cluster directory.
 
 use crate::addresses::{Addresses, Placement};
+use crate::archives::resolve_archive_location;
 use crate::cluster::{
     ACTUAL_PLAN_FILE, CLOCK_FILE, DATA_DIRECTORY, DICTIONARY_FILE, GENESIS_FILE, KEY_FILE, MANIFEST_FILE, Manifest,
     PLAN_FILE,
@@ -51,6 +52,9 @@ pub struct ClusterOptions {
     pub placements: Vec<(String, IpAddr)>,
     /// Assigns consecutive ports from here, unchecked. `None`: ports that are free on this machine.
     pub first_port: Option<u16>,
+    /// A directory or `s3://BUCKET/PREFIX`, below which the validators of each center form an archive group. `{center}` stands
+    /// for the center's number.
+    pub archive: Option<String>,
 }
 
 impl ClusterOptions {
@@ -71,6 +75,7 @@ impl ClusterOptions {
             hosts: vec![Ipv4Addr::LOCALHOST.into()],
             placements: Vec::new(),
             first_port: None,
+            archive: None,
         }
     }
 
@@ -102,6 +107,7 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     };
     validate_options(options, &genesis, &clock).map_err(ClusterError::InvalidOptions)?;
 
+    let archive = options.archive.as_deref().map(resolve_archive_location).transpose()?;
     let mut ports = PortReservation::default();
     let placement = Placement {
         hosts: options.hosts.clone(),
@@ -112,7 +118,8 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     ids.extend(options.unregistered_satellites.iter().copied().map(ProcessId::Satellite));
     ids.extend(options.planner.iter().flat_map(|files| 1..=files.instance_count).map(ProcessId::Planner));
     let addresses = placement.assign_addresses(&ids, &mut ports)?;
-    let manifest = Manifest { version: FormatVersion, port_blocks: ports.get_blocks(), processes: addresses.0.clone() };
+    let manifest =
+        Manifest { version: FormatVersion, port_blocks: ports.get_blocks(), archive, processes: addresses.0.clone() };
     let cluster = Cluster { directory: directory.to_owned(), manifest, ports: Some(Arc::new(ports)) };
 
     write_text(&directory.join(GENESIS_FILE), &genesis.to_json())?;

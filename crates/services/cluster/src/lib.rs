@@ -19,6 +19,7 @@
 //! ```
 
 mod addresses;
+mod archives;
 mod cleanup;
 mod cluster;
 mod creation;

@@ -51,6 +51,7 @@ impl ProcessWriter<'_> {
                 config.gateways = gateways;
             })?,
             ProcessId::Validator { center, number } => {
+                self.cluster.initialize_archive(id)?;
                 let scrub_bytes_per_s = ValidatorConfig::get_default_scrub_rate();
                 ValidatorConfig {
                     version,
@@ -60,7 +61,7 @@ impl ProcessWriter<'_> {
                     scrub_bytes_per_s,
                     target_latency_ms: None,
                     destroyed_epochs: Vec::new(),
-                    archive_group: Vec::new(),
+                    archive_group: self.cluster.list_archive_group(id),
                     node,
                     archive: None,
                     mirror: Default::default(),
