@@ -28,6 +28,9 @@ were not measured with it.
 | | [disk-writes](disk-writes.md) | Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync` |
 | | [tree-hashing](tree-hashing.md) | Batched SHA-256 near the limit of the compression function |
 | | [retention](retention.md) | One format for archive, backup and audit |
+| | [archive-shards](archive-shards.md) | Erasure coding against shared write-once objects |
+| | [log-snapshots](log-snapshots.md) | An empty disk votes before it has the old records |
+| | [audit-and-disk-growth](audit-and-disk-growth.md) | A parallel, incremental audit, and notice before a disk is full |
 | | [archive-marker](archive-marker.md) | Telling a new archive directory from an unmounted mount point |
 | | [incomplete-copies](incomplete-copies.md) | Second sources that show what a gauge, a backup or an audit lacks |
 | | [mirrors](mirrors.md) | Every validator of the next center pulls the log, with one transfer protocol |
