@@ -37,10 +37,12 @@ impl ArchivedGroup {
     pub async fn release_entries(&mut self, megabyte_count: u64) {
         let submitter = self.center.create_client(FleetSpec::FIRST_OPERATOR, NUMBERS).open_submitter(CENTER);
         for _ in 0..8 * megabyte_count + 1 {
-            let create_entry =
-                |index: u64| Entry::Telemetry { satellite: NodeId(1), digest: Hash::compute(&index.to_le_bytes()) };
-            submitter.submit_entries((self.size..self.size + 3750).map(create_entry).collect()).await.unwrap();
-            self.size += 3750;
+            let create_entry = |index: u64| match index - self.size {
+                ..2 => Entry::OperatorAction { bytes: index.to_le_bytes().repeat(7500) },
+                _ => Entry::Telemetry { satellite: NodeId(1), digest: Hash::compute(&index.to_le_bytes()) },
+            };
+            submitter.submit_entries((self.size..self.size + 320).map(create_entry).collect()).await.unwrap();
+            self.size += 320;
         }
         finalize_entries(&mut self.center, &mut self.gateway, self.size).await;
         for number in NUMBERS {
@@ -118,7 +120,7 @@ async fn convert_full_archives_to_shards_and_survive_the_loss_of_four() {
 
     (1..=4).for_each(|number| group.center.start_process(number));
     for (number, expected) in NUMBERS.zip(&expected) {
-        wait_for_status(&group.center, number, 30_000 * u64::from(number), None, Ok(EntryStatus::RootFinal)).await;
+        wait_for_status(&group.center, number, 2500 * u64::from(number), None, Ok(EntryStatus::RootFinal)).await;
         wait_until("the shards are rebuilt", async || read_shards(&group, number) == *expected).await;
     }
     assert!(group.center.get_status(4).await.scrub_error_count > 0);

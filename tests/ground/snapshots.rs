@@ -54,8 +54,9 @@ async fn lose_nothing_when_every_disk_is_replaced_under_load() {
     let submitter = group.center.create_client(FleetSpec::FIRST_OPERATOR, NUMBERS).open_submitter(CENTER);
     submitter.submit_entries(vec![Entry::Governance(Box::new(governance))]).await.unwrap();
     group.size += 1;
-    group.release_entries(8).await;
-    group.form_group(2).await;
+    // The peers keep 32 MiB of blocks, from which a validator would catch up without a snapshot.
+    group.release_entries(36).await;
+    group.form_group(9).await;
     let load = Load::start(&group.center, create_digests);
     for number in [1, 2] {
         replace_disk(&mut group, number, true).await;

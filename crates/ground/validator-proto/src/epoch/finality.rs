@@ -171,6 +171,9 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
     fn reread_skipped_entries(&mut self, now: Duration) {
         let Some(skipped) = self.skipped.as_mut().filter(|skipped| skipped.reread_at <= now) else { return };
         skipped.reread_at = now + REREAD_INTERVAL;
+        if self.reader.lacks_prefix() {
+            return;
+        }
         let first_index = skipped.first_index;
         if let Err(error) = self.reader.read_control_leaves(first_index, CONTROL_PAGE_LEAF_COUNT) {
             return tracing::warn!(log = %self.log, first_index, %error, "sending no command until the control entries can be read");

@@ -2,7 +2,7 @@
 
 use crate::node::{Node, run_blocking};
 use crate::transfer::SourceLinks;
-use orbital_protocol::{Checkpoint, LogId, MAX_VALIDATOR_COUNT, ValidatorId};
+use orbital_protocol::{Checkpoint, LogId, ValidatorId};
 use orbital_transfer::{LogRequest, LogResponse, SourceId};
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -71,9 +71,11 @@ pub(super) fn list_sources(node: &Node) -> Vec<SourceId> {
     let centers = registry.centers.iter().filter(|(id, _)| registry.parameters.has_wan || **id == node.config.center);
     let validator_counts = centers.filter_map(|(id, center)| Some((*id, center.epochs.last()?.members.len())));
     let mut sources = Vec::new();
-    for (center, validator_count) in validator_counts.chain([(SourceId::PREDECESSOR_CENTER, MAX_VALIDATOR_COUNT)]) {
+    for (center, validator_count) in validator_counts {
         sources.extend((0..validator_count).map(|index| SourceId { center, number: ValidatorId::from_index(index) }));
     }
+    let predecessors = node.predecessors.list_numbers().into_iter();
+    sources.extend(predecessors.map(|number| SourceId { center: SourceId::PREDECESSOR_CENTER, number }));
     sources.retain(|source| (source.center, source.number) != (node.config.center, node.config.number));
     sources
 }

@@ -64,7 +64,7 @@ impl KnownOperations {
             return;
         }
         let Some(mut cursors) = self.cursors.try_lock() else { return };
-        for epoch in view.copies.values() {
+        for epoch in view.copies.values().filter(|epoch| epoch.active_branch.reader.require_prefix().is_ok()) {
             let cursor = cursors.entry((epoch.log, epoch.orphaned_branches.len())).or_default();
             if let Err(error) = self.scan_epoch(&epoch.active_branch.reader, cursor) {
                 tracing::warn!(log = %epoch.log, %error, "cannot read governance entries for the archive");

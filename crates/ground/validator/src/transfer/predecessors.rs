@@ -15,19 +15,23 @@ use tokio::{sync::Notify, task::JoinSet, time::timeout};
 /// Each log that a successor fetches takes one connection.
 const DIAL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The newest unused connection of each replaced validator.
+/// The newest unused connection of each replaced validator that has ever connected.
 #[derive(Default)]
 pub(crate) struct Predecessors {
-    connections: Mutex<BTreeMap<ValidatorId, Connection>>,
+    connections: Mutex<BTreeMap<ValidatorId, Option<Connection>>>,
     arrival: Notify,
 }
 
 impl Predecessors {
+    pub fn list_numbers(&self) -> Vec<ValidatorId> {
+        self.connections.lock().keys().copied().collect()
+    }
+
     pub async fn take_connection(&self, number: ValidatorId) -> anyhow::Result<Connection> {
         let wait_for_connection = async {
             loop {
                 let arrival = self.arrival.notified();
-                if let Some(connection) = self.connections.lock().remove(&number) {
+                if let Some(connection) = self.connections.lock().get_mut(&number).and_then(Option::take) {
                     return connection;
                 }
                 arrival.await;
@@ -48,7 +52,7 @@ pub(crate) fn identify_predecessor(node: &Node, key: &PeerKey) -> Option<(LogId,
 }
 
 pub(crate) fn accept_predecessor(node: &Node, last_log: LogId, number: ValidatorId, connection: Connection) {
-    node.predecessors.connections.lock().insert(number, connection);
+    node.predecessors.connections.lock().insert(number, Some(connection));
     node.predecessors.arrival.notify_waiters();
     node.driver.send_event(move |driver| driver.machine.handle_predecessor(last_log, number));
 }
