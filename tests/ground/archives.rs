@@ -263,3 +263,31 @@ async fn fetch_log_that_exceeds_the_disk(is_end_lost: bool) {
     center.wait_until_ready([7]).await;
     wait_for_status(&center, 7, 0, None, Ok(EntryStatus::RootFinal)).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_all_past_epochs_on_one_thread() {
+    let mut center = TestCenter::start_processes().await;
+    let mut gateway = TestGateway::start(&center);
+    for epoch in 0..4 {
+        let validators = center.fleet.fleet.create_validator_set(LOG, 7);
+        gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+        gateway
+            .finalize_anchors(&mut center, LogId { epoch, ..LOG }, |state| state.status == EpochStatus::Closed)
+            .await;
+    }
+    center.kill_process(1);
+    let location = create_location(&center);
+    let archive = ArchiveConfig { location: location.clone().into(), retained_bytes: 0 };
+    ValidatorConfig::update_file(&get_config_path(&center, 1), |config| config.archive = Some(archive)).unwrap();
+    center.start_process(1);
+    let objects = orbital_storage::object_stores::open_object_store(&location).unwrap();
+    let has_records = |epoch| objects.read_object(&format!("epoch-{epoch}/records-00000000"), None).unwrap().is_some();
+    wait_until("each closed epoch is archived", async || (0..4).all(has_records)).await;
+    let task_path = format!("/proc/{}/task", center.supervisor.get_pid(get_process_id(1)).unwrap());
+    let count_archivers = || {
+        let names =
+            fs::read_dir(&task_path).unwrap().flatten().map(|task| fs::read_to_string(task.path().join("comm")));
+        names.flatten().filter(|name| name == "archiver\n").count()
+    };
+    wait_until("the first three epochs share a thread", async || count_archivers() == 3).await;
+}

@@ -2,6 +2,7 @@
 
 use crate::archive_history::ArchiveHistory;
 use crate::disk_origin::DiskOriginStore;
+use crate::maintenance::PastTasks;
 use crate::mirror::get_mirror_directory_name;
 use orbital_config::ValidatorConfig;
 use orbital_protocol::{LogId, ledger::ArchiveStatus};
@@ -25,6 +26,7 @@ const FAILURE_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) struct Archive {
     pub retained_bytes: u64,
+    pub past_tasks: PastTasks,
     reads: Arc<BoundedStore>,
     uploads: Arc<BoundedStore>,
     /// The archives of `archive_group`, with `None` in place of the own one. They are only read.
@@ -93,6 +95,7 @@ impl Archive {
             reads: Arc::new(BoundedStore::new(reads, Some(READ_TIMEOUT))),
             uploads: Arc::new(BoundedStore::new(uploads, None)),
             retained_bytes: archive.retained_bytes,
+            past_tasks: PastTasks::default(),
             peers,
             directory,
             history,

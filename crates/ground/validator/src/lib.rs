@@ -13,7 +13,8 @@
 //! | `finality` | 1 per epoch | anchors, fork detection, command bundles |
 //! | `index` | 1 per checkpoint | writes a log's command index |
 //! | `maintenance` | 1 per epoch | scrubs and repairs the entry log |
-//! | `archiver` | 1 per epoch, and one per request | uploads the entry log and releases its segments |
+//! | `archiver` | 1 per epoch, 1 for all past ones, and one per request | uploads, releases and shards the entry log; fetches what precedes its snapshot |
+//! | `snapshot` | 1 per empty log, briefly | asks the peers for a snapshot |
 //! | `transfer` | 1 per epoch | fetches what consensus does not write: repairs, closed epochs and mirrors |
 //! | `past-*` | 3 | replace `log-sync`, `maintenance`, `finality` and `transfer` of all but a center's last two epochs |
 //!

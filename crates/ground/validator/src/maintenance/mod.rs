@@ -7,7 +7,7 @@ mod retention;
 mod scrubbing;
 mod snapshot_search;
 
-pub(crate) use retention::spawn_archiver;
+pub(crate) use retention::{PastTasks, spawn_archiver};
 pub(crate) use scrubbing::ScrubTask;
 pub(crate) use snapshot_search::start_snapshot_search;
 
@@ -65,4 +65,9 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>) -> std::io::Res
         }
         Ok(())
     })
+}
+
+/// Returns false if the validator stops.
+fn sleep_unless_stopped(node: &Node, delay: Duration) -> bool {
+    node.runtime.block_on(node.stop_signal.run_until_cancelled(async { tokio::time::sleep(delay).await })).is_some()
 }

@@ -1,12 +1,13 @@
 //! Runs the archiver, if the configuration names an archive. Its thread holds no lock while it waits for the archive.
 
-use super::{final_prefix::PrefixProver, prefix_fetch::PrefixFetch};
+use super::{final_prefix::PrefixProver, prefix_fetch::PrefixFetch, sleep_unless_stopped};
 use crate::{epoch::Epoch, node::Node};
-use orbital_protocol::{Checkpoint, LogView, Receipt, SignedGovernance};
+use orbital_protocol::{Checkpoint, LogId, LogView, Receipt, SignedGovernance};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload, Sharder};
 use orbital_storage::{LogReader, LogSyncer, StorageError};
 use orbital_validator_proto::EpochView;
+use parking_lot::Mutex;
 use std::sync::{Arc, atomic::Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -31,7 +32,9 @@ pub(crate) fn spawn_archiver(
     syncer: LogSyncer,
     archive: LogArchive,
 ) -> std::io::Result<JoinHandle<()>> {
-    let mut task = RetentionTask {
+    let task = RetentionTask {
+        log: epoch.log,
+        scrub_divisor: 1,
         node: node.clone(),
         syncer,
         archive,
@@ -56,22 +59,54 @@ pub(crate) fn spawn_archiver(
         shard_at: Instant::now(),
         shard_scrub_at: Instant::now(),
     };
-    let epoch = epoch.clone();
+    let is_mirror = epoch.is_mirror;
     node.spawn_thread("archiver", move || {
-        if epoch.is_mirror {
+        if is_mirror {
             crate::mirror::lower_thread_priority();
         }
-        loop {
-            let delay = task.node.find_copy(epoch.log).map_or(super::MIN_SLEEP, |view| task.run_due_steps(&view));
-            let sleep = async { tokio::time::sleep(delay).await };
-            if task.node.runtime.block_on(task.node.stop_signal.run_until_cancelled(sleep)).is_none() {
-                return Ok(());
-            }
+        let node = task.node.clone();
+        if let Some(task) = task.run_until_past() {
+            node.archive.as_ref().expect("an archiver has an archive").past_tasks.add_task(task);
         }
+        Ok(())
     })
 }
 
+/// The tasks of all [past epochs](Node::is_past_epoch), which share the thread of the first one.
+#[derive(Default)]
+pub(crate) struct PastTasks {
+    /// The tasks that the shared thread has not taken yet. `None` while there is no such thread.
+    added_tasks: Mutex<Option<Vec<RetentionTask>>>,
+}
+
+impl PastTasks {
+    /// The first call returns when the validator stops.
+    fn add_task(&self, task: RetentionTask) {
+        match &mut *self.added_tasks.lock() {
+            Some(tasks) => return tasks.push(task),
+            tasks => *tasks = Some(Vec::new()),
+        }
+        let node = task.node.clone();
+        let mut tasks = vec![task];
+        loop {
+            tasks.extend(self.added_tasks.lock().replace(Vec::new()).into_iter().flatten());
+            let scrub_divisor = tasks.len() as u32;
+            let run_task = |task: &mut RetentionTask| {
+                task.scrub_divisor = scrub_divisor;
+                task.run_due_steps()
+            };
+            let delay = tasks.iter_mut().map(run_task).fold(IDLE_DELAY, Duration::min);
+            if !sleep_unless_stopped(&node, delay) {
+                return drop(self.added_tasks.lock().take());
+            }
+        }
+    }
+}
+
 struct RetentionTask {
+    log: LogId,
+    /// Slows the scrubs, so that all past epochs together get the rate of one.
+    scrub_divisor: u32,
     node: Arc<Node>,
     syncer: LogSyncer,
     archive: LogArchive,
@@ -103,9 +138,19 @@ struct RetentionTask {
 }
 
 impl RetentionTask {
+    /// Returns `None` if the validator stops first.
+    fn run_until_past(mut self) -> Option<Self> {
+        while !self.node.is_past_epoch(self.log) {
+            let delay = self.run_due_steps();
+            sleep_unless_stopped(&self.node, delay).then_some(())?;
+        }
+        Some(self)
+    }
+
     /// Returns the delay until the next call. No job waits for another's retry: an upload may need a repair.
-    fn run_due_steps(&mut self, epoch: &EpochView<LogReader>) -> Duration {
+    fn run_due_steps(&mut self) -> Duration {
         let node = self.node.clone();
+        let Some(epoch) = &node.find_copy(self.log) else { return super::MIN_SLEEP };
         let archive = node.archive.as_ref().expect("only a validator with an archive runs an archiver");
         if archive.awaits_disk_origin() {
             return super::MIN_SLEEP;
@@ -192,7 +237,7 @@ impl RetentionTask {
         let Some(sharder) = &mut self.sharder else { return Ok(IDLE_DELAY) };
         match sharder.scrub_shard() {
             Ok(ArchiveProgress::Unfinished) if sharder.is_repairing() => Ok(Duration::ZERO),
-            Ok(ArchiveProgress::Unfinished) => Ok(SHARD_SCRUB_INTERVAL),
+            Ok(ArchiveProgress::Unfinished) => Ok(SHARD_SCRUB_INTERVAL * self.scrub_divisor),
             Ok(_) => Ok(if sharder.is_repairing() { RETRY_DELAY } else { SCRUB_PASS_PAUSE }),
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::error!(log = %epoch.log, %error, "a shard is lost or corrupt, and is being rebuilt");
@@ -208,7 +253,7 @@ impl RetentionTask {
         let Some(archiver) = &mut self.archiver else { return Ok(IDLE_DELAY) };
         let result = archiver.scrub_archive(&self.syncer);
         if matches!(result, Ok(ArchiveProgress::Unfinished)) {
-            return Ok(if archiver.is_repairing() { Duration::ZERO } else { SCRUB_INTERVAL });
+            return Ok(if archiver.is_repairing() { Duration::ZERO } else { SCRUB_INTERVAL * self.scrub_divisor });
         }
         if matches!(result, Err(StorageError::Corrupt { .. })) {
             self.node.scrub_error_count.fetch_add(1, Ordering::Relaxed);

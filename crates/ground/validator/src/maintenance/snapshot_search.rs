@@ -1,6 +1,7 @@
 //! Asks the sources of an empty log for a snapshot, on a thread of its own. [`SnapshotOffers`] has the rule.
 
 use super::final_prefix::{PrefixProver, list_sources};
+use super::sleep_unless_stopped;
 use crate::{node::Node, transfer::SourceLinks};
 use orbital_protocol::LogId;
 use orbital_transfer::{LogRequest, LogResponse, LogSnapshot, SnapshotOffers, SourceReply};
@@ -43,7 +44,7 @@ fn find_snapshot(node: &Arc<Node>, log: LogId) -> Option<LogSnapshot> {
                 return Some(snapshot.clone());
             }
         }
-        node.runtime.block_on(node.stop_signal.run_until_cancelled(async { tokio::time::sleep(RETRY_DELAY).await }))?;
+        sleep_unless_stopped(node, RETRY_DELAY).then_some(())?;
     }
     tracing::warn!(%log, "fewer than a quorum of validators offer the same snapshot; fetching the whole log");
     None
