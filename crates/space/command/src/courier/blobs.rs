@@ -26,6 +26,8 @@ pub struct ImageClaim {
     pub image: BlobId,
     /// The transfer cannot wait until another load has run.
     pub is_urgent: bool,
+    /// When this node received the load.
+    pub received_at: MissionTime,
 }
 
 pub struct BlobStore {
@@ -36,6 +38,8 @@ pub struct BlobStore {
     needed: Vec<BlobId>,
     /// The images of urgent claims that do not fit.
     displaced: BTreeSet<BlobId>,
+    /// The latest [`ImageClaim::received_at`] of each image.
+    claim_times: BTreeMap<BlobId, MissionTime>,
     /// The open loads that clients have named for an upload. They may still await their approval.
     pub announced_loads: Vec<OrderSummary>,
     /// Blobs that a client has uploaded ahead of their command, to this gateway or to another.
@@ -70,6 +74,7 @@ impl BlobStore {
             blobs,
             needed: Vec::new(),
             displaced: BTreeSet::new(),
+            claim_times: BTreeMap::new(),
             announced_loads,
             uploads,
             changed,
@@ -131,13 +136,17 @@ impl BlobStore {
     pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, claims: &[ImageClaim], images: Vec<BlobId>) {
         self.revision += 1;
         let named = BTreeSet::from_iter(registered.iter().chain(&images));
-        let ended = Vec::from_iter(self.needed.iter().copied().filter(|id| !named.contains(id)));
+        let ended = self.needed.iter().copied().filter(|id| !named.contains(id) && !self.is_uploaded_again(*id));
+        let ended = Vec::from_iter(ended);
         ended.into_iter().for_each(|id| self.release_upload(id));
         self.needed = registered;
         let mut free_bytes = self.max_bytes;
         let mut selected = BTreeSet::new();
         self.displaced.clear();
-        for &ImageClaim { image, is_urgent } in claims {
+        self.claim_times.clear();
+        for &ImageClaim { image, is_urgent, received_at } in claims {
+            let claim_time = self.claim_times.entry(image).or_default();
+            *claim_time = received_at.max(*claim_time);
             if selected.contains(&image) || self.needed.contains(&image) {
                 continue;
             }
@@ -170,6 +179,11 @@ impl BlobStore {
     pub fn remove_announced_loads(&mut self, has_ended: impl Fn(&OrderSummary) -> bool) {
         let ended = Vec::from_iter(self.announced_loads.extract_if(.., |load| has_ended(load)));
         ended.iter().filter_map(|load| load.image).for_each(|id| self.release_upload(id));
+    }
+
+    /// Returns whether the upload of `id` followed its last load. It is then for a load that is not announced, as in format 3.
+    fn is_uploaded_again(&self, id: BlobId) -> bool {
+        self.uploads.get(&id).zip(self.claim_times.get(&id)).is_some_and(|(upload, time)| upload.time > *time)
     }
 
     /// Makes an upload evictable, unless an announced load still names it.

@@ -206,6 +206,7 @@ impl Courier {
         let create_claim = |load: &RankedLoad<'_>| ImageClaim {
             image: load.image,
             is_urgent: urgent_commands.contains(&load.command),
+            received_at: load.held.received_at,
         };
         urgent.into_iter().chain(deferrable).map(create_claim).collect()
     }

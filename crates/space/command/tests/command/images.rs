@@ -215,9 +215,8 @@ fn keep_image_of_unapproved_load_until_its_window_ends() {
     assert_eq!([4, 25].map(is_image_of_unapproved_load_kept), [true, false]);
 }
 
-/// A known bug: in format 3 an upload cannot name its order. See journal/bug-unapproved-load-loses-image.md.
+/// In format 3 an upload cannot name its order.
 #[test]
-#[should_panic(expected = "the image of the unapproved load is evicted")]
 fn keep_image_that_is_uploaded_again_without_its_order() {
     let Fixture { mut ledger, mut gateway, .. } = Fixture::new();
     let image = gateway.upload_blob(START, OWNER, b"image").unwrap();
