@@ -159,6 +159,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A cancelled campaign delays a later burn on a crosslink](bug-cancelled-campaign-delays-later-burn.md)
 - [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
 - [A cancelled pass hid the run of a burn](bug-cancelled-pass-hides-run.md)
+- [A cancelled command that only a carrier could deliver never ended](bug-carrier-lacks-request-for-cancelled-command.md)
 - [A carrier started a cancelled successor, or never got its predecessor](bug-carrier-starts-cancelled-successor.md)
 - [A current client logs nothing at a center of 10e8ad4](bug-client-before-center.md)
 - [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)

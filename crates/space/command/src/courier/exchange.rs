@@ -188,12 +188,16 @@ impl Courier {
             || held.report.as_ref().is_none_or(|report| report.get_receipt().is_none())
     }
 
-    /// Returns whether the report may still have to reach the ground, or retires a bundle that the peer has listed.
+    /// Returns whether the report may still have to reach the ground, or concerns a bundle or cancellation that the peer has
+    /// listed. A carrier withholds a cancelled command until it holds the target's request for it; see [`Self::is_evidence_due`].
     fn needs_carrier(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> bool {
         let is_on_ground =
             self.config.node.is_center() || held.listed_by.len() >= get_required_center_count(&self.root.registry);
-        let has_bundle = |outcome: &Outcome| known.contains(&Tag::from_command(outcome.satellite, outcome.command));
-        !is_on_ground || held.outcomes.iter().any(has_bundle)
+        let is_listed = |outcome: &Outcome| {
+            known.contains(&Tag::from_command(outcome.satellite, outcome.command))
+                || self.cancellations.list_by_id(outcome.command).any(|held| known.contains(&held.tag))
+        };
+        !is_on_ground || held.outcomes.iter().any(is_listed)
     }
 
     fn count_missing_proofs(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> usize {

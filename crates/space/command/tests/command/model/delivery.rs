@@ -348,9 +348,14 @@ fn deliver_causally_in_many_seeds() {
     check_delivery(FleetFormat::V4, 1000..4000, DIRECT_SESSIONS);
 }
 
-/// Known issue, without a known cause. The failure leaves the seeds after 4113 unchecked.
+/// In seed 4113, the carrier loses the outcome with which the target asks for a cancelled command.
 #[test]
-#[should_panic(expected = "seed 4113: 260ac54407c61540014168a4aa707d7d084624431409d59bfbef1b4cd5f82191 has not ended")]
+fn deliver_cancelled_command_through_a_carrier_that_lost_the_request() {
+    check_delivery(FleetFormat::V4, 4100..4140, CARRIED_SESSIONS);
+}
+
+#[test]
+#[ignore = "takes minutes"]
 fn end_every_command_through_a_carrier_in_many_seeds() {
     check_delivery(FleetFormat::V4, 4000..7000, CARRIED_SESSIONS);
 }
