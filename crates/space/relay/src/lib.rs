@@ -9,6 +9,7 @@
 //! and make every [critical](RecordName::is_critical) one durable before acting on anything else in them.
 
 mod briefings;
+mod carriage;
 mod catch_up_links;
 pub mod driver;
 mod message;

@@ -1,5 +1,6 @@
 //! The composition of radio, root replica and courier.
 
+use crate::carriage::{CarrierSelector, is_fleet_flooded};
 use crate::pruned_anchors::PrunedAnchors;
 use crate::traffic::Traffic;
 use crate::{
@@ -18,6 +19,8 @@ use std::sync::Arc;
 /// The courier's records are written at the end of a pass, or this long after the last write. Cancellations never wait.
 const COURIER_WRITE_INTERVAL_MS: u64 = 600_000;
 const COURIER_RECORD_VERSION: u8 = 2;
+/// An open pass follows a change of the plan or of the WAN at the first input after this time.
+const CARRIAGE_INTERVAL_MS: u64 = 60_000;
 
 /// The layers above the radio.
 struct Protocols {
@@ -26,6 +29,7 @@ struct Protocols {
     briefings: Briefings,
     plans: Plans,
     pruned_anchors: PrunedAnchors,
+    carriers: CarrierSelector,
     /// The peers of the open sessions.
     peers: BTreeSet<NodeId>,
     /// Of each peer that has had a session.
@@ -43,6 +47,7 @@ pub struct Relay {
     snapshot: Arc<RootSnapshot>,
     root: Arc<RootState>,
     last_time: MissionTime,
+    last_carriage_update: MissionTime,
     view: Option<View>,
     plan_id: BlobId,
     events: Vec<NodeEvent>,
@@ -95,6 +100,7 @@ impl Relay {
                 briefings: Briefings::default(),
                 plans,
                 pruned_anchors,
+                carriers: CarrierSelector::default(),
                 peers: BTreeSet::new(),
                 traffic: BTreeMap::new(),
             },
@@ -102,6 +108,7 @@ impl Relay {
             verifier,
             root,
             last_time: now,
+            last_carriage_update: now,
             view: None,
             plan_id,
             events: Vec::new(),
@@ -207,6 +214,7 @@ impl Relay {
         self.protocols.plans.open_session(now, peer, kind);
         self.protocols.peers.insert(peer);
         self.protocols.traffic.entry(peer).or_default().start_session(now);
+        self.update_carriage(now, peer);
     }
 
     pub fn close_session(&mut self, peer: NodeId) {
@@ -280,6 +288,10 @@ impl Relay {
         }
         self.follow_base_plan();
         self.update_plan(now);
+        if now.0.abs_diff(self.last_carriage_update.0) >= CARRIAGE_INTERVAL_MS {
+            self.last_carriage_update = now;
+            self.protocols.peers.clone().into_iter().for_each(|peer| self.update_carriage(now, peer));
+        }
         let view = self.protocols.replica.get_view();
         if self.view.replace(view) != Some(view) {
             self.events.push(NodeEvent::View { time: now, view });
@@ -417,6 +429,18 @@ impl Relay {
         self.radio.set_head(&self.snapshot);
         self.protocols.pruned_anchors.follow_head(&self.root);
         self.protocols.courier.set_root_state(now, self.root.clone());
+    }
+
+    /// Tells both layers whether the session with `peer` is a ground pass of a satellite that is no carrier.
+    fn update_carriage(&mut self, now: MissionTime, peer: NodeId) {
+        let Protocols { replica, courier, plans, carriers, .. } = &mut self.protocols;
+        if self.setup.node.is_center() && peer.is_satellite() {
+            let is_direct = !carriers.is_carrier(now, peer, replica, plans.get_current_plan());
+            replica.set_pass_direct(peer, is_direct);
+            courier.set_pass_direct(peer, is_direct);
+        } else if self.setup.node.is_satellite() && peer.is_center() {
+            courier.set_pass_direct(peer, !is_fleet_flooded(replica));
+        }
     }
 
     fn update_plan(&mut self, now: MissionTime) {

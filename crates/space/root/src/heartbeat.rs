@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 10 * MINUTE_MS;
 /// A gateway reports a ground proposer as silent after this time without its heartbeat on the WAN.
 pub(crate) const WAN_SILENCE_MS: u64 = 5 * HEARTBEAT_INTERVAL_MS / 2;
+/// A gateway beyond a partition counts as dead after this time without a heartbeat: the longest usual gap between passes.
+const PARTITION_TIMEOUT_MS: u64 = 6 * crate::HOUR_MS;
 /// Bounds how often one source can make the fleet verify and forward a heartbeat.
 const MIN_ACCEPT_INTERVAL_MS: u64 = MINUTE_MS;
 
@@ -30,35 +32,58 @@ pub struct SignedHeartbeat {
     pub authorization: Authorization,
 }
 
-/// The newest heartbeat of each source, with the local time of its arrival.
+/// The newest heartbeat of each source.
 #[derive(Clone, Default)]
-pub(crate) struct HeartbeatTable(BTreeMap<Proposer, (Arc<SignedHeartbeat>, MissionTime)>);
+pub(crate) struct HeartbeatTable(BTreeMap<Proposer, HeldHeartbeat>);
+
+#[derive(Clone)]
+struct HeldHeartbeat {
+    signed: Arc<SignedHeartbeat>,
+    /// By the local clock.
+    arrival: MissionTime,
+    /// It is another gateway's, and has arrived from a third node.
+    is_indirect: bool,
+}
 
 impl HeartbeatTable {
     pub fn get_time(&self, source: Proposer) -> Option<MissionTime> {
-        self.0.get(&source).map(|entry| entry.0.heartbeat.time)
+        self.0.get(&source).map(|held| held.signed.heartbeat.time)
     }
 
     pub fn get_arrival(&self, source: Proposer) -> Option<MissionTime> {
-        self.0.get(&source).map(|entry| entry.1)
+        self.0.get(&source).map(|held| held.arrival)
     }
 
     pub fn is_reporting_silence(&self, source: Proposer) -> bool {
-        self.0.get(&source).is_some_and(|entry| !entry.0.heartbeat.silent_proposers.is_empty())
+        self.0.get(&source).is_some_and(|held| !held.signed.heartbeat.silent_proposers.is_empty())
     }
 
     pub fn is_new(&self, now: MissionTime, heartbeat: &Heartbeat) -> bool {
-        self.0.get(&heartbeat.source).is_none_or(|(known, arrival)| {
-            heartbeat.time > known.heartbeat.time && now.get_ms_since(*arrival) >= MIN_ACCEPT_INTERVAL_MS
+        self.0.get(&heartbeat.source).is_none_or(|held| {
+            heartbeat.time > held.signed.heartbeat.time && now.get_ms_since(held.arrival) >= MIN_ACCEPT_INTERVAL_MS
         })
     }
 
     pub fn insert_heartbeat(&mut self, now: MissionTime, signed: Arc<SignedHeartbeat>) {
-        self.0.insert(signed.heartbeat.source, (signed, now));
+        self.0.insert(signed.heartbeat.source, HeldHeartbeat { signed, arrival: now, is_indirect: false });
+    }
+
+    /// Records that the newest heartbeat of `source` has come from `peer` to `node`.
+    pub fn record_sender(&mut self, source: Proposer, peer: NodeId, node: NodeId) {
+        if let (Some(held), Proposer::Node(signer)) = (self.0.get_mut(&source), source) {
+            held.is_indirect = signer.is_center() && signer != peer && signer != node;
+        }
+    }
+
+    /// On a gateway: returns whether another gateway is alive, and the WAN does not deliver its heartbeats.
+    pub fn has_indirect_gateway(&self, now: MissionTime) -> bool {
+        self.0
+            .values()
+            .any(|held| held.is_indirect && now.0.abs_diff(held.signed.heartbeat.time.0) <= PARTITION_TIMEOUT_MS)
     }
 
     pub fn list_heartbeats(&self) -> impl Iterator<Item = &Arc<SignedHeartbeat>> {
-        self.0.values().map(|entry| &entry.0)
+        self.0.values().map(|held| &held.signed)
     }
 
     /// Keeps the heartbeats that matter in `view`.
@@ -67,7 +92,7 @@ impl HeartbeatTable {
     }
 
     pub fn clamp_arrivals(&mut self, now: MissionTime) {
-        self.0.values_mut().for_each(|entry| entry.1 = entry.1.min(now));
+        self.0.values_mut().for_each(|held| held.arrival = held.arrival.min(now));
     }
 
     /// Lists the ground proposers that a gateway, listening since `start`, has stopped hearing.

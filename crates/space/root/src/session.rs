@@ -61,6 +61,8 @@ pub(crate) struct Session {
     /// Whether this one-way pass sends the blocks from the oldest on, however many they are.
     pub is_sending_all_blocks: bool,
     pub budget: BudgetState,
+    /// See [`crate::Replica::set_pass_direct`].
+    pub is_direct: bool,
     /// The highest block that the peer has listed or been sent. A replayed summary does not lower it.
     pub highest_block: Position,
     /// The last block from this peer. Its branch is exempt from eviction, since a certificate may follow.

@@ -150,9 +150,9 @@ impl BundleStore {
         if has_own_tag { held.copy_tag } else { held.tag }
     }
 
-    /// Lists the tags that decline the held bundles. A command also declines the only copy that a peer has of it.
-    pub fn list_inventory_tags(&self) -> impl Iterator<Item = Tag> {
-        self.list_entries().flat_map(|(command, held)| {
+    /// Lists the tags that decline the bundles for `target`. A command also declines the only copy that a peer has of it.
+    pub fn list_inventory_tags(&self, target: NodeId) -> impl Iterator<Item = Tag> {
+        self.list_target_entries(target).flat_map(|(command, held)| {
             let tag = self.get_exchange_tag(*command, held);
             let needs_order_tag = tag != held.tag && !held.get_order().action.is_control();
             [tag].into_iter().chain(needs_order_tag.then_some(held.tag))

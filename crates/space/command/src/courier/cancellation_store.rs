@@ -4,6 +4,7 @@ use super::{Priority, Share, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 
 /// Per operator, of the cancellations for the node itself.
@@ -91,9 +92,12 @@ impl CancellationStore {
         self.cancellations.values()
     }
 
-    /// Lists each target that has had a cancellation.
     pub fn list_targets(&self) -> impl Iterator<Item = NodeId> {
-        self.generations.keys().copied()
+        list_distinct_targets(&self.cancellations)
+    }
+
+    pub fn list_retired_targets(&self) -> impl Iterator<Item = NodeId> {
+        list_distinct_targets(&self.retirement_times)
     }
 
     pub fn list_for_target(&self, target: NodeId) -> impl Iterator<Item = &HeldCancellation> {
@@ -118,8 +122,8 @@ impl CancellationStore {
         self.list_by_id(signed.order.compute_id()).find(|held| held.get_command() == signed)
     }
 
-    pub fn list_retired_tags(&self) -> impl Iterator<Item = Tag> {
-        self.retirement_times.keys().map(|(_, tag)| *tag)
+    pub fn list_retired_tags(&self, target: NodeId) -> impl Iterator<Item = Tag> {
+        self.retirement_times.range((target, Tag(0))..=(target, Tag(u64::MAX))).map(|((_, tag), _)| *tag)
     }
 
     pub fn get_cancellation(&self, target: NodeId, tag: Tag) -> Option<&HeldCancellation> {
@@ -187,4 +191,9 @@ impl CancellationStore {
         let keys = index.range((command, (NodeId(0), Tag(0)))..).take_while(move |(other, _)| *other == command);
         keys.map(|(_, key)| &self.cancellations[key])
     }
+}
+
+fn list_distinct_targets<Value>(map: &BTreeMap<Key, Value>) -> impl Iterator<Item = NodeId> {
+    let find_next = |target: &NodeId| map.range((Bound::Excluded((*target, Tag(u64::MAX))), Bound::Unbounded)).next();
+    std::iter::successors(map.keys().next().map(|key| key.0), move |target| find_next(target).map(|(key, _)| key.0))
 }

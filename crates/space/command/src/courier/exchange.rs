@@ -22,8 +22,15 @@ const MAX_RETURNED_BYTES: usize = 32 * 1024;
 const SHORT_FORWARDING_PERIOD_MS: u64 = 6 * HOUR_MS;
 
 impl Courier {
-    /// Lists this node's requests for proofs, then the reports and proofs that it holds, those of `peer` first.
-    pub(super) fn list_report_tags(&self, now: MissionTime, peer: NodeId) -> Vec<Tag> {
+    /// Lists this node's requests for proofs, then the reports and proofs of `satellites`, those of `peer` first.
+    /// `is_complete` adds this node's old links that `peer` has never listed.
+    pub(super) fn list_report_tags(
+        &self,
+        now: MissionTime,
+        peer: NodeId,
+        satellites: &BTreeSet<NodeId>,
+        is_complete: bool,
+    ) -> Vec<Tag> {
         let node = self.config.node;
         let mut tags = Vec::new();
         for unproven in
@@ -33,12 +40,16 @@ impl Courier {
             tags.extend(unproven.final_centers.iter().map(|center| unproven.key.tag.to_proof_tag(*center)));
         }
         let mut listed = Vec::new();
-        for (id, store) in &self.outcomes.reports {
+        let ids = satellites.iter().copied().flat_map(StoreId::for_all_keys);
+        for (id, store) in ids.filter_map(|id| self.outcomes.reports.get_key_value(&id)) {
             let is_offered_by_signer = id.satellite == peer && node.is_center();
             // The peer returns every outcome of a starting satellite that this list omits.
             let is_starting = id.satellite == node && !self.outcomes.has_returned_outcomes;
             let is_listed = |held: &&HeldReport| {
-                is_offered_by_signer || held.is_circulating(now) || (is_starting && held.report.is_some())
+                let is_unlisted = is_complete && id.satellite == node && !held.listed_by.contains(&peer);
+                is_offered_by_signer
+                    || held.is_circulating(now)
+                    || ((is_starting || is_unlisted) && held.report.is_some())
             };
             let is_carrier = peer.is_satellite() && !is_offered_by_signer && !is_starting;
             let max_count = if is_carrier { MAX_CARRIED_TAG_COUNT } else { usize::MAX };
@@ -73,6 +84,7 @@ impl Courier {
     ) -> Vec<(Rank, Position, Item)> {
         let known = &session.known;
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
+        let is_flooding = satellite == peer || !self.is_direct_uplink(session);
         let mut items = Vec::new();
         let ids =
             StoreId::for_all_keys(satellite).into_iter().filter(|_| satellite == peer || !self.is_retired_peer(peer));
@@ -85,7 +97,9 @@ impl Courier {
                 let (is_offered, lifetime_ms) = match &window {
                     None => (held.is_circulating(now) || (is_own && !held.listed_by.contains(&peer)), lifetime_ms),
                     Some(window) if !window.contains(&held.key) => continue,
-                    Some(_) if requested_keys.contains(&held.key) || self.is_flooded(held) => (true, lifetime_ms),
+                    Some(_) if requested_keys.contains(&held.key) || (is_flooding && self.is_flooded(held)) => {
+                        (true, lifetime_ms)
+                    }
                     Some(_) => (self.needs_carrier(held, known), lifetime_ms.min(SHORT_FORWARDING_PERIOD_MS)),
                 };
                 if is_offered && is_repetition_due(held.received_at) {

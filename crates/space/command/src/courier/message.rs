@@ -71,7 +71,7 @@ impl ForwardedReport {
     }
 }
 
-/// Every message but an inventory, a list of requests or a manifest verifies on its own.
+/// Every message but an inventory, its scope, a list of requests or a manifest verifies on its own.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CourierMessage {
     /// Opens a session: what the sender does not need, and its requests for proofs. `is_starting` asks for
@@ -121,6 +121,9 @@ pub enum CourierMessage {
         finality: CommandFinality,
         commands: PackedCommands,
     },
+    /// Precedes a satellite's inventory: the other satellites whose data it may hold. That inventory then lists every report that
+    /// the satellite would offer, so a gateway can answer it without reading the whole fleet's data.
+    Scope(Vec<NodeId>),
 }
 
 /// The messages that can start a command.

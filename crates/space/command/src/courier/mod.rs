@@ -12,6 +12,7 @@ mod briefing;
 mod bundles;
 mod cancellation_store;
 mod cancellations;
+mod carriage;
 mod chain;
 mod changes;
 mod copies;
@@ -21,6 +22,7 @@ mod eviction;
 mod exchange;
 mod image_order;
 mod intake;
+mod inventory;
 mod key_operations;
 mod message;
 mod migration;
@@ -57,6 +59,7 @@ use crate::{Blob, HOUR_MS};
 use blobs::BlobStore;
 use bundles::{BundleStore, HeldBundle, MAX_BUNDLE_BYTES};
 use cancellation_store::CancellationStore;
+use carriage::OverdueSatellites;
 use changes::ChangeLog;
 use eviction::Eviction;
 use image_order::ImageStore;
@@ -171,6 +174,7 @@ pub struct Courier {
     stalls: Stalls,
     changes: ChangeLog,
     router: Router,
+    overdue: OverdueSatellites,
     sessions: BTreeMap<NodeId, CourierSession>,
     peers: BTreeMap<NodeId, PeerState>,
     /// The start of a gateway, until [`Self::mark_cancellations_complete`].
@@ -210,6 +214,7 @@ impl Courier {
             stalls: Stalls::default(),
             changes: ChangeLog::default(),
             router: Router::new(config.plan.clone()),
+            overdue: OverdueSatellites::default(),
             sessions: BTreeMap::new(),
             peers: BTreeMap::new(),
             incomplete_since: is_gateway.then_some(now),
@@ -315,6 +320,7 @@ impl Courier {
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: CourierMessage, is_fresh: bool) {
         match message {
             CourierMessage::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, is_starting),
+            CourierMessage::Scope(satellites) => self.handle_scope(peer, satellites),
             CourierMessage::BlobRequests(requests) => self.handle_blob_requests(now, peer, requests),
             CourierMessage::ReturnedOutcomes(outcomes) => {
                 self.outcomes.has_returned_outcomes |= self.handle_reports(now, peer, outcomes) && is_fresh;

@@ -21,8 +21,7 @@ impl Courier {
         satellites.extend(changes.into_iter().flatten());
         if is_reset {
             session.blocked_targets.clear();
-            satellites.extend(self.bundles.list_targets().chain(self.cancellations.list_targets()).chain([peer]));
-            satellites.extend(self.outcomes.reports.keys().map(|id| id.satellite));
+            satellites.extend(self.list_relevant_satellites(now, peer, session));
         }
         if satellites.is_empty() {
             return;
@@ -61,7 +60,7 @@ impl Courier {
         // They stay blocking, so that nothing for `satellite` leaves without them.
         let is_carried_in_vain = satellite != peer
             && (self.is_retired_peer(peer)
-                || (bundles.is_empty() && !self.has_due_cancellation(peer, session, satellite)));
+                || (bundles.is_empty() && !self.needs_carried_cancellations(peer, session, satellite)));
         if is_carried_in_vain {
             items.clear();
         }
@@ -109,10 +108,6 @@ impl Courier {
             (rank, Position::Cancellation(!is_on_board, !has_bundle, held.received_at), item)
         });
         items.collect()
-    }
-
-    fn has_due_cancellation(&self, peer: NodeId, session: &CourierSession, target: NodeId) -> bool {
-        self.cancellations.list_active(target).any(|held| self.is_repetition_due(peer, session, held.received_at))
     }
 
     fn list_key_operation_items(&self, peer: NodeId, session: &CourierSession) -> Vec<(Rank, Position, Item)> {
@@ -257,28 +252,5 @@ impl Courier {
             return held.get_image().is_some() && is_overdue(now, held);
         }
         is_overdue(now, held) || is_useful_carrier
-    }
-
-    /// Returns whether `peer` should get the commands for `target` before they are overdue.
-    fn is_useful_carrier(
-        &mut self,
-        now: MissionTime,
-        peer: NodeId,
-        session: &mut CourierSession,
-        target: NodeId,
-    ) -> bool {
-        let node = self.config.node;
-        let registry = &self.root.registry;
-        if peer.is_center() {
-            return session.kind == SessionKind::TwoWayPass || !registry.parameters.has_wan;
-        }
-        if !registry.parameters.has_wan || target == peer || target == node {
-            return true;
-        }
-        let is_connected =
-            |center: &NodeId| node.is_satellite() || *center == node || self.sessions.contains_key(center);
-        let antennas = registry.centers.keys().copied().filter(is_connected).collect();
-        let routes = session.routes.get_or_insert_with(|| self.router.compute_routes(now, registry, peer));
-        self.router.is_shortcut(now, routes, target, &antennas)
     }
 }

@@ -5,24 +5,22 @@ use super::barrier::{Barrier, ReceivedManifest};
 use super::blobs::MAX_UPLOAD_COUNT;
 use super::bundles::HeldBundle;
 use super::intake::FailureKind;
+use super::inventory::INVENTORY_INTERVAL_MS;
 use super::message::Payload;
 use super::queue::{Item, QueuedCommand, Rank, SendQueue};
 use super::routing::CarrierRoutes;
 use super::{Courier, CourierMessage, Event, ForwardedReport, Priority, Share, Tag};
-use crate::{Blob, CHUNK_BYTES, HOUR_MS};
+use crate::{Blob, CHUNK_BYTES};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-const MAX_INVENTORY_TAG_COUNT: usize = 8192;
-const MAX_WAN_INVENTORY_TAG_COUNT: usize = 65_536;
-/// A pass that lasts longer than this repeats its opening exchange.
-const INVENTORY_INTERVAL_MS: u64 = HOUR_MS;
 /// The end of a one-way pass cuts off the chunks that the link has buffered, so the next pass repeats this many.
 const BLIND_OVERLAP_CHUNK_COUNT: u32 = 2;
 const MAX_BLOB_REQUEST_COUNT: usize = 256;
 /// Per pass, for data that is neither for the peer nor from this node.
 pub const CARRIAGE_BUDGET_BYTES: usize = 128 * 1024;
-/// The budget of the pass does not apply to this part of it, so that other traffic cannot stop all carriage.
+/// The budget of the pass does not apply to this part of it, so that other traffic cannot stop all carriage. A direct
+/// uplink has no more.
 const MIN_CARRIAGE_BYTES: usize = 12 * 1024;
 /// Carried cancellations get this much after carriage has ended, because the peer may already carry their commands.
 const CANCELLATION_RESERVE_BYTES: usize = 8 * 1024;
@@ -36,12 +34,6 @@ pub enum SessionKind {
     /// No inventory will arrive.
     OneWayPass,
     Wan,
-}
-
-impl SessionKind {
-    fn get_max_tag_count(self) -> usize {
-        if self == Self::Wan { MAX_WAN_INVENTORY_TAG_COUNT } else { MAX_INVENTORY_TAG_COUNT }
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,13 +56,17 @@ pub struct PeerState {
 #[derive(Default)]
 pub struct CourierSession {
     pub(super) kind: SessionKind,
+    /// See [`Courier::set_pass_direct`].
+    pub(super) is_direct: bool,
+    /// The peer, and the satellites of its last [`CourierMessage::Scope`].
+    pub(super) peer_scope: Option<BTreeSet<NodeId>>,
     is_inventory_due: bool,
     /// When the last inventory was sent, and when that of the peer arrived.
     inventory_time: MissionTime,
     pub(super) peer_inventory_time: Option<MissionTime>,
     /// The peer, once its inventory has arrived.
     pub(super) answering_peer: Option<NodeId>,
-    is_return_due: bool,
+    pub(super) is_return_due: bool,
     is_head_due: bool,
     /// What the peer has listed in its last inventory.
     pub(super) inventory: BTreeSet<Tag>,
@@ -251,29 +247,6 @@ impl Courier {
         message
     }
 
-    pub(super) fn handle_inventory(&mut self, now: MissionTime, peer: NodeId, mut tags: Vec<Tag>, is_starting: bool) {
-        let Some(session) = self.sessions.get_mut(&peer) else { return };
-        // Without this limit, a peer could make this node send everything again and again.
-        let is_early = |time: MissionTime| now.0.abs_diff(time.0) < INVENTORY_INTERVAL_MS / 2;
-        if session.peer_inventory_time.is_some_and(is_early) && session.kind != SessionKind::Wan {
-            return;
-        }
-        tags.truncate(session.kind.get_max_tag_count());
-        self.peers.entry(peer).or_default().passes.record_answer(now);
-        session.inventory = tags.into_iter().collect();
-        if session.peer_inventory_time.replace(now).is_some() {
-            session.forget_sent_items();
-        }
-        session.known.extend(&session.inventory);
-        session.answering_peer = Some(peer);
-        session.is_return_due = is_starting && peer.is_satellite();
-        session.queue_revision = None;
-        let known = session.known.clone();
-        let inventory = session.inventory.clone();
-        self.record_listed_commands(peer, &inventory);
-        self.handle_report_tags(now, peer, &known);
-    }
-
     pub(super) fn handle_blob_requests(&mut self, now: MissionTime, peer: NodeId, mut requests: Vec<(BlobId, u32)>) {
         self.record_displaced_images(peer, &requests);
         self.images.unsent_chunk_counts.extend(self.list_unsent_chunk_counts(peer));
@@ -325,13 +298,15 @@ impl Courier {
         if let Some(message) = session.outgoing.pop_front() {
             return Some(message);
         }
-        if std::mem::take(&mut session.is_inventory_due) {
+        if session.is_inventory_due && (session.peer_inventory_time.is_some() || !self.is_direct_uplink(session)) {
+            session.is_inventory_due = false;
             session.inventory_time = now;
             // The peer forgets the displaced images at each inventory.
             session.announced_blobs.retain(|(_, has_zero_count)| !has_zero_count);
             session.announced_revision = None;
             session.is_head_due = session.kind == SessionKind::TwoWayPass && peer.is_center();
-            return Some(self.create_inventory(now, peer, session.kind));
+            self.send_inventory(now, peer, session);
+            return session.outgoing.pop_front();
         }
         if session.peer_inventory_time.is_none() && session.kind != SessionKind::OneWayPass {
             return None;
@@ -389,6 +364,9 @@ impl Courier {
         if !(1..=CARRIAGE_BUDGET_BYTES - MIN_CARRIAGE_BYTES).contains(&session.carriage_budget) {
             return false;
         }
+        if self.is_direct_uplink(session) {
+            return true;
+        }
         let direct_blobs = (session.blob_requests.iter())
             .filter(|(id, _)| self.images.blobs.get_blob(*id).is_some() && self.is_blob_for_peer(*id, peer));
         let chunk_bytes: u64 = direct_blobs.map(|(_, count)| u64::from(*count) * CHUNK_BYTES as u64).sum();
@@ -406,18 +384,6 @@ impl Courier {
             return None;
         }
         self.announce_blob_requests(now, session).or_else(|| self.select_chunk(peer, session))
-    }
-
-    fn create_inventory(&self, now: MissionTime, peer: NodeId, kind: SessionKind) -> CourierMessage {
-        let tags = (self.list_key_operation_tags())
-            .chain(self.bundles.list_inventory_tags())
-            .chain(self.cancellations.list_cancellations().map(|held| held.get_inventory_tag()))
-            .chain(self.list_report_tags(now, peer))
-            .chain(self.cancellations.list_retired_tags());
-        CourierMessage::Inventory {
-            tags: tags.take(kind.get_max_tag_count()).collect(),
-            is_starting: !self.outcomes.has_returned_outcomes,
-        }
     }
 
     /// Without requests, continues with each blob that the peer may need, where the last one-way pass stopped.

@@ -1,5 +1,6 @@
 //! The replica's state and its inputs. The submodules hold one activity each.
 
+mod carriage;
 mod catch_up;
 mod chain;
 mod dispute;

@@ -17,7 +17,7 @@ const MAX_BLOCK_STREAK: usize = 32;
 /// A one-way pass sends this many bytes of the newest blocks, and assumes that the peer has the others.
 const MAX_ONE_WAY_BLOCK_BYTES: usize = 64 * 1024;
 /// That may be why the final head stands still. After this long, half of the one-way passes start at the oldest block.
-const STALL_TIMEOUT_MS: u64 = 6 * 60 * crate::MINUTE_MS;
+pub(super) const STALL_TIMEOUT_MS: u64 = 6 * 60 * crate::MINUTE_MS;
 
 /// What a session may send now.
 #[derive(Clone, Copy)]
@@ -29,6 +29,8 @@ struct SendLimits {
     last_budgeted_block: Option<Position>,
     /// False in the first round of a one-way pass, in which they would displace the blocks.
     sends_chunks: bool,
+    /// See [`Replica::is_pass_direct`].
+    is_direct: bool,
 }
 
 impl SendLimits {
@@ -84,7 +86,8 @@ impl Replica {
         let last_budgeted_block =
             (!is_sending_all_blocks || session.summary_received.is_some()).then_some(session.highest_block);
         let sends_chunks = session.summary_received.is_some() || session.has_sent_registry;
-        let limits = SendLimits { kind: session.kind?, block_streak, budget, last_budgeted_block, sends_chunks };
+        let (kind, is_direct) = (session.kind?, self.is_pass_direct(peer));
+        let limits = SendLimits { kind, block_streak, budget, last_budgeted_block, sends_chunks, is_direct };
         let message = self.select_message(&mut knowledge, limits);
         let revision = self.revision;
         let has_new_registry = self.get_final_state().registry.governance_sequence > 0;
@@ -149,8 +152,10 @@ impl Replica {
     fn create_summary(&self, peer: NodeId, needs_reply: bool) -> Summary {
         let progress = self.get_progress();
         let mut votes: BTreeMap<(Phase, View), Vec<&Vote>> = BTreeMap::new();
+        let is_direct = self.is_pass_direct(peer);
         for phase in Phase::ALL {
-            for vote in self.get_votes(phase).list_votes_above(self.get_certified(phase).into()) {
+            let open_votes = self.get_votes(phase).list_votes_above(self.get_certified(phase).into());
+            for vote in open_votes.filter(|vote| !is_direct || vote.voter == peer) {
                 votes.entry((phase, vote.statement.block.view)).or_default().push(vote);
             }
         }
@@ -238,24 +243,24 @@ impl Replica {
         }
         // Byzantine satellites can sign many complaints, so those that need not have an honest signer go last.
         let honest_threshold = self.get_committee().get_fault_count() + 1;
-        if !sends_locks_first && let Some(message) = self.select_complaints(peer, honest_threshold) {
+        if !sends_locks_first && let Some(message) = self.select_complaints(peer, limits, honest_threshold) {
             return Some(message);
         }
         if limits.block_streak.is_multiple_of(MAX_BLOCK_STREAK)
-            && let Some(message) = self.select_votes(peer)
+            && let Some(message) = self.select_votes(peer, limits)
         {
             return Some(message);
         }
         (self.select_block(peer, limits))
-            .or_else(|| self.select_votes(peer))
+            .or_else(|| self.select_votes(peer, limits))
             .or_else(|| self.select_lock_report(peer))
             .or_else(|| self.select_view_certificate(peer))
-            .or_else(|| self.select_complaints(peer, honest_threshold))
+            .or_else(|| self.select_complaints(peer, limits, honest_threshold))
             .or_else(|| self.select_reports(peer))
             .or_else(|| self.select_item(peer, limits))
             .or_else(|| self.select_readiness(peer))
             .or_else(|| self.select_denial(peer))
-            .or_else(|| if limits.is_budget_exhausted() { None } else { self.select_complaints(peer, 1) })
+            .or_else(|| if limits.is_budget_exhausted() { None } else { self.select_complaints(peer, limits, 1) })
     }
 
     fn select_view_certificate(&self, peer: &Knowledge) -> Option<Message> {
@@ -289,8 +294,8 @@ impl Replica {
         Some(Message::Heartbeat(Arc::clone(signed)))
     }
 
-    fn select_complaints(&self, peer: &Knowledge, min_signer_count: usize) -> Option<Message> {
-        if peer.progress.view > self.view {
+    fn select_complaints(&self, peer: &Knowledge, limits: SendLimits, min_signer_count: usize) -> Option<Message> {
+        if peer.progress.view > self.view || limits.is_direct {
             return None;
         }
         // The highest target goes first, so that the peer skips the dead proposers before it.
@@ -319,7 +324,7 @@ impl Replica {
     }
 
     /// Returns the witness or prepare certificate or a batch of votes, for blocks that the peer has.
-    fn select_votes(&self, peer: &mut Knowledge) -> Option<Message> {
+    fn select_votes(&self, peer: &mut Knowledge, limits: SendLimits) -> Option<Message> {
         let witnessed = self.get_certified(Phase::Witness);
         if let Some(certificate) = self.get_witness_certificate()
             && peer.witnessed < Position::from(witnessed)
@@ -334,7 +339,7 @@ impl Replica {
             peer.record_certified((*block).into());
             return Some(Message::Certificate(Arc::clone(certificate)));
         }
-        if peer.drained_vote_count == Some(self.vote_count) {
+        if limits.is_direct || peer.drained_vote_count == Some(self.vote_count) {
             return None;
         }
         let phases = [
@@ -364,7 +369,8 @@ impl Replica {
     /// Evidence follows the anchors of its log, or it would orphan the entries that both branches share.
     fn select_item(&self, peer: &mut Knowledge, limits: SendLimits) -> Option<Message> {
         let mut missing_paths = Vec::new();
-        for (log, path) in self.pool.list_paths() {
+        let paths = self.pool.list_paths().filter(|(_, path)| !path.is_empty());
+        for (log, path) in paths.filter(|(log, _)| !limits.is_direct || self.has_overdue_anchor(*log)) {
             let missing_path = peer.logs.entry(log).or_default().find_missing_path(path);
             if !missing_path.is_empty() {
                 missing_paths.push((log, missing_path));

@@ -19,6 +19,8 @@ use std::sync::Arc;
 const CARRIER: NodeId = NodeId(1);
 const GATEWAYS: [NodeId; 2] = [GATEWAY, OTHER_GATEWAY];
 const NODES: [NodeId; 4] = [GATEWAY, OTHER_GATEWAY, CARRIER, TARGET];
+/// From this seed on, a gateway takes the satellite for no carrier in half of its passes.
+const FIRST_DIRECT_SEED: u64 = 10_000;
 
 struct Network {
     satellite: TestSatellite,
@@ -181,6 +183,11 @@ impl Network {
         };
         let directions = &[(first, second), (second, first)][..if kind == SessionKind::OneWayPass { 1 } else { 2 }];
         directions.iter().for_each(|&(node, peer)| self.get_courier(node).open_session(now, peer, kind));
+        if self.seed >= FIRST_DIRECT_SEED && first.is_center() && second.is_satellite() {
+            let is_direct = if self.has_faults { self.draw_number(2) == 0 } else { second == TARGET };
+            self.get_courier(first).set_pass_direct(second, is_direct);
+            self.get_courier(second).set_pass_direct(first, true);
+        }
         let turn_count = if self.has_faults { 2 + self.draw_number(20) } else { 200 };
         for (sender, receiver) in directions.repeat(turn_count) {
             let Some(message) = self.get_courier(sender).poll_message(now, receiver, Urgency::Normal) else { continue };
@@ -340,6 +347,15 @@ fn deliver_causally_and_end_every_command_through_a_carrier() {
 fn end_every_command_without_barriers_and_run_none_that_was_cancelled_before_its_release() {
     check_delivery(FleetFormat::V3, 200..260, DIRECT_SESSIONS);
     check_delivery(FleetFormat::V3, 260..320, CARRIED_SESSIONS);
+}
+
+#[test]
+fn deliver_causally_and_end_every_command_with_direct_passes() {
+    for (index, format) in (0..).zip([FleetFormat::V3, FleetFormat::V4]) {
+        let seed = FIRST_DIRECT_SEED + 100 * index;
+        check_delivery(format, seed..seed + 50, DIRECT_SESSIONS);
+        check_delivery(format, seed + 50..seed + 100, CARRIED_SESSIONS);
+    }
 }
 
 #[test]

@@ -1,0 +1,111 @@
+//! Decides which other satellites' data a peer gets.
+//!
+//! A satellite that is no carrier gets only what is overdue, and what ends the commands that it holds all the same.
+
+use super::session::CourierSession;
+use super::{Courier, SessionKind, Tag, is_overdue};
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+
+/// The satellites that ground passes have failed to serve, as of one maintenance.
+#[derive(Default)]
+pub struct OverdueSatellites {
+    maintenance_time: Option<MissionTime>,
+    satellites: BTreeSet<NodeId>,
+}
+
+impl Courier {
+    /// Sets whether the open ground pass with `peer` is *direct*, which means that its satellite is no carrier. A satellite sets
+    /// that if its gateway may.
+    pub fn set_pass_direct(&mut self, peer: NodeId, is_direct: bool) {
+        if let Some(session) = self.sessions.get_mut(&peer)
+            && session.is_direct != is_direct
+        {
+            session.is_direct = is_direct;
+            session.queue_revision = None;
+        }
+    }
+
+    pub(super) fn is_direct_uplink(&self, session: &CourierSession) -> bool {
+        session.is_direct && self.config.node.is_center()
+    }
+
+    /// Lists the satellites for which `session` can have an item or a barrier.
+    pub(super) fn list_relevant_satellites(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &CourierSession,
+    ) -> BTreeSet<NodeId> {
+        let is_scope_known = session.peer_scope.is_some() || session.kind == SessionKind::OneWayPass;
+        let mut satellites = if self.is_direct_uplink(session) && is_scope_known {
+            self.update_overdue_satellites(now);
+            let carried = session.peer_scope.iter().flatten().chain(&self.overdue.satellites);
+            carried.copied().chain(self.cancellations.list_targets()).collect()
+        } else {
+            self.list_held_satellites()
+        };
+        satellites.insert(peer);
+        satellites
+    }
+
+    /// Returns whether `peer` should get the cancellations for `target`, another satellite, although it gets no command for it.
+    pub(super) fn needs_carried_cancellations(&self, peer: NodeId, session: &CourierSession, target: NodeId) -> bool {
+        let cancellations = || self.cancellations.list_active(target);
+        if !cancellations().any(|held| self.is_repetition_due(peer, session, held.received_at)) {
+            return false;
+        }
+        if !self.is_direct_uplink(session) {
+            return true;
+        }
+        if session.kind == SessionKind::OneWayPass {
+            return self.overdue.satellites.contains(&target);
+        }
+        let bundle_tags = self.bundles.list_target_entries(target).flat_map(|(_, held)| [held.tag, held.copy_tag]);
+        let cancelled = cancellations().flat_map(|held| &held.commands);
+        let mut tags = bundle_tags.chain(cancelled.map(|command| Tag::from_command(target, *command)));
+        tags.any(|tag| session.known.contains(&tag))
+    }
+
+    /// Returns whether `peer` should get the commands for `target` before they are overdue.
+    pub(super) fn is_useful_carrier(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        session: &mut CourierSession,
+        target: NodeId,
+    ) -> bool {
+        let node = self.config.node;
+        let registry = &self.root.registry;
+        if peer.is_center() {
+            return session.kind == SessionKind::TwoWayPass || !registry.parameters.has_wan;
+        }
+        if !registry.parameters.has_wan || target == peer || target == node {
+            return true;
+        }
+        if self.is_direct_uplink(session) {
+            return false;
+        }
+        let is_connected =
+            |center: &NodeId| node.is_satellite() || *center == node || self.sessions.contains_key(center);
+        let antennas = registry.centers.keys().copied().filter(is_connected).collect();
+        let routes = session.routes.get_or_insert_with(|| self.router.compute_routes(now, registry, peer));
+        self.router.is_shortcut(now, routes, target, &antennas)
+    }
+
+    fn update_overdue_satellites(&mut self, now: MissionTime) {
+        if self.overdue.maintenance_time.replace(self.last_maintenance) == Some(self.last_maintenance) {
+            return;
+        }
+        let commands = self.bundles.list_entries().filter(|(command, held)| {
+            is_overdue(now, held)
+                && (held.get_image().is_some()
+                    || held.get_order().action.is_control()
+                    || self.outcomes.find_kind(held.get_order().satellite, **command).is_none())
+        });
+        let requests =
+            self.outcomes.reports.iter().filter(|(_, store)| store.list_requested_keys(now).next().is_some());
+        let targets = commands.map(|(_, held)| held.get_order().satellite);
+        self.overdue.satellites = targets.chain(requests.map(|(id, _)| id.satellite)).collect();
+    }
+}

@@ -1,0 +1,71 @@
+//! Decides which satellites are *carriers*, and so get other satellites' votes, commands and outcomes in a ground pass.
+//!
+//! A satellite without crosslinks can pass data only to another gateway, which a working WAN reaches sooner. The decision saves
+//! bytes and affects no safety: the root and the courier also give other satellites what is overdue.
+
+use orbital_contact_plan::ContactPlan;
+use orbital_protocol::{MissionTime, NodeId};
+use orbital_root::Replica;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const HOUR_MS: u64 = 3_600_000;
+/// In a fleet of up to this size, every satellite is a carrier. That takes about 15 kB of a pass, and bridges a WAN partition
+/// before any gateway has detected it.
+const MAX_FLOODED_SATELLITE_COUNT: usize = 64;
+/// A crosslink counts if it starts within this time: two of the longest usual gaps between ground passes.
+const WINDOW_MS: u64 = 12 * HOUR_MS;
+const WINDOW_REFRESH_MS: u64 = HOUR_MS;
+
+#[derive(Default)]
+pub(crate) struct CarrierSelector {
+    window: Option<PlanWindow>,
+}
+
+struct PlanWindow {
+    start: MissionTime,
+    plan: Arc<ContactPlan>,
+    /// The satellites that have a ground pass, and transmit on no crosslink.
+    ground_only_satellites: BTreeSet<NodeId>,
+}
+
+impl CarrierSelector {
+    /// On a gateway: returns whether `satellite` is a carrier.
+    pub fn is_carrier(
+        &mut self,
+        now: MissionTime,
+        satellite: NodeId,
+        replica: &Replica,
+        plan: &Arc<ContactPlan>,
+    ) -> bool {
+        if is_fleet_flooded(replica) || replica.is_wan_partitioned(now) {
+            return true;
+        }
+        self.window
+            .take_if(|window| !Arc::ptr_eq(&window.plan, plan) || now.0.abs_diff(window.start.0) > WINDOW_REFRESH_MS);
+        let window = self.window.get_or_insert_with(|| PlanWindow::new(now, plan.clone()));
+        !window.ground_only_satellites.contains(&satellite)
+    }
+}
+
+impl PlanWindow {
+    fn new(start: MissionTime, plan: Arc<ContactPlan>) -> Self {
+        let started = plan.get_contacts().iter().take_while(|contact| contact.start < start.add_ms(WINDOW_MS));
+        let mut satellites = BTreeSet::new();
+        let mut crosslinked = BTreeSet::new();
+        for contact in started.filter(|contact| contact.end > start && contact.receiver.is_satellite()) {
+            if contact.sender.is_center() {
+                satellites.insert(contact.receiver);
+            } else {
+                crosslinked.insert(contact.sender);
+            }
+        }
+        Self { start, plan, ground_only_satellites: &satellites - &crosslinked }
+    }
+}
+
+/// Returns whether every satellite is a carrier, whatever the plan says.
+pub(crate) fn is_fleet_flooded(replica: &Replica) -> bool {
+    let registry = &replica.get_final_state().registry;
+    !registry.parameters.has_wan || registry.committee.members.len() <= MAX_FLOODED_SATELLITE_COUNT
+}

@@ -1,0 +1,77 @@
+//! Fleets that are too large for every satellite to carry all data.
+
+use super::*;
+use CommandStatus::Executed;
+
+const SATELLITE_COUNT: u16 = 66;
+const TARGET: u16 = 9;
+
+fn create_contacts(start: MissionTime, nodes: [NodeId; 2]) -> [Contact; 2] {
+    let contact =
+        Contact { start, end: start.add_ms(240_000), sender: nodes[0], receiver: nodes[1], bytes_per_s: 2000 };
+    [contact, contact.reverse_direction()]
+}
+
+/// Each satellite has one pass an hour, over the center that `select_center` returns for it and the hour.
+fn create_large_scenario(
+    satellite_count: u16,
+    hours: u64,
+    commands: &[(f64, NodeId, u16)],
+    select_center: impl Fn(u16, usize) -> NodeId,
+) -> Scenario {
+    let passes = (0..hours).flat_map(|hour| (1..=satellite_count).map(move |satellite| (hour, satellite)));
+    let plan = ContactPlan::new(passes.flat_map(|(hour, satellite)| {
+        let start = MissionTime::from_seconds(hour * 3600 + u64::from(satellite) * 3300 / u64::from(satellite_count));
+        create_contacts(start, [NodeId(satellite), select_center(satellite, hour as usize)])
+    }));
+    Scenario {
+        fleet: FleetSize { satellite_count, center_count: 3 },
+        duration: convert_hours(hours as f64),
+        finality: FinalityMode::TwoPhase,
+        actual: plan.clone(),
+        plan,
+        ..create_scenario(commands, Vec::new())
+    }
+}
+
+#[test]
+fn keep_pass_bytes_independent_of_the_fleet_size() {
+    let [small_bytes, large_bytes] = [SATELLITE_COUNT, 2 * SATELLITE_COUNT].map(|satellite_count| {
+        let create_burn = |satellite| (1.0, CENTERS[0], satellite);
+        let commands = Vec::from_iter((1..=satellite_count).step_by(2).map(create_burn));
+        let rotate_centers = |satellite, hour| CENTERS[(usize::from(satellite) + hour) % 3];
+        let report = run_without_violation(&create_large_scenario(satellite_count, 6, &commands, rotate_centers));
+        assert_eq!(list_statuses(&report), vec![Executed; commands.len()]);
+        report.pass_bytes.p99
+    });
+    assert!(large_bytes < small_bytes * 1.25, "p99 grows from {small_bytes} to {large_bytes} bytes");
+}
+
+/// Each side has half of the satellites, so a quorum needs the votes that the first two satellites carry.
+#[test]
+fn carry_votes_commands_and_outcomes_across_a_wan_partition() {
+    let select_side =
+        |satellite: u16, hour| CENTERS[2 * ((usize::from(satellite) + hour * usize::from(satellite <= 2)) % 2)];
+    let mut scenario = create_large_scenario(SATELLITE_COUNT, 12, &[(2.0, CENTERS[0], TARGET)], select_side);
+    let sides = vec![CENTERS[..2].to_vec(), CENTERS[2..].to_vec()];
+    scenario.faults.push(create_fault(FaultKind::WanPartition { sides }, 1.0, None));
+    let report = run_without_violation(&scenario);
+    assert_eq!(list_statuses(&report), [Executed]);
+    // Neither the 6 hours of a stalled root nor the 12 of an overdue command have passed.
+    assert!(report.commands[0].root_final_s < Some(8.0 * 3600.0), "{:?}", report.commands[0]);
+}
+
+/// The target meets only a gateway that drops everything, and has crosslinks that the plan lacks.
+#[test]
+fn carry_overdue_command_past_a_censoring_gateway() {
+    let select_center = |satellite, _| CENTERS[usize::from(satellite == TARGET)];
+    let mut scenario = create_large_scenario(SATELLITE_COUNT, 22, &[(1.0, CENTERS[0], TARGET)], select_center);
+    let crosslinks =
+        (0..22).flat_map(|hour| create_contacts(convert_hours(f64::from(hour) + 0.5), [1, TARGET].map(NodeId)));
+    scenario.actual = ContactPlan::new(scenario.plan.get_contacts().iter().copied().chain(crosslinks));
+    let strategy = CenterStrategy::Delay;
+    scenario.faults.push(create_fault(FaultKind::CenterByzantine { nodes: vec![CENTERS[1]], strategy }, 0.0, None));
+    let report = run_without_violation(&scenario);
+    assert_eq!(list_statuses(&report), [Executed]);
+    assert!(report.commands[0].outcome_logged_s.is_some(), "{:?}", report.commands[0]);
+}
