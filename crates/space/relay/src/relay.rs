@@ -16,7 +16,8 @@ use orbital_root::Replica;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The courier's records are written at the end of a pass, or this long after the last write. Cancellations never wait.
+/// The courier's records are written at the end of a pass, on a gateway of the last open one, or this long after the last write.
+/// Cancellations never wait.
 const COURIER_WRITE_INTERVAL_MS: u64 = 600_000;
 const COURIER_RECORD_VERSION: u8 = 2;
 /// An open pass follows a change of the plan or of the WAN at the first input after this time.
@@ -30,6 +31,8 @@ struct Protocols {
     plans: Plans,
     pruned_anchors: PrunedAnchors,
     carriers: CarrierSelector,
+    /// In the final registry.
+    satellite_count: usize,
     /// The peers of the open sessions.
     peers: BTreeSet<NodeId>,
     /// Of each peer that has had a session.
@@ -101,6 +104,7 @@ impl Relay {
                 plans,
                 pruned_anchors,
                 carriers: CarrierSelector::default(),
+                satellite_count: root.registry.list_satellites().len(),
                 peers: BTreeSet::new(),
                 traffic: BTreeMap::new(),
             },
@@ -222,7 +226,10 @@ impl Relay {
             self.protocols.replica.close_session(peer);
             self.protocols.courier.close_session(peer);
             self.protocols.pruned_anchors.close_session(peer);
-            self.schedule_courier_write();
+            // Each write has the whole state, and a large fleet ends a pass every few seconds.
+            if self.setup.node.is_satellite() || self.protocols.peers.iter().all(|peer| peer.is_center()) {
+                self.schedule_courier_write();
+            }
         }
     }
 
@@ -423,7 +430,10 @@ impl Relay {
             return;
         }
         self.snapshot = replica.get_snapshot().clone();
-        self.root = register_committees(&self.verifier, replica);
+        let previous = std::mem::replace(&mut self.root, register_committees(&self.verifier, replica));
+        if previous.registry.get_hash() != self.root.registry.get_hash() {
+            self.protocols.satellite_count = self.root.registry.list_satellites().len();
+        }
         let BlockId { committee_epoch, view, height, hash } = replica.get_snapshot().head.header.compute_id();
         self.events.push(NodeEvent::Head { time: now, committee_epoch, height, view, hash });
         self.radio.set_head(&self.snapshot);
@@ -489,7 +499,7 @@ impl Protocols {
             return Some(briefing);
         }
         traffic.renew_budget_if_due(now);
-        let satellite_count = self.replica.get_final_state().registry.list_satellites().len();
+        let satellite_count = self.satellite_count;
         self.replica.set_budget_state(peer, traffic.get_budget_state(satellite_count));
         self.courier.set_pass_budget(peer, traffic.get_remaining_bytes(satellite_count));
         let is_at_limit = traffic.is_at_limit(satellite_count);

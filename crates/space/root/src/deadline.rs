@@ -55,7 +55,7 @@ impl Expectation {
     }
 }
 
-/// Legs are computed one at a time, each only once the one before has passed.
+/// Legs are computed one at a time, each only once the margins of the remaining ones have passed. Most waits end sooner.
 #[derive(Clone, Copy)]
 struct Timer {
     start: MissionTime,
@@ -121,13 +121,16 @@ impl Deadlines {
             .copied()
             .unwrap_or(restarted);
         let (legs, attempt_count) = expectation.get_legs();
-        while timer.leg_end <= now && timer.leg_count < legs.len() * (attempt_count + failed_view_count) {
+        let total_leg_count = legs.len() * (attempt_count + failed_view_count);
+        let compute_earliest_end =
+            |timer: &Timer| timer.leg_end.add_ms(total_leg_count.saturating_sub(timer.leg_count) as u64 * LEG_MARGIN_MS);
+        while compute_earliest_end(&timer) <= now && timer.leg_count < total_leg_count {
             let leg = legs[timer.leg_count % legs.len()];
             timer.leg_end = self.compute_leg_end(registry, leg, proposer, timer.leg_end).add_ms(LEG_MARGIN_MS);
             timer.leg_count += 1;
         }
         self.timers.insert((expectation, proposer), timer);
-        timer.leg_end <= now
+        compute_earliest_end(&timer) <= now
     }
 
     fn compute_leg_end(
