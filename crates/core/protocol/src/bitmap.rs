@@ -69,12 +69,17 @@ impl Bitmap {
         self.0.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
 
+    /// Returns the length, with the padding.
+    pub fn count_bits(&self) -> usize {
+        self.0.len() * 8
+    }
+
     pub fn count_indexes(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
     }
 
     pub fn list_indexes(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.0.len() * 8).filter(|&index| self.contains_index(index))
+        (0..self.count_bits()).filter(|&index| self.contains_index(index))
     }
 
     /// Returns the selected members. Fails if the length is wrong or a padding bit is set.

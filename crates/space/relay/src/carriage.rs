@@ -10,9 +10,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const HOUR_MS: u64 = 3_600_000;
-/// In a fleet of up to this size, every satellite is a carrier. That takes about 15 kB of a pass, and bridges a WAN partition
-/// before any gateway has detected it.
-const MAX_FLOODED_SATELLITE_COUNT: usize = 64;
 /// A crosslink counts if it starts within this time: two of the longest usual gaps between ground passes.
 const WINDOW_MS: u64 = 12 * HOUR_MS;
 const WINDOW_REFRESH_MS: u64 = HOUR_MS;
@@ -64,8 +61,8 @@ impl PlanWindow {
     }
 }
 
-/// Returns whether every satellite is a carrier, whatever the plan says.
+/// Returns whether every satellite is a carrier, whatever the plan says. A small fleet thereby bridges a WAN partition before
+/// any gateway has detected it.
 pub(crate) fn is_fleet_flooded(replica: &Replica) -> bool {
-    let registry = &replica.get_final_state().registry;
-    !registry.parameters.has_wan || registry.committee.members.len() <= MAX_FLOODED_SATELLITE_COUNT
+    !replica.is_fleet_large() || !replica.get_final_state().registry.parameters.has_wan
 }

@@ -122,8 +122,9 @@ impl Deadlines {
             .unwrap_or(restarted);
         let (legs, attempt_count) = expectation.get_legs();
         let total_leg_count = legs.len() * (attempt_count + failed_view_count);
-        let compute_earliest_end =
-            |timer: &Timer| timer.leg_end.add_ms(total_leg_count.saturating_sub(timer.leg_count) as u64 * LEG_MARGIN_MS);
+        let compute_earliest_end = |timer: &Timer| {
+            timer.leg_end.add_ms(total_leg_count.saturating_sub(timer.leg_count) as u64 * LEG_MARGIN_MS)
+        };
         while compute_earliest_end(&timer) <= now && timer.leg_count < total_leg_count {
             let leg = legs[timer.leg_count % legs.len()];
             timer.leg_end = self.compute_leg_end(registry, leg, proposer, timer.leg_end).add_ms(LEG_MARGIN_MS);

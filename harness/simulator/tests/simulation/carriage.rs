@@ -37,11 +37,12 @@ fn create_large_scenario(
 #[test]
 fn keep_pass_bytes_independent_of_the_fleet_size() {
     let [small_bytes, large_bytes] = [SATELLITE_COUNT, 2 * SATELLITE_COUNT].map(|satellite_count| {
-        let create_burn = |satellite| (1.0, CENTERS[0], satellite);
-        let commands = Vec::from_iter((1..=satellite_count).step_by(2).map(create_burn));
+        let create_burn = |index: u16| (2.0 + f64::from(index) / 120.0, CENTERS[usize::from(index) % 3], index);
+        let commands = Vec::from_iter((1..=SATELLITE_COUNT).map(create_burn));
         let rotate_centers = |satellite, hour| CENTERS[(usize::from(satellite) + hour) % 3];
         let report = run_without_violation(&create_large_scenario(satellite_count, 6, &commands, rotate_centers));
         assert_eq!(list_statuses(&report), vec![Executed; commands.len()]);
+        assert!(report.root_height < commands.len() as u64, "{} blocks: burns share none", report.root_height);
         report.pass_bytes.p99
     });
     assert!(large_bytes < small_bytes * 1.25, "p99 grows from {small_bytes} to {large_bytes} bytes");

@@ -9,8 +9,15 @@ use orbital_protocol::*;
 
 /// An anchor that no block holds after this time goes to every satellite.
 const INCLUSION_TIMEOUT_MS: u64 = 10 * MINUTE_MS;
+/// The most voters of a small fleet. To give every satellite all their votes and outcomes takes about 15 kB of a pass.
+const MAX_SMALL_FLEET_SIZE: usize = 64;
 
 impl Replica {
+    /// Returns whether the fleet saves bytes of each pass at some cost in waits.
+    pub fn is_fleet_large(&self) -> bool {
+        self.get_committee().members.len() > MAX_SMALL_FLEET_SIZE
+    }
+
     /// On a gateway: sets whether the open pass with `peer` is *direct*, which means that `peer` is no carrier.
     pub fn set_pass_direct(&mut self, peer: NodeId, is_direct: bool) {
         if let Some(session) = self.sessions.get_mut(&peer).filter(|session| session.is_direct != is_direct) {

@@ -10,6 +10,11 @@ use orbital_protocol::*;
 
 /// The gateways accept a proposal after this fraction of an interval, since their arrival times and heads differ.
 pub(super) const TOLERANCE_DIVISOR: u64 = 2;
+/// In a large fleet, the least interval is the time that the blocks in flight span, divided by this number. That bounds their
+/// count, and delays an item by at most this fraction of its wait (`journal/pass-bytes.md`).
+const LATENCY_DIVISOR: u64 = 32;
+/// Well below the time in which a satellite expects the block of an overdue item.
+const MAX_LATENCY_INTERVAL_MS: u64 = 3 * crate::MINUTE_MS;
 
 impl Replica {
     /// Lists the pending items that apply in a child of the tip, whether or not they are due.
@@ -23,9 +28,17 @@ impl Replica {
         self.list_due_times(|arrival| arrival).min()
     }
 
+    /// Returns the least time between two blocks of an honest proposer.
+    pub(super) fn get_block_interval_ms(&self) -> u64 {
+        let chain = self.tree.get_tip_chain();
+        let ends = chain.first().zip(chain.last()).filter(|_| self.is_fleet_large());
+        let span_ms = ends.map_or(0, |(first, last)| last.arrival.get_ms_since(first.arrival));
+        self.get_window_interval_ms().max((span_ms / LATENCY_DIVISOR).min(MAX_LATENCY_INTERVAL_MS))
+    }
+
     /// Returns the least time between two blocks at the current fill of the window. The slowdown keeps a long outage
     /// from filling the window, the passes and the memory of relays.
-    pub(super) fn get_block_interval_ms(&self) -> u64 {
+    fn get_window_interval_ms(&self) -> u64 {
         let block_count = self.tree.get_tip_chain().len() as u64;
         scale_interval_ms(
             self.config.tuning.block_interval_ms,
@@ -69,7 +82,8 @@ impl Replica {
         let is_center_early = |center| {
             is_running(self.tree.get_tip_usage().get_last_arrival(center), self.get_center_interval_ms(center))
         };
-        is_running(self.get_tip_arrival(), self.get_block_interval_ms())
+        // A leader that has restarted does not know the span of the blocks in flight.
+        is_running(self.get_tip_arrival(), self.get_window_interval_ms())
             || (!may_close_epoch(&block.items) && block.items.iter().filter_map(Item::get_center).any(is_center_early))
     }
 
