@@ -3,10 +3,10 @@
 //! A satellite without crosslinks can pass data only to another gateway, which a working WAN reaches sooner. The decision saves
 //! bytes and affects no safety: the root and the courier also give other satellites what is overdue.
 
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::{MissionTime, NodeId};
 use orbital_root::Replica;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 const HOUR_MS: u64 = 3_600_000;
@@ -22,7 +22,7 @@ pub(crate) struct CarrierSelector {
 struct PlanWindow {
     start: MissionTime,
     plan: Arc<ContactPlan>,
-    /// The satellites that have a ground pass, and transmit on no crosslink.
+    /// The satellites that have ground passes, all of them two-way, and transmit on no crosslink.
     ground_only_satellites: BTreeSet<NodeId>,
 }
 
@@ -48,16 +48,22 @@ impl CarrierSelector {
 impl PlanWindow {
     fn new(start: MissionTime, plan: Arc<ContactPlan>) -> Self {
         let started = plan.get_contacts().iter().take_while(|contact| contact.start < start.add_ms(WINDOW_MS));
-        let mut satellites = BTreeSet::new();
-        let mut crosslinked = BTreeSet::new();
-        for contact in started.filter(|contact| contact.end > start && contact.receiver.is_satellite()) {
-            if contact.sender.is_center() {
-                satellites.insert(contact.receiver);
-            } else {
-                crosslinked.insert(contact.sender);
-            }
+        let mut contacts_by_pair = BTreeMap::<_, Vec<&Contact>>::new();
+        for contact in started.filter(|contact| contact.end > start) {
+            contacts_by_pair.entry((contact.sender, contact.receiver)).or_default().push(contact);
         }
-        Self { start, plan, ground_only_satellites: &satellites - &crosslinked }
+        let is_two_way = |contact: &&Contact| {
+            let mut reverse = contacts_by_pair.get(&(contact.receiver, contact.sender)).into_iter().flatten();
+            reverse.any(|other| other.start < contact.end && contact.start < other.end)
+        };
+        let (mut satellites, mut carriers) = (BTreeSet::new(), BTreeSet::new());
+        for (&(sender, receiver), contacts) in &contacts_by_pair {
+            let is_direct = sender.is_center() != receiver.is_center() && contacts.iter().all(is_two_way);
+            let satellite = if sender.is_satellite() { sender } else { receiver };
+            if is_direct { &mut satellites } else { &mut carriers }.insert(satellite);
+        }
+        let ground_only_satellites = &satellites - &carriers;
+        Self { start, plan, ground_only_satellites }
     }
 }
 

@@ -12,7 +12,7 @@ use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
 use orbital_protocol::*;
-use orbital_root::{Message, Replica};
+use orbital_root::{BudgetState, Message, Replica};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -33,6 +33,8 @@ struct Protocols {
     carriers: CarrierSelector,
     /// In the final registry.
     satellite_count: usize,
+    /// When this node learned of the final registry. `None` for that of genesis.
+    registry_change_time: Option<MissionTime>,
     /// The peers of the open sessions.
     peers: BTreeSet<NodeId>,
     /// Of each peer that has had a session.
@@ -105,6 +107,7 @@ impl Relay {
                 pruned_anchors,
                 carriers: CarrierSelector::default(),
                 satellite_count: root.registry.list_satellites().len(),
+                registry_change_time: (root.registry.governance_sequence > 0).then_some(now),
                 peers: BTreeSet::new(),
                 traffic: BTreeMap::new(),
             },
@@ -439,6 +442,7 @@ impl Relay {
         let previous = std::mem::replace(&mut self.root, register_committees(&self.verifier, replica));
         if previous.registry.get_hash() != self.root.registry.get_hash() {
             self.protocols.satellite_count = self.root.registry.list_satellites().len();
+            self.protocols.registry_change_time = Some(now);
         }
         let BlockId { committee_epoch, view, height, hash } = replica.get_snapshot().head.header.compute_id();
         self.events.push(NodeEvent::Head { time: now, committee_epoch, height, view, hash });
@@ -506,13 +510,17 @@ impl Protocols {
         }
         traffic.renew_budget_if_due(now);
         let satellite_count = self.satellite_count;
-        self.replica.set_budget_state(peer, traffic.get_budget_state(satellite_count));
+        // The plan has no one-way pass of this satellite, so it is dead, or gets the blocks when it can return its votes.
+        let is_silent = self.courier.is_pass_one_way(peer) && self.replica.is_pass_direct(peer);
+        let budget = if is_silent { BudgetState::AtPassLimit } else { traffic.get_budget_state(satellite_count) };
+        let has_root_traffic = !is_silent || self.courier.needs_head(peer, self.registry_change_time);
+        self.replica.set_budget_state(peer, budget);
         self.courier.set_pass_budget(peer, traffic.get_remaining_bytes(satellite_count));
         let is_at_limit = traffic.is_at_limit(satellite_count);
         self.courier.set_pass_limit(peer, is_at_limit);
         let urgency = if is_at_limit || traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(PassMessage::Courier))
-            .or_else(|| self.poll_root_message(now, peer))
+            .or_else(|| if has_root_traffic { self.poll_root_message(now, peer) } else { None })
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(PassMessage::Courier))
             .or_else(|| if is_at_limit { None } else { self.poll_background_message(now, peer) })?;
         self.traffic.get_mut(&peer)?.record_message(&message);

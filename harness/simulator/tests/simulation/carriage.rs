@@ -76,3 +76,14 @@ fn carry_overdue_command_past_a_censoring_gateway() {
     assert_eq!(list_statuses(&report), [Executed]);
     assert!(report.commands[0].outcome_logged_s.is_some(), "{:?}", report.commands[0]);
 }
+
+#[test]
+fn command_a_satellite_without_a_transmitter_and_send_no_blocks_to_a_dead_one() {
+    let mut scenario = create_large_scenario(SATELLITE_COUNT, 6, &[(1.0, CENTERS[0], TARGET)], |_, _| CENTERS[0]);
+    let contacts = scenario.plan.get_contacts().iter().copied();
+    scenario.actual = ContactPlan::new(contacts.filter(|contact| contact.sender != NodeId(TARGET)));
+    scenario.faults.push(create_fault(FaultKind::SatelliteDown { nodes: (20..30).map(NodeId).collect() }, 0.0, None));
+    let report = run_without_violation(&scenario);
+    assert_eq!(list_statuses(&report), [Executed]);
+    assert!(report.pass_bytes.p99 < 25_000.0, "{:?}", report.pass_bytes);
+}

@@ -26,6 +26,19 @@ impl Courier {
         }
     }
 
+    /// Returns whether the open pass with `peer` is one-way.
+    pub fn is_pass_one_way(&self, peer: NodeId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.kind == SessionKind::OneWayPass)
+    }
+
+    /// Returns whether the gate of `peer`, which does not answer, may need the final head: for a command or a cancellation, or
+    /// because a repetition of the registry of `registry_change_time` is due.
+    pub fn needs_head(&self, peer: NodeId, registry_change_time: Option<MissionTime>) -> bool {
+        let change = self.sessions.get(&peer).zip(registry_change_time);
+        self.list_bundles(peer).next().is_some()
+            || change.is_some_and(|(session, time)| self.is_repetition_due(peer, session, time))
+    }
+
     pub(super) fn is_direct_uplink(&self, session: &CourierSession) -> bool {
         session.is_direct && self.config.node.is_center()
     }

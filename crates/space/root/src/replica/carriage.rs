@@ -33,7 +33,7 @@ impl Replica {
     }
 
     /// Returns whether the pass with `peer` is direct, and such passes have recently sufficed to finalize a block.
-    pub(super) fn is_pass_direct(&self, peer: NodeId) -> bool {
+    pub fn is_pass_direct(&self, peer: NodeId) -> bool {
         let is_stalled = self
             .tree
             .get_tip_chain()
