@@ -42,13 +42,13 @@ impl Replica {
         !is_stalled && self.sessions.get(&peer).is_some_and(|session| session.is_direct)
     }
 
-    /// Returns whether a direct pass carries the pending anchors of `log`.
+    /// Returns whether a direct pass carries the pending anchors and the endorsement of `log`.
     pub(super) fn has_overdue_anchor(&self, log: LogId) -> bool {
         let is_overdue = |(center, start): (Option<NodeId>, MissionTime)| {
             center == Some(log.center) && self.now.get_ms_since(start) >= INCLUSION_TIMEOUT_MS
         };
         self.get_proposer().get_location(self.get_proposer_registry()).is_satellite()
-            || self.pool.list_waits().any(is_overdue)
+            || self.pool.list_waits().chain(self.pool.list_endorsement_waits()).any(is_overdue)
             || self.pool.list_keyed_items().any(|(key, _)| *key == ItemKey::Evidence(log))
     }
 }

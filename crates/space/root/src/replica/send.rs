@@ -376,8 +376,14 @@ impl Replica {
                 missing_paths.push((log, missing_path));
             }
         }
+        let is_withheld = |key: &ItemKey| match key {
+            ItemKey::Endorsement { log, .. } => limits.is_direct && !self.has_overdue_anchor(*log),
+            _ => false,
+        };
         let is_due = |key: &ItemKey| {
-            !peer.items.contains(key) && missing_paths.iter().all(|(log, _)| *key != ItemKey::Evidence(*log))
+            !peer.items.contains(key)
+                && !is_withheld(key)
+                && missing_paths.iter().all(|(log, _)| *key != ItemKey::Evidence(*log))
         };
         if let Some((_, item)) = self.pool.list_keyed_items().find(|(key, _)| is_due(key)) {
             return Some(Message::Item(item.clone()));
