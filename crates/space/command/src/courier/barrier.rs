@@ -10,6 +10,7 @@ use super::session::CourierSession;
 use super::{Courier, Tag};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{codec::hash_value, *};
+use std::collections::BTreeSet;
 
 /// A manifest that names more absent cancellations is not kept, which bounds the memory that a peer can occupy.
 const MAX_MISSING_TAG_COUNT: usize = 64;
@@ -72,11 +73,27 @@ impl Courier {
     }
 
     pub(super) fn handle_manifest(&mut self, peer: NodeId, target: NodeId, tags: &[Tag]) {
-        let missing_tags = Vec::from_iter(tags.iter().copied().filter(|tag| !self.cancellations.has_tag(target, *tag)));
+        let mut missing_tags =
+            Vec::from_iter(tags.iter().copied().filter(|tag| !self.cancellations.has_tag(target, *tag)));
+        if !missing_tags.is_empty() {
+            let ended_tags = self.list_ended_tags(target);
+            missing_tags.retain(|tag| !ended_tags.contains(tag));
+        }
         if target.is_satellite() && missing_tags.len() <= MAX_MISSING_TAG_COUNT {
             let manifest = ReceivedManifest { barrier: Barrier::from_manifest(target, tags), missing_tags };
             self.peers.entry(peer).or_default().manifests.insert(target, manifest);
         }
+    }
+
+    /// Lists the orders that `target` has ended even if they are cancellations. An inventory has these tags, so a peer omits such
+    /// a cancellation although this node may never have stored it, or has restarted since.
+    fn list_ended_tags(&self, target: NodeId) -> BTreeSet<Tag> {
+        let has_ended = |command: &CommandId| {
+            let kind = self.outcomes.find_kind(target, *command);
+            kind.is_some_and(|kind| kind.is_terminal() && kind != OutcomeKind::Cancelled)
+        };
+        let commands = self.list_outcomes(target).map(|outcome| outcome.command).filter(has_ended);
+        commands.map(|command| Tag::from_command(target, command)).collect()
     }
 
     /// Returns whether this node has, or has retired, every cancellation of the manifest of `peer` that `barrier` names.
