@@ -181,7 +181,15 @@ impl Observer {
         let satellite = command.satellite;
         let boot_time = self.find_boot_time(satellite, time);
         let conditions = self.list_conditions(MissionTime(time.0.saturating_sub(self.get_startup_ms())), time);
-        let fell_due_before_boot = command.execute_time.unwrap_or(command.submit_time) < boot_time;
+        let is_overdue = |command: &ScenarioCommand| command.execute_time.unwrap_or(command.submit_time) < boot_time;
+        // A new untimed command waits with an overdue one of its operator, so that it cannot overtake it.
+        let follows_overdue_command = || {
+            let mut others = self.scenario.commands.iter().enumerate();
+            command.execute_time.is_none()
+                && others.any(|(index, other)| {
+                    other.satellite == satellite && is_overdue(other) && self.is_on_board(index, time)
+                })
+        };
         let is_confirmed_since = |start: MissionTime| {
             let mut decisions = record.confirmations.iter().flat_map(|id| &self.orders[id].decisions);
             decisions
@@ -189,13 +197,21 @@ impl Observer {
         };
         conditions.iter().all(|conditions| conditions.is_node_online(satellite))
             && (self.has_caught_up(index, record, boot_time, time)
-                || (!fell_due_before_boot && self.has_plausible_clock(satellite, boot_time)))
+                || (!is_overdue(command)
+                    && self.has_plausible_clock(satellite, boot_time)
+                    && !follows_overdue_command()))
             && (self.find_old_disk_start(satellite, time))
                 .map(|start| self.find_last_unconfirmed_start(satellite, start, time))
                 .is_none_or(|start| start < self.find_creation_time(index, record) || is_confirmed_since(start))
             && self.do_peers_agree_on_time(satellite, time)
             && !(self.may_suspect_freeze(satellite, boot_time, time)
                 && self.is_late_by_own_clock(record, satellite, time))
+    }
+
+    /// Tests whether the target has accepted the command with `index` by `time`, and has not ended it.
+    fn is_on_board(&self, index: usize, time: MissionTime) -> bool {
+        let decision = self.list_decisions(index).iter().rfind(|(decision_time, _)| *decision_time <= time);
+        decision.is_some_and(|(_, kind)| *kind == OutcomeKind::Accepted)
     }
 
     fn is_late_by_own_clock(&self, record: &OrderRecord, satellite: NodeId, time: MissionTime) -> bool {
