@@ -3,8 +3,8 @@
 use anyhow::Context;
 use orbital_config::{Maintenance, StationsConfig, read_contact_plan, read_genesis};
 use orbital_contact_plan::{
-    ContactPlan, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
-    UtcScale,
+    Antennas, ContactPlan, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass,
+    StationRefusal, UtcScale,
 };
 use orbital_protocol::MissionTime;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,7 @@ pub struct Stations {
     utc: UtcScale,
     initial: BTreeSet<PassBooking>,
     available: Option<ContactPlan>,
+    antennas: Antennas,
     held: BTreeSet<PassBooking>,
     terms: BTreeMap<ScheduleId, u64>,
     update_file: File,
@@ -52,10 +53,13 @@ impl Stations {
     pub fn open(config: &StationsConfig, data_directory: &Path) -> anyhow::Result<Self> {
         let path = data_directory.join(UPDATE_FILE_NAME);
         let update_file = File::options().create(true).append(true).open(&path);
-        let initial = BTreeSet::from_iter(read_contact_plan(&config.booked)?.list_bookings());
+        let booked = read_contact_plan(&config.booked)?;
+        let offered = config.offered.as_deref().map(read_contact_plan).transpose()?;
+        let initial = BTreeSet::from_iter(booked.list_bookings());
         let mut stations = Self {
             config: config.clone(),
             utc: UtcScale::from_genesis(&read_genesis(&config.genesis)?),
+            antennas: Antennas::new(&offered.unwrap_or_default(), &booked),
             held: initial.clone(),
             initial,
             available: config.available.as_deref().map(read_contact_plan).transpose()?,
@@ -121,7 +125,8 @@ impl Stations {
                 continue;
             } else if is_imminent(&booking.pass) {
                 response.refused.push(create_refusal(booking, &lead_reason));
-            } else if held.iter().any(|other| booking.pass.has_radio_conflict(&other.pass, slew_ms)) {
+            } else if self.antennas.find_conflict(&booking.pass, held.iter().map(|other| other.pass), slew_ms).is_some()
+            {
                 response.refused.push(create_refusal(booking, "the radio serves another pass"));
             } else {
                 held.insert(booking);

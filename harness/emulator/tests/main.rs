@@ -2,3 +2,4 @@
 
 mod channel;
 mod pass_protocol;
+mod stations;

@@ -1,7 +1,7 @@
 //! The health of satellites and stations as text.
 
 use orbital_client::{FleetHealth, NodeHealth, QuorumHealth, QuorumState};
-use orbital_contact_plan::{NodeNames, PlanContext};
+use orbital_contact_plan::{NodeNames, PlanContext, Site};
 use orbital_protocol::NodeId;
 
 pub(super) fn format_quorum(health: &FleetHealth) -> String {
@@ -45,6 +45,14 @@ pub(super) fn format_node(health: &FleetHealth, context: &PlanContext, node: Nod
     }
     facts.extend(last_heard_at.and_then(|time| context.format_utc(time)).map(|time| format!("last contact at {time}")));
     facts.join("; ")
+}
+
+pub(super) fn format_site(Site { center, name, .. }: &Site, health: &NodeHealth) -> String {
+    let NodeHealth { state, observed_pass_count, failed_pass_count, .. } = health;
+    format!(
+        "site {} of station {center} is {state}; {failed_pass_count} of its {observed_pass_count} recent passes failed",
+        name.escape_debug()
+    )
 }
 
 pub(super) fn format_node_name(names: &NodeNames, node: NodeId) -> String {

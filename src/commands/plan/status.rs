@@ -1,6 +1,6 @@
 //! `orbital plan status`.
 
-use super::health::{format_nodes, format_quorum};
+use super::health::{format_nodes, format_quorum, format_site};
 use super::loader::NameOptions;
 use super::service_text::{format_outage, format_service};
 use crate::commands::client_session::ClientArguments;
@@ -14,6 +14,9 @@ pub struct Arguments {
     /// Write the passes that have not ended: CSV if FILE ends in .csv, and otherwise ionrc.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Also show the health of each site that this plan or list of opportunities declares.
+    #[arg(long, value_name = "FILE")]
+    sites: Option<PathBuf>,
     #[command(flatten)]
     name_options: NameOptions,
     #[command(flatten)]
@@ -25,7 +28,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let plan = session.client.get_fleet_plan().await?;
         let now = session.get_time()?;
         let remaining = plan.current.select_unfinished_contacts(now);
-        let loader = arguments.name_options.create_fleet_loader(session.utc)?;
+        let mut loader = arguments.name_options.create_fleet_loader(session.utc)?;
         let registry = &session.client.get_session().get_head().state.registry;
         if let Some(path) = &arguments.output {
             loader.write_plan(path, &super::update::select_active_contacts(&remaining, registry))?;
@@ -35,14 +38,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let change_count = plan.list_differences().count();
         let health = session.client.get_fleet_health(&plan.current, now).await;
         let NoticeSummary { service, outages, .. } = NoticeSummary::from_changes(&plan.changes, now);
+        let site_plan = arguments.sites.as_deref().map(|path| loader.read_plan(path)).transpose()?.unwrap_or_default();
+        let sites = site_plan.get_sites();
+        let sites = Vec::from_iter(sites.list_sites().iter().zip(health.assess_sites(now, sites)));
+        let site_rows = sites
+            .iter()
+            .map(|(site, health)| serde_json::json!({"center": site.center, "name": site.name, "health": health}));
         let result = serde_json::json!({
             "base_plan": registry.contact_plan.digest, "change_count": change_count, "remaining_pass_count": pass_count,
             "ends_at": ends_at, "is_ending": is_ending(ends_at, now), "health": health, "planner": service,
-            "outages": outages,
+            "outages": outages, "sites": Vec::from_iter(site_rows),
         });
         let end = describe_plan_end(session.utc, ends_at, now);
         let quorum = format_quorum(&health);
         let mut nodes = format_nodes(&health, loader.get_context());
+        nodes.extend(sites.iter().map(|(site, health)| format_site(site, health)));
         nodes.extend(outages.iter().map(|outage| format_outage(outage, &loader.get_context().names, session.utc)));
         let nodes = nodes.join("\n  ");
         let service = format_service(&service);

@@ -57,11 +57,20 @@ impl NodeFiles {
 }
 
 /// The `[radio]` table: the UDP path between a node and its modem, which is the link emulator on test hardware.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RadioConfig {
     pub listen: SocketAddr,
     pub modem: SocketAddr,
+    /// The modems of further antennas, at any site.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub additional_modems: Vec<SocketAddr>,
+}
+
+impl RadioConfig {
+    pub fn list_modems(&self) -> impl Iterator<Item = SocketAddr> {
+        [self.modem].into_iter().chain(self.additional_modems.iter().copied())
+    }
 }
 
 /// A validator's `node.toml`.
@@ -383,6 +392,8 @@ pub struct StationsConfig {
     pub booked: PathBuf,
     /// The passes that occur if they are booked later. Default: all.
     pub available: Option<PathBuf>,
+    /// The opportunities, which say which site serves a pass. Default: the sites or overlaps of `booked`.
+    pub offered: Option<PathBuf>,
     /// A station refuses to book or cancel a pass that starts sooner than this.
     pub lead_s: u32,
     /// The time that a radio needs between two passes.
@@ -393,7 +404,16 @@ pub struct StationsConfig {
 
 impl StationsConfig {
     pub fn new(genesis: PathBuf, token_file: PathBuf, booked: PathBuf) -> Self {
-        Self { genesis, token_file, booked, available: None, lead_s: 900, slew_s: 60, maintenance: Vec::new() }
+        Self {
+            genesis,
+            token_file,
+            booked,
+            available: None,
+            offered: None,
+            lead_s: 900,
+            slew_s: 60,
+            maintenance: Vec::new(),
+        }
     }
 }
 
@@ -409,8 +429,8 @@ pub struct Maintenance {
 impl ConfigFile for EmulatorConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
         let mut paths = vec![&mut self.clock, &mut self.plan, &mut self.data_directory];
-        if let Some(StationsConfig { genesis, token_file, booked, available, .. }) = &mut self.stations {
-            paths.extend([genesis, token_file, booked].into_iter().chain(available));
+        if let Some(StationsConfig { genesis, token_file, booked, available, offered, .. }) = &mut self.stations {
+            paths.extend([genesis, token_file, booked].into_iter().chain(available).chain(offered));
         }
         paths
     }

@@ -124,12 +124,22 @@ pub struct StationPass {
     pub satellite: NodeId,
     pub peer: NodeId,
     pub bytes_per_s: u32,
+    /// The name of the site, if the center has declared any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
 }
 
 impl StationPass {
     pub fn from_booking(PassBooking { pass, bytes_per_s }: PassBooking, utc: UtcScale) -> Self {
         let Pass { start, end, satellite, peer } = pass;
-        Self { start_utc: utc.format_time(start), end_utc: utc.format_time(end), satellite, peer, bytes_per_s }
+        Self {
+            start_utc: utc.format_time(start),
+            end_utc: utc.format_time(end),
+            satellite,
+            peer,
+            bytes_per_s,
+            site: None,
+        }
     }
 
     pub fn to_booking(&self, utc: UtcScale) -> Result<PassBooking, String> {

@@ -71,6 +71,12 @@ impl Cluster {
                 let path = stations.available.insert("available.ionrc".into());
                 write_text(&self.get_process_directory(ProcessId::Emulator).join(path), &plan.format_ionrc())?;
             }
+            if let OpportunitySource::Passes(passes) = &files.source
+                && !passes.get_sites().list_sites().is_empty()
+            {
+                let path = stations.offered.insert("offered.ionrc".into());
+                write_text(&self.get_process_directory(ProcessId::Emulator).join(path), &passes.format_ionrc())?;
+            }
             let emulator_path = self.get_config_path(ProcessId::Emulator);
             EmulatorConfig::update_file(&emulator_path, |emulator| emulator.stations = Some(stations))?;
         }

@@ -30,7 +30,8 @@ impl ProcessWriter<'_> {
         let path = self.cluster.get_config_path(id);
         let root = Path::new("..");
         let listen = self.cluster.get_address(id)?;
-        let radio = RadioConfig { listen, modem: self.cluster.get_address(ProcessId::Emulator)? };
+        let modem = self.cluster.get_address(ProcessId::Emulator)?;
+        let radio = RadioConfig { listen, modem, additional_modems: Vec::new() };
         let plan = root.join(PLAN_FILE);
         let peers = Addresses(self.cluster.manifest.processes.clone()).select_peers(id, self.has_wan);
         let validators = peers.list_validators();

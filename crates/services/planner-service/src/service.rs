@@ -274,6 +274,7 @@ impl Service {
         excluded.extend(
             opportunities.filter_contacts(|contact| self.stations.is_unreachable(&contact.into())).list_passes(),
         );
+        self.stations.opportunities = opportunities.clone();
         self.planner.set_lead_ms(self.options.lead_ms + self.search_margin_ms);
         let decision = self.planner.decide_bookings(&PlannerInput {
             now,

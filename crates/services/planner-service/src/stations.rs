@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use orbital_config::{BookingEndpoint, read_token_file};
 use orbital_contact_plan::{
-    MAX_SCHEDULE_BYTES, NoticeSummary, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass,
-    StationRefusal, UtcScale,
+    ContactPlan, MAX_SCHEDULE_BYTES, NoticeSummary, Pass, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse,
+    StationPass, StationRefusal, UtcScale,
 };
 use orbital_protocol::{MissionTime, Registry, escape_text};
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +48,8 @@ pub(crate) struct Stations {
     /// Per schedule, the last request that succeeded, or the cause of the last failure.
     results: BTreeMap<ScheduleId, Result<(RequestScope, Vec<PassBooking>), String>>,
     pub refusals: StationRefusals,
+    /// They say which site serves each requested pass.
+    pub opportunities: ContactPlan,
 }
 
 /// The passes of a [`ScheduleResponse`], each with its reason.
@@ -78,6 +80,7 @@ impl Stations {
             endpoints,
             results: BTreeMap::new(),
             refusals: BTreeMap::new(),
+            opportunities: ContactPlan::default(),
         })
     }
 
@@ -195,10 +198,14 @@ impl Stations {
         scope: RequestScope,
     ) -> anyhow::Result<Objections> {
         let endpoint = &self.endpoints[&schedule];
+        let convert_booking = |booking: &PassBooking| StationPass {
+            site: self.opportunities.get_sites().find_site(&booking.pass).map(|site| site.name.clone()),
+            ..StationPass::from_booking(*booking, self.utc)
+        };
         let body = ScheduleRequest {
             term: scope.term,
             from_utc: self.utc.format_time(scope.first_start),
-            passes: passes.iter().map(|pass| StationPass::from_booking(*pass, self.utc)).collect(),
+            passes: passes.iter().map(convert_booking).collect(),
         };
         let token = read_token_file(&endpoint.token_file).map_err(|error| anyhow::anyhow!("token_file: {error}"))?;
         let request = self.http.put(&endpoint.url).bearer_auth(token).header("content-type", "application/json");
@@ -253,7 +260,6 @@ fn parse_url(endpoint: &BookingEndpoint) -> anyhow::Result<reqwest::Url> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use orbital_contact_plan::ContactPlan;
     use orbital_fixtures::TestFleet;
     use orbital_protocol::{FleetSpec, NodeId};
     use serde_json::{Value, json};

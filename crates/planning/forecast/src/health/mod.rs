@@ -2,6 +2,7 @@
 
 mod frame_loss;
 mod misses;
+mod sites;
 #[cfg(test)]
 mod tests;
 

@@ -169,3 +169,20 @@ fn report_no_station_as_unreachable_if_no_gateway_answers() {
     assert!(health.list_nodes().all(|(_, node)| node.state == NodeState::Unknown));
     assert_eq!(health.quorum.state, QuorumState::Unknown);
 }
+
+#[test]
+fn report_silent_site_of_a_responsive_center() {
+    use orbital_contact_plan::{Site, Sites};
+    let create_site = |name: &str| Site { center: CENTERS[0], name: name.to_owned(), antenna_count: 2 };
+    let get_site_index = |start: MissionTime| (start.0 / 3_600_000 % 2) as u16;
+    let passes = create_plan().list_passes().into_iter().filter(|pass| pass.peer == CENTERS[0]);
+    let sites =
+        Sites::new(["north", "south"].map(create_site).into(), passes.map(|pass| (pass, get_site_index(pass.start))));
+    let is_missed = |pass: &GroundPass| {
+        pass.center == CENTERS[0] && get_site_index(pass.start) == 0 && pass.start > convert_hours(10)
+    };
+    let health = assess_reports(20, &create_reports(20, is_missed));
+    assert_eq!(health.get_node(CENTERS[0]).state, NodeState::Responsive);
+    let states = Vec::from_iter(health.assess_sites(convert_hours(20), &sites).iter().map(|site| site.state));
+    assert_eq!(states, [NodeState::Down, NodeState::Responsive]);
+}

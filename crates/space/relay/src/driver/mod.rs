@@ -5,7 +5,7 @@ mod modem;
 mod record_directory;
 
 pub use json_log::{JsonLog, read_json_log};
-pub use modem::Modem;
+pub use modem::Modems;
 pub use record_directory::RecordDirectory;
 
 use crate::{NodeEvent, NodeSetup, RadioNode, Records, Transmit, Write};
@@ -58,7 +58,7 @@ pub fn read_setup(node: NodeId, files: &NodeFiles, plan_path: &Path) -> anyhow::
 pub struct Host<Input> {
     pub clock: MissionClock,
     pub records: RecordDirectory,
-    modem: Modem,
+    modems: Modems,
     event_log: JsonLog,
     input_sender: Sender<Input>,
     inputs: Receiver<Input>,
@@ -74,7 +74,7 @@ impl<Input: From<FromModem> + Send + 'static> Host<Input> {
         let host = Self {
             clock: files.read_clock()?,
             records,
-            modem: Modem::connect(radio, input_sender.clone())
+            modems: Modems::connect(radio, input_sender.clone())
                 .with_context(|| format!("cannot open the radio socket {}", radio.listen))?,
             event_log: JsonLog::open(&files.log_directory.join(EVENT_LOG_NAME))?,
             input_sender,
@@ -122,7 +122,7 @@ impl<Input: From<FromModem> + Send + 'static> Host<Input> {
         events: &[NodeEvent],
     ) -> anyhow::Result<()> {
         self.commit_writes(writes)?;
-        transmits.into_iter().for_each(|transmit| self.modem.send_datagram(transmit));
+        transmits.into_iter().for_each(|transmit| self.modems.send_datagram(transmit));
         for event in events {
             if let Err(error) = self.event_log.append_line(event) {
                 tracing::warn!(%error, "cannot append to {EVENT_LOG_NAME}");
