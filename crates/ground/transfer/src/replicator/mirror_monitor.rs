@@ -4,8 +4,11 @@
 //! the mirrors are asked only while they lack an anchor that is due.
 
 use crate::SourceId;
-use orbital_protocol::{NodeId, compute_quorum_size};
-use std::{collections::BTreeMap, time::Duration};
+use orbital_protocol::{NodeId, ValidatorId, compute_quorum_size};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// The longest time for which a start waits for validators and gateways that do not answer.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,6 +43,9 @@ pub(super) struct MirrorMonitor {
     /// `None` if anchors do not wait for a mirror.
     stall_timeout: Option<Duration>,
     copies: BTreeMap<SourceId, RemoteCopy>,
+    /// The centers with a copy that is a mirror. The others matter only until they have been polled once.
+    mirror_centers: BTreeSet<NodeId>,
+    unpolled_sources: BTreeSet<SourceId>,
     survey_started_at: Option<Duration>,
     awaited_size: u64,
     /// Since when any mirror's validator has lacked the awaited size.
@@ -55,6 +61,8 @@ impl MirrorMonitor {
         Self {
             stall_timeout,
             copies: BTreeMap::new(),
+            mirror_centers: BTreeSet::new(),
+            unpolled_sources: BTreeSet::new(),
             survey_started_at: None,
             awaited_size: 0,
             polling_since: Duration::ZERO,
@@ -64,7 +72,10 @@ impl MirrorMonitor {
     }
 
     pub fn add_source(&mut self, id: SourceId, is_assigned: bool) {
-        self.copies.entry(id).or_default().is_mirror |= is_assigned;
+        let copy = self.copies.entry(id).or_default();
+        copy.is_mirror |= is_assigned;
+        self.mirror_centers.extend(is_assigned.then_some(id.center));
+        self.unpolled_sources.extend(copy.polled_at.is_none().then_some(id));
     }
 
     pub fn start_survey(&mut self, now: Duration) {
@@ -72,8 +83,8 @@ impl MirrorMonitor {
     }
 
     pub fn is_survey_finished(&self, now: Duration) -> bool {
-        let has_polled_all = || self.copies.values().all(|copy| copy.polled_at.is_some());
-        self.survey_started_at.is_some_and(|started_at| now >= started_at + SURVEY_TIMEOUT || has_polled_all())
+        self.survey_started_at
+            .is_some_and(|started_at| now >= started_at + SURVEY_TIMEOUT || self.unpolled_sources.is_empty())
     }
 
     pub fn await_size(&mut self, now: Duration, size: u64) {
@@ -84,9 +95,11 @@ impl MirrorMonitor {
             self.awaited_size = size;
             self.polling_since = now;
         }
-        for copy in self.copies.values_mut() {
-            if copy.is_mirror && copy.size.unwrap_or(0) < self.awaited_size {
-                copy.stalled_since.get_or_insert(now);
+        for &center in &self.mirror_centers {
+            for (_, copy) in self.copies.range_mut(get_source_range(center)) {
+                if copy.is_mirror && copy.size.unwrap_or(0) < self.awaited_size {
+                    copy.stalled_since.get_or_insert(now);
+                }
             }
         }
         self.update_unconfirmed(now);
@@ -96,9 +109,11 @@ impl MirrorMonitor {
     pub fn record_reply(&mut self, now: Duration, id: SourceId, size: Option<u64>) {
         let Some(copy) = self.copies.get_mut(&id) else { return };
         copy.polled_at = Some(now);
+        self.unpolled_sources.remove(&id);
         let Some(size) = size else { return };
         if size > copy.size.unwrap_or(0) {
             copy.is_mirror = true;
+            self.mirror_centers.insert(id.center);
             copy.stalled_since = (size < self.awaited_size).then_some(now);
         }
         copy.size = Some(size);
@@ -116,7 +131,7 @@ impl MirrorMonitor {
             true => None,
             false => self.survey_started_at.map(|started_at| started_at + SURVEY_TIMEOUT),
         };
-        let stall_times = self.copies.values().filter_map(|copy| self.get_stall_time(copy));
+        let stall_times = self.list_mirror_copies().filter_map(|(_, copy)| self.get_stall_time(copy));
         poll_times.chain(survey_end).chain(stall_times.filter(|time| *time > self.polled_at)).min()
     }
 
@@ -143,13 +158,19 @@ impl MirrorMonitor {
 
     fn list_poll_times(&self) -> impl Iterator<Item = (SourceId, Duration)> {
         let get_poll_time = |copy: &RemoteCopy| {
-            let Some(polled_at) = copy.polled_at else { return self.survey_started_at };
+            let polled_at = copy.polled_at?;
             let interval =
                 (polled_at.saturating_sub(self.polling_since) / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
             let interval = if self.is_advancing(polled_at, copy) { interval } else { MAX_POLL_INTERVAL };
             (copy.is_mirror && (copy.size.is_none() || copy.stalled_since.is_some())).then_some(polled_at + interval)
         };
-        self.copies.iter().filter_map(move |(id, copy)| Some((*id, get_poll_time(copy)?)))
+        let survey_polls =
+            self.survey_started_at.into_iter().flat_map(|time| self.unpolled_sources.iter().map(move |id| (*id, time)));
+        survey_polls.chain(self.list_mirror_copies().filter_map(move |(id, copy)| Some((*id, get_poll_time(copy)?))))
+    }
+
+    fn list_mirror_copies(&self) -> impl Iterator<Item = (&SourceId, &RemoteCopy)> {
+        self.mirror_centers.iter().flat_map(|center| self.copies.range(get_source_range(*center)))
     }
 
     fn get_stall_time(&self, copy: &RemoteCopy) -> Option<Duration> {
@@ -160,13 +181,10 @@ impl MirrorMonitor {
         copy.is_mirror && self.get_stall_time(copy).is_none_or(|stall_time| now < stall_time)
     }
 
-    /// Lists the copies of each center, largest first.
+    /// Lists the copies of each mirror center, largest first.
     fn list_centers(&self) -> impl Iterator<Item = Vec<&RemoteCopy>> {
-        let mut centers: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-        for (id, copy) in &self.copies {
-            centers.entry(id.center).or_default().push(copy);
-        }
-        centers.into_values().map(|mut copies| {
+        self.mirror_centers.iter().map(|center| {
+            let mut copies = Vec::from_iter(self.copies.range(get_source_range(*center)).map(|(_, copy)| copy));
             copies.sort_by_key(|copy| std::cmp::Reverse(copy.size));
             copies
         })
@@ -183,6 +201,10 @@ impl MirrorMonitor {
         let required_count = required_counts.into_iter().find(|count| *count <= advancing_count)?;
         Some(copies[required_count - 1].size.unwrap_or(0))
     }
+}
+
+fn get_source_range(center: NodeId) -> std::ops::RangeInclusive<SourceId> {
+    SourceId { center, number: ValidatorId(0) }..=SourceId { center, number: ValidatorId(u8::MAX) }
 }
 
 fn get_fault_count(copies: &[&RemoteCopy]) -> usize {

@@ -2,7 +2,7 @@
 
 use crate::{LogRequest, LogSummary, SourceId};
 use orbital_protocol::{Checkpoint, NodeId, Receipt, compute_quorum_size};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// One validator of a growing log is polled per interval, in turn. Two that withhold receipts add two intervals of lag.
 const ORIGIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -118,7 +118,9 @@ pub(super) struct Sources {
     /// The center whose validators write the log.
     origin: NodeId,
     own_center: NodeId,
+    /// Only [`Self::add_source`] changes its length.
     pub list: Vec<Source>,
+    indexes: BTreeMap<SourceId, usize>,
     survey_started_at: Duration,
     origin_poll_at: Duration,
     origin_cursor: usize,
@@ -127,11 +129,19 @@ pub(super) struct Sources {
 impl Sources {
     pub fn new(origin: NodeId, own_center: NodeId) -> Self {
         let zero = Duration::ZERO;
-        Self { origin, own_center, list: Vec::new(), survey_started_at: zero, origin_poll_at: zero, origin_cursor: 0 }
+        Self {
+            origin,
+            own_center,
+            list: Vec::new(),
+            indexes: BTreeMap::new(),
+            survey_started_at: zero,
+            origin_poll_at: zero,
+            origin_cursor: 0,
+        }
     }
 
     pub fn add_source(&mut self, id: SourceId) {
-        if self.find_source(id).is_none() {
+        if *self.indexes.entry(id).or_insert(self.list.len()) == self.list.len() {
             self.list.push(Source {
                 id,
                 summary: None,
@@ -172,11 +182,11 @@ impl Sources {
     }
 
     pub fn find_source(&mut self, id: SourceId) -> Option<&mut Source> {
-        self.list.iter_mut().find(|source| source.id == id)
+        self.indexes.get(&id).map(|index| &mut self.list[*index])
     }
 
     pub fn is_idle(&self, id: SourceId) -> bool {
-        self.list.iter().any(|source| source.id == id && source.is_idle())
+        self.indexes.get(&id).is_some_and(|index| self.list[*index].is_idle())
     }
 
     pub fn find_largest_receipt(&self) -> Option<&Receipt> {

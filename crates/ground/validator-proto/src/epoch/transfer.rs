@@ -98,6 +98,8 @@ pub(crate) struct TransferStage<Log: EpochLog> {
     started_at: Duration,
     is_ruling_durable: bool,
     is_wal_replayed: bool,
+    /// The registry whose validators `machine` has as sources.
+    source_registry_hash: Option<orbital_protocol::Hash>,
     /// When to report that the log lacks the anchor of its closed epoch.
     alert_at: Option<Duration>,
     has_write_failed: bool,
@@ -129,6 +131,7 @@ impl<Log: EpochLog> TransferStage<Log> {
             is_ruling_durable: false,
             // The write-ahead log is of the first branch.
             is_wal_replayed: !epoch.orphaned_branches.is_empty(),
+            source_registry_hash: None,
             alert_at: None,
             has_write_failed: false,
             snapshot_search: SnapshotSearch::NotStarted,
@@ -346,8 +349,11 @@ impl<Log: EpochLog> Stage for TransferStage<Log> {
         let now = clocks.monotonic_time - self.started_at;
         self.machine
             .set_shared_time(now, Duration::from_millis(clocks.mission_time.0).div_f64(self.config.clock_speed));
-        self.machine.handle_sources(self.list_sources(&epoch));
         self.machine.handle_head(now, &self.reader, epoch.get_head().clone(), epoch.get_matching_size());
+        let registry_hash = epoch.get_head().state.registry.get_hash();
+        if self.source_registry_hash.replace(registry_hash) != Some(registry_hash) {
+            self.machine.handle_sources(self.list_sources(&epoch));
+        }
         self.machine
             .set_stored_certificate_size(epoch.active_branch.get_certified_size().max(epoch.get_held_anchor_size()));
         let witnessed_anchor = match &epoch.prover.get_knowledge().witnessed_anchor {
