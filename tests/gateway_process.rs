@@ -33,6 +33,10 @@ impl Fixture {
     }
 
     fn with_speed(speed: f64) -> Self {
+        Self::with_rates(speed, 100_000)
+    }
+
+    fn with_rates(speed: f64, bytes_per_s: u32) -> Self {
         let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
         let contacts = pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]).map(
             |(sender, receiver)| Contact {
@@ -40,7 +44,7 @@ impl Fixture {
                 end: WINDOW.not_after,
                 sender,
                 receiver,
-                bytes_per_s: 100_000,
+                bytes_per_s,
             },
         );
         let mut options = ClusterOptions { speed, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
@@ -192,14 +196,15 @@ async fn increase_redial_delay_while_peer_gateway_closes_connections() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn load_two_largest_images_within_64_mib() {
-    let mut fixture = Fixture::new();
+async fn load_largest_image_within_64_mib() {
+    let mut fixture = Fixture::with_rates(50.0, 400_000);
     fixture.start_processes(|id| !is_validator(id) || id.get_center() == Some(CENTERS[0]));
     let operator = fixture.create_client("operator-1");
     let keys = fixture.create_test_fleet();
     let submitter = operator.open_submitter(CENTERS[0]);
-    for byte in [1, 2] {
-        let (image, _) = operator.upload_blob(vec![byte; MAX_BLOB_BYTES as usize]).await.unwrap();
+    // The flight software gets the second one in memory too.
+    for size in [MAX_IMAGE_BYTES, MAX_BLOB_BYTES] {
+        let (image, _) = operator.upload_blob(vec![1; size as usize]).await.unwrap();
         let order = operator.create_order(TARGET, CommandAction::SoftwareLoad { image }, WINDOW);
         let command = keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
         submitter.submit_entries(vec![Entry::Command(Box::new(command))]).await.unwrap();

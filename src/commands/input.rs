@@ -2,7 +2,7 @@
 
 use anyhow::{Context, anyhow};
 use orbital_contact_plan::NodeNames;
-use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, NodeId, Role};
+use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, MAX_IMAGE_BYTES, NodeId, Role};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -43,7 +43,10 @@ pub fn read_input_file(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 pub fn read_image(path: &Path) -> anyhow::Result<(BlobId, Vec<u8>)> {
     let bytes = read_input_file(path)?;
-    Ok((identify_blob(&bytes).with_context(|| format!("{} is not a usable image", path.display()))?, bytes))
+    Ok((
+        identify_blob(&bytes, MAX_IMAGE_BYTES).with_context(|| format!("{} is not a usable image", path.display()))?,
+        bytes,
+    ))
 }
 
 /// Joins XTCE files into the text that the registry names.
@@ -52,7 +55,7 @@ pub fn join_dictionary_files(paths: &[PathBuf]) -> anyhow::Result<(BlobId, Strin
         orbital_xtce::decode_file(&read_input_file(path)?).map_err(|reason| anyhow!("{}: {reason}", path.display()))
     };
     let text = paths.iter().map(read_file).collect::<anyhow::Result<Vec<_>>>()?.join(orbital_xtce::FILE_SEPARATOR);
-    let id = identify_blob(text.as_bytes()).context("the dictionary is not usable")?;
+    let id = identify_blob(text.as_bytes(), MAX_BLOB_BYTES).context("the dictionary is not usable")?;
     Ok((id, text))
 }
 
@@ -67,7 +70,7 @@ pub fn read_dictionary(paths: &[PathBuf]) -> anyhow::Result<(BlobId, String)> {
     Ok((id, text))
 }
 
-fn identify_blob(bytes: &[u8]) -> anyhow::Result<BlobId> {
-    let id = BlobId::from_bytes(bytes).filter(|id| (1..=MAX_BLOB_BYTES).contains(&id.size));
-    id.with_context(|| format!("it has {} bytes, expected 1 to {MAX_BLOB_BYTES}", bytes.len()))
+fn identify_blob(bytes: &[u8], max_size: u32) -> anyhow::Result<BlobId> {
+    let id = BlobId::from_bytes(bytes).filter(|id| (1..=max_size).contains(&id.size));
+    id.with_context(|| format!("it has {} bytes, expected 1 to {max_size}", bytes.len()))
 }

@@ -85,10 +85,9 @@ pub const TARGETS: &[Target] = &[
     define_borsh_target::<orbital_command::courier::OutcomeChainState>("outcome-chain"),
     define_borsh_target::<orbital_sequencer::DurableState>("sequencer-state"),
     define_target("blob", |bytes| {
-        drop(
-            decode_canonical::<orbital_command::Blob>(bytes)
-                .map(|blob| orbital_command::Blob::from_copies(blob.get_id(), &[blob])),
-        )
+        // The record is named after the digest in it.
+        let name = bytes.get(1..33).map_or([0; 32], |digest| digest.try_into().expect("the range has 32 bytes"));
+        drop(orbital_command::StoredBlobs::from_records(&[(orbital_protocol::Hash(name), bytes.to_vec())].into()))
     }),
 ];
 

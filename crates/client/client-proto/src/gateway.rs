@@ -4,7 +4,7 @@ use crate::{Client, ClientError};
 use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
-use orbital_protocol::gateway::{GatewayAddress, GatewayRequest, GatewayResponse, GatewayStatus, MAX_BLOB_BYTES};
+use orbital_protocol::gateway::{GatewayAddress, GatewayRequest, GatewayResponse, GatewayStatus, MAX_UPLOAD_BYTES};
 use orbital_protocol::ledger::Refusal;
 use orbital_protocol::{BlobId, Ed25519PublicKey, EntryLocation, NodeId, PrincipalId, VoteProgress};
 use std::sync::Arc;
@@ -134,7 +134,7 @@ impl Client {
 
 fn identify_blob(bytes: &[u8]) -> Result<BlobId, ClientError> {
     match BlobId::from_bytes(bytes) {
-        Some(blob) if (1..=MAX_BLOB_BYTES).contains(&bytes.len()) => Ok(blob),
-        _ => Err(ClientError::InvalidBlobSize { size: bytes.len(), max_size: MAX_BLOB_BYTES }),
+        Some(blob) if (1..=MAX_UPLOAD_BYTES).contains(&bytes.len()) => Ok(blob),
+        _ => Err(ClientError::InvalidBlobSize { size: bytes.len(), max_size: MAX_UPLOAD_BYTES }),
     }
 }

@@ -8,8 +8,10 @@ use std::sync::Arc;
 pub const MAX_COMMAND_PACKET_BYTES: usize = 4096;
 pub const MAX_COMMAND_SIGNATURE_COUNT: usize = 4;
 
-/// The largest software image or contact plan that a satellite stores.
+/// The largest contact plan or dictionary, and before format 4 the largest software image.
 pub const MAX_BLOB_BYTES: u32 = 8 << 20;
+/// The largest software image from format 4 on. At 16 kbps it needs about 80 passes of 8 minutes.
+pub const MAX_IMAGE_BYTES: u32 = 64 << 20;
 
 /// Names a software image or a contact plan, which travels apart from whatever refers to it.
 #[derive(
@@ -69,7 +71,7 @@ pub enum CommandError {
     UnknownCenter(NodeId),
     #[error("packet has {0} bytes, expected 1..={MAX_COMMAND_PACKET_BYTES}")]
     InvalidPacketSize(usize),
-    #[error("image has {0} bytes, expected 1..={MAX_BLOB_BYTES}")]
+    #[error("image has {0} bytes, expected 1..={MAX_IMAGE_BYTES}, and before format 4 at most {MAX_BLOB_BYTES}")]
     InvalidImageSize(u32),
     #[error("validity window from {not_before} to {not_after} is empty or longer than {max_validity_ms} ms")]
     InvalidWindow { not_before: MissionTime, not_after: MissionTime, max_validity_ms: u64 },
@@ -236,8 +238,9 @@ impl SignedCommand {
         {
             return Err(CommandError::InvalidPacketSize(bytes.len()));
         }
+        let max_image_bytes = if registry.get_format() >= FleetFormat::V4 { MAX_IMAGE_BYTES } else { MAX_BLOB_BYTES };
         if let CommandAction::SoftwareLoad { image } = action
-            && !(1..=MAX_BLOB_BYTES).contains(&image.size)
+            && !(1..=max_image_bytes).contains(&image.size)
         {
             return Err(CommandError::InvalidImageSize(image.size));
         }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-/// The largest software image or contact plan. At 16 kbps it needs about 10 passes of 8 minutes.
-pub const MAX_BLOB_BYTES: usize = crate::MAX_BLOB_BYTES as usize;
+/// The largest upload.
+pub const MAX_UPLOAD_BYTES: usize = crate::MAX_IMAGE_BYTES as usize;
 
 /// The TCP address at which the gateway of `center` is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-/// The largest frame that any service accepts.
+/// The largest frame that any service accepts, except for an upload to a gateway.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 const PREFIX_BYTES: usize = 4;
 /// One TLS record.

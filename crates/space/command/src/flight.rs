@@ -1,5 +1,6 @@
 //! The interface between the gate and the flight software.
 
+use crate::Blob;
 use orbital_protocol::{CommandId, CommandOrder, MissionTime, Outcome};
 
 /// A command that has passed the gate. Its start is on disk before the flight software sees it.
@@ -8,8 +9,10 @@ pub struct Execution {
     pub command: CommandId,
     /// Never a cancellation or confirmation: the gate applies those itself.
     pub order: CommandOrder,
-    /// For a software load, the image. It matches the digest in `order`.
+    /// For a software load of at most 8 MiB, the image. It matches the digest in `order`.
     pub image: Option<Vec<u8>>,
+    /// For every software load, the image on the disk. Read it with [`Blob::write_bytes`] before the call returns.
+    pub stored_image: Option<Blob>,
     /// When the flight software is given the command.
     pub time: MissionTime,
     /// How long after `time` the command may still start.

@@ -13,7 +13,7 @@ pub mod courier;
 mod flight;
 mod gate;
 
-pub use blob::{Blob, CHUNK_BYTES, Chunk, ChunkError};
+pub use blob::{Blob, BlobDisk, BlobRecord, CHUNK_BYTES, Chunk, ChunkError, StoredBlobs};
 pub use flight::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
 pub use gate::{Gate, GateConfig, GateError, GateInputs, GateLimits, GateState, GateStateV1, GateWrite};
 

@@ -24,6 +24,8 @@ pub struct NodeSetup {
     pub clock_speed: f64,
     /// The value of a satellite's monotonic counter, if that is readable.
     pub counter: Option<u64>,
+    /// Reads the written blob records. Without it they are among the node's records, and stay in memory.
+    pub blob_disk: Option<Arc<dyn orbital_command::BlobDisk>>,
     pub tuning: orbital_root::Tuning,
     /// Only a simulation lowers them.
     pub gate_limits: orbital_command::GateLimits,
@@ -48,6 +50,7 @@ impl NodeSetup {
             entropy,
             clock_speed: 1.0,
             counter: None,
+            blob_disk: None,
             tuning: orbital_root::Tuning::default(),
             gate_limits: orbital_command::GateLimits::default(),
         }

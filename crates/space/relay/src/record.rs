@@ -28,7 +28,7 @@ pub enum RecordName {
     Anchors,
     /// The results of a gateway's recent passes.
     Passes,
-    /// A software image or contact plan, by digest, or a satellite's backup of one.
+    /// A segment of a software image or contact plan, or a satellite's backup of one.
     Blob(Hash),
 }
 
@@ -67,10 +67,16 @@ impl Records {
         Some(value)
     }
 
-    /// Lists the records that a node has not taken. A blob is exempt: only the same content can replace it.
+    pub(crate) fn take_blob_records(&mut self) -> BTreeMap<Hash, Vec<u8>> {
+        let records = self.0.extract_if(.., |name, _| matches!(name, RecordName::Blob(_)));
+        records
+            .filter_map(|(name, bytes)| if let RecordName::Blob(name) = name { Some((name, bytes)) } else { None })
+            .collect()
+    }
+
+    /// Lists the records that a node has not taken.
     pub fn into_unreadable_records(self) -> Vec<UnreadableRecord> {
-        let names = self.0.keys().filter(|name| !matches!(name, RecordName::Blob(_)));
-        names.filter_map(|&name| Some(UnreadableRecord { name, version: self.get_version(name)? })).collect()
+        self.0.keys().filter_map(|&name| Some(UnreadableRecord { name, version: self.get_version(name)? })).collect()
     }
 }
 

@@ -5,9 +5,10 @@ use crate::pruned_anchors::PrunedAnchors;
 use crate::traffic::Traffic;
 use crate::{
     Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PackedCertificate, PassMessage, Plans, Radio, RecordName,
-    RecordValue, Records, StoredState, Transmit, Write,
+    Records, StoredState, Transmit, Write,
 };
 use orbital_command::courier::{self, Barrier, Briefing, Courier, CourierConfig, CourierStateV1, Urgency};
+use orbital_command::{BlobRecord, StoredBlobs};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
@@ -83,8 +84,10 @@ impl Relay {
             Some(COURIER_RECORD_VERSION) => records.take_versioned_record(RecordName::Courier, COURIER_RECORD_VERSION),
             _ => records.take_record(RecordName::Courier).map(|old: CourierStateV1| old.migrate_state(now)),
         };
-        let blob_names: Vec<_> = records.0.keys().copied().filter(|name| matches!(name, RecordName::Blob(_))).collect();
-        let blobs = blob_names.into_iter().filter_map(|name| records.take_record(name)).collect();
+        let blobs = match setup.blob_disk.clone() {
+            Some(disk) => StoredBlobs::open_disk(disk),
+            None => StoredBlobs::from_records(&records.take_blob_records()),
+        };
         let cancellations = records.take_record(RecordName::Cancellations).unwrap_or_default();
         let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), cancellations, blobs);
         let plans = Plans::new(
@@ -369,9 +372,10 @@ impl Relay {
         if is_due || may_fall_back {
             self.last_courier_write = Some(now);
             let blobs = courier.take_blob_changes().into_iter();
-            writes.extend(
-                blobs.map(|(name, blob)| Write { name: RecordName::Blob(name), value: blob.map(RecordValue::new) }),
-            );
+            writes.extend(blobs.map(|(name, record)| match record {
+                Some(record) => Write::with_version(RecordName::Blob(name), BlobRecord::VERSION, record),
+                None => Write { name: RecordName::Blob(name), value: None },
+            }));
             writes.extend(self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state)));
             let state = courier.take_state();
             writes.extend(state.map(|state| Write::with_version(RecordName::Courier, COURIER_RECORD_VERSION, state)));

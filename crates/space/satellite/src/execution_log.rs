@@ -35,17 +35,20 @@ impl ExecutionLog {
 
 impl FlightSoftware for ExecutionLog {
     fn execute_command(&mut self, execution: &Execution) -> ExecutionResult {
-        let payload = match &execution.order.action {
-            CommandAction::Packet { bytes } => bytes,
-            _ => execution.image.as_deref().unwrap_or_default(),
+        let (payload_digest, payload_size) = match (&execution.order.action, &execution.stored_image) {
+            (CommandAction::Packet { bytes }, _) => (Hash::compute(bytes), bytes.len()),
+            (_, Some(blob)) if blob.write_bytes(&mut std::io::sink()).is_ok() => {
+                (blob.get_id().digest, blob.get_id().size as usize)
+            }
+            _ => return ExecutionResult::Failed,
         };
         let record = ExecutionRecord {
             command: execution.command,
             time: execution.time,
             incarnation: execution.order.incarnation,
-            is_software_load: execution.image.is_some(),
-            payload_digest: Hash::compute(payload),
-            payload_size: payload.len(),
+            is_software_load: execution.stored_image.is_some(),
+            payload_digest,
+            payload_size,
         };
         match self.log.append_line(&record).and_then(|()| self.log.sync_lines()) {
             Ok(()) => ExecutionResult::Succeeded,

@@ -19,6 +19,6 @@ pub use installation::{initialize_counter, is_provisioned, provision_satellite};
 pub use node::{
     SatelliteEffects, SatelliteMachine, SatelliteNode, VoteRecord, create_provisioning_write, take_vote_record,
 };
-pub use orbital_command::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
+pub use orbital_command::{Blob, Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
 pub use process::{SatelliteProcess, run_satellite};
 pub use udp_forwarder::UdpForwarder;

@@ -242,7 +242,7 @@ fn provide_gate_inputs<T>(
         is_rejoining_with_chain: revision.is_rejoining_with_chain,
         has_returned_outcomes: revision.has_returned_outcomes,
         past_executions,
-        read_image: &|image| courier.read_blob(image),
+        read_image: &|image| courier.get_complete_blob(image),
         list_void_copies: &|command| courier.list_void_copies(command),
         list_command_copies: &|command| courier.list_command_copies(command).cloned().collect(),
         holds_bundle: &|command, bundle| courier.holds_bundle(command, bundle),

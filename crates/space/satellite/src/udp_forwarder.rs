@@ -4,7 +4,7 @@ use crate::{Execution, ExecutionResult, FlightSoftware};
 use anyhow::{Context, bail, ensure};
 use orbital_config::ForwardingConfig;
 use orbital_protocol::CommandAction;
-use orbital_storage::durable_file::replace_file;
+use orbital_storage::durable_file::replace_file_with;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
@@ -24,7 +24,7 @@ impl UdpForwarder {
 
     fn forward_command(&self, execution: &Execution) -> anyhow::Result<()> {
         let ForwardingConfig { address, max_packet_size, ref image_directory } = self.config;
-        match (&execution.order.action, &execution.image) {
+        match (&execution.order.action, &execution.stored_image) {
             (CommandAction::Packet { bytes }, _) => {
                 let size = bytes.len();
                 ensure!(
@@ -33,11 +33,12 @@ impl UdpForwarder {
                 );
                 send_datagram(address, bytes).with_context(|| format!("cannot send to forwarding.address {address}"))
             }
-            (CommandAction::SoftwareLoad { image }, Some(bytes)) => {
+            (CommandAction::SoftwareLoad { image }, Some(blob)) => {
                 let directory = image_directory.as_ref().context("forwarding.image_directory is not set")?;
                 // The default limit of a file name in cFS is 19 characters.
                 let path = directory.join(&image.digest.to_string()[..16]);
-                replace_file(&path, bytes).with_context(|| format!("cannot write {}", path.display()))
+                replace_file_with(&path, &|output| blob.write_bytes(output))
+                    .with_context(|| format!("cannot write {}", path.display()))
             }
             _ => bail!("the command has neither a packet nor an image"),
         }

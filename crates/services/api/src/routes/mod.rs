@@ -39,7 +39,7 @@ use events::EventFormat;
 use orbital_config::get_unix_time;
 use orbital_net::{PrincipalQuota, QuotaPermit};
 use orbital_protocol::{
-    AccessToken, MAX_BLOB_BYTES, MAX_CAMPAIGN_COMMAND_COUNT, MAX_COMMAND_PACKET_BYTES, MAX_SUBMISSION_BYTES,
+    AccessToken, MAX_CAMPAIGN_COMMAND_COUNT, MAX_COMMAND_PACKET_BYTES, MAX_IMAGE_BYTES, MAX_SUBMISSION_BYTES,
     PrincipalId, TokenError,
 };
 use std::sync::Arc;
@@ -116,7 +116,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/commands", get(command_lists::list_fleet_commands))
         .route("/v1/commands/{id}", get(command_detail::get_command_detail))
         .route("/v1/commands/{id}/expediting", get(expediting::get_expediting_gain))
-        .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_BLOB_BYTES as usize)))
+        .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_IMAGE_BYTES as usize)))
         .route("/v1/centers/{center}/checkpoint", get(entries::get_checkpoint))
         .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))
         .route("/v1/centers/{center}/entries", get(search::search_entries).post(submissions::submit_entries))

@@ -1,10 +1,10 @@
 //! The blobs that a node holds or is collecting.
 
 use super::{Limits, RETENTION_MS, Share, ShareUsage};
-use crate::{Blob, Chunk, ChunkError};
+use crate::{Blob, BlobDisk, BlobRecord, Chunk, ChunkError, StoredBlobs};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::gateway::OrderSummary;
-use orbital_protocol::{BlobId, Hash, MAX_BLOB_BYTES, MissionTime, NodeId, PrincipalId, codec};
+use orbital_protocol::{BlobId, Hash, MAX_IMAGE_BYTES, MissionTime, NodeId, PrincipalId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -33,6 +33,9 @@ pub struct ImageClaim {
 pub struct BlobStore {
     max_bytes: u64,
     has_backups: bool,
+    disk: Option<Arc<dyn BlobDisk>>,
+    /// The records to delete.
+    obsolete_names: Vec<Hash>,
     blobs: BTreeMap<BlobId, Blob>,
     /// The registry's blobs, then the images of held commands in the order of their transfer, as far as they fit in `max_bytes`.
     needed: Vec<BlobId>,
@@ -50,34 +53,26 @@ pub struct BlobStore {
 }
 
 impl BlobStore {
-    /// `stored` may hold several copies of a blob. Damaged or missing ones are written again.
+    /// The damaged or missing records of `stored` are written again.
     pub fn new(
         limits: &Limits,
-        mut stored: Vec<Blob>,
+        stored: StoredBlobs,
         uploads: BTreeMap<BlobId, Upload>,
         announced_loads: Vec<OrderSummary>,
     ) -> Self {
-        let has_backups = limits.has_blob_backups;
-        let mut blobs = BTreeMap::new();
-        let mut changed = BTreeSet::new();
-        stored.sort_by_key(Blob::get_id);
-        for copies in stored.chunk_by(|left, right| left.get_id() == right.get_id()) {
-            let blob = Blob::from_copies(copies[0].get_id(), copies);
-            if has_backups && copies.iter().filter(|copy| **copy == blob).count() < 2 {
-                changed.insert(blob.get_id());
-            }
-            blobs.insert(blob.get_id(), blob);
-        }
+        let blobs = BTreeMap::from_iter(stored.blobs.into_iter().map(|blob| (blob.get_id(), blob)));
         Self {
             max_bytes: limits.blob_bytes,
-            has_backups,
+            has_backups: limits.has_blob_backups,
+            disk: stored.disk,
+            obsolete_names: stored.obsolete_names,
+            changed: blobs.keys().copied().collect(),
             blobs,
             needed: Vec::new(),
             displaced: BTreeSet::new(),
             claim_times: BTreeMap::new(),
             announced_loads,
             uploads,
-            changed,
             revision: 0,
         }
     }
@@ -135,6 +130,7 @@ impl BlobStore {
     /// `registered` is not charged, so that a satellite always has space for the largest images of two sets of signers.
     pub fn set_needed_blobs(&mut self, registered: Vec<BlobId>, claims: &[ImageClaim], images: Vec<BlobId>) {
         self.revision += 1;
+        self.blobs.values_mut().for_each(|blob| blob.remove_damaged_segments());
         let named = BTreeSet::from_iter(registered.iter().chain(&images));
         let ended = self.needed.iter().copied().filter(|id| !named.contains(id) && !self.is_uploaded_again(*id));
         let ended = Vec::from_iter(ended);
@@ -195,7 +191,10 @@ impl BlobStore {
 
     fn delete_obsolete_blobs(&mut self) {
         let is_obsolete = |id: &BlobId, _: &mut Blob| !self.needed.contains(id) && !self.uploads.contains_key(id);
-        self.changed.extend(self.blobs.extract_if(.., is_obsolete).map(|(id, _)| id));
+        let obsolete = Vec::from_iter(self.blobs.extract_if(.., is_obsolete).map(|(_, blob)| blob));
+        // A load can name the digest of another blob with a wrong size, and so the records of that blob. It gets no chunk.
+        let stored = obsolete.iter().filter(|blob| self.blobs.keys().all(|id| id.digest != blob.get_id().digest));
+        self.obsolete_names.extend(stored.flat_map(|blob| Blob::list_record_names(blob.get_id())));
     }
 
     /// Returns whether the chunk was new. A chunk that is not needed now is ignored.
@@ -222,7 +221,7 @@ impl BlobStore {
     /// Begins a copy of another gateway's upload, and returns whether that is new. No signature names its uploader, so all
     /// copies are in one share, and a faulty gateway cannot exhaust that of a client.
     pub fn insert_offer(&mut self, now: MissionTime, id: BlobId) -> bool {
-        let is_new = (1..=MAX_BLOB_BYTES).contains(&id.size)
+        let is_new = (1..=MAX_IMAGE_BYTES).contains(&id.size)
             && !(self.uploads.contains_key(&id) && self.blobs.contains_key(&id))
             && self.reserve_upload(now, id, Share::Superseded);
         if is_new {
@@ -263,17 +262,12 @@ impl BlobStore {
     }
 
     /// Returns the names of the records to write, and with `None` those to delete.
-    pub fn take_changes(&mut self) -> Vec<(Hash, Option<Blob>)> {
-        let mut changes = Vec::new();
+    pub fn take_changes(&mut self) -> Vec<(Hash, Option<BlobRecord>)> {
+        let mut changes = Vec::from_iter(self.obsolete_names.drain(..).map(|name| (name, None)));
         for id in std::mem::take(&mut self.changed) {
-            let blob = self.blobs.get(&id);
-            changes.push((id.digest, blob.cloned()));
-            if self.has_backups && blob.is_none_or(Blob::is_complete) {
-                changes.push((codec::hash_value("orbital/1/blob-backup", &id.digest), blob.cloned()));
-            }
+            let records = self.blobs.get_mut(&id).map(|blob| blob.take_records(self.has_backups, self.disk.as_ref()));
+            changes.extend(records.into_iter().flatten().map(|(name, record)| (name, Some(record))));
         }
-        // A copy with a damaged size is obsolete, and has the names of the intact blob.
-        changes.sort_by_key(|(_, blob)| blob.is_some());
         changes
     }
 }

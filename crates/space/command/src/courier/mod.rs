@@ -55,7 +55,7 @@ pub use shares::{Share, ShareUsage, interleave_shares};
 pub use state::{CourierState, CourierStateV1};
 
 use crate::gate::get_command;
-use crate::{Blob, HOUR_MS};
+use crate::{Blob, BlobRecord, HOUR_MS, StoredBlobs};
 use blobs::BlobStore;
 use bundles::{BundleStore, HeldBundle, MAX_BUNDLE_BYTES};
 use cancellation_store::CancellationStore;
@@ -94,14 +94,18 @@ struct Limits {
     has_blob_backups: bool,
 }
 
-const SATELLITE_LIMITS: Limits =
-    Limits { bundle_bytes: 2 << 20, carried_cancellation_bytes: 1 << 20, blob_bytes: 16 << 20, has_blob_backups: true };
+const SATELLITE_LIMITS: Limits = Limits {
+    bundle_bytes: 2 << 20,
+    carried_cancellation_bytes: 1 << 20,
+    blob_bytes: 2 * MAX_IMAGE_BYTES as u64,
+    has_blob_backups: true,
+};
 /// What a satellite stores of one operator's commands of one class, besides those that its gate has accepted.
 pub const OPERATOR_SHARE_BYTES: usize = SATELLITE_LIMITS.bundle_bytes / bundles::GROUP_SHARE_DIVISOR;
 const GATEWAY_LIMITS: Limits = Limits {
     bundle_bytes: 8 << 20,
     carried_cancellation_bytes: 32 << 20,
-    blob_bytes: 256 << 20,
+    blob_bytes: 32 * MAX_IMAGE_BYTES as u64,
     has_blob_backups: false,
 };
 
@@ -144,7 +148,7 @@ pub enum BundleError {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum UploadError {
-    #[error("blob has {0} bytes, expected 1..={MAX_BLOB_BYTES}")]
+    #[error("blob has {0} bytes, expected 1..={MAX_IMAGE_BYTES}")]
     InvalidSize(usize),
     #[error("the gateway holds too many uploads, in total or of this principal, that no command names yet")]
     StoreFull,
@@ -195,7 +199,7 @@ impl Courier {
         root: Arc<RootState>,
         stored: CourierState,
         mut cancellations: Vec<Arc<CommandBundle>>,
-        blobs: Vec<Blob>,
+        blobs: StoredBlobs,
     ) -> Self {
         let is_gateway = config.node.is_center();
         let limits = if is_gateway { GATEWAY_LIMITS } else { SATELLITE_LIMITS };
@@ -308,7 +312,11 @@ impl Courier {
 
     /// Returns the bytes of a complete blob.
     pub fn read_blob(&self, id: BlobId) -> Option<Vec<u8>> {
-        self.images.blobs.get_blob(id).filter(|blob| blob.is_complete())?.assemble_bytes()
+        self.get_complete_blob(id)?.assemble_bytes()
+    }
+
+    pub fn get_complete_blob(&self, id: BlobId) -> Option<&Blob> {
+        self.images.blobs.get_blob(id).filter(|blob| blob.is_complete())
     }
 
     /// Returns whether this node holds all of the blob.
@@ -428,7 +436,7 @@ impl Courier {
     }
 
     /// Returns the names of the blob records to write, and with `None` those to delete.
-    pub fn take_blob_changes(&mut self) -> Vec<(Hash, Option<Blob>)> {
+    pub fn take_blob_changes(&mut self) -> Vec<(Hash, Option<BlobRecord>)> {
         self.images.blobs.take_changes()
     }
 

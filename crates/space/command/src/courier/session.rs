@@ -508,10 +508,11 @@ impl Courier {
         let (position, blob, index, chunk) =
             session.blob_requests.iter().enumerate().find_map(|(position, &(id, missing_count))| {
                 let index = missing_count.checked_sub(1)?;
-                let chunk = self.images.blobs.get_blob(id)?.get_chunk(index)?;
+                let blob = self.images.blobs.get_blob(id).filter(|blob| blob.get_missing_count() <= index)?;
                 let is_blocked =
                     !list_targets(id).is_disjoint(&session.blocked_targets) || self.is_image_withheld(session, id);
-                ((has_budget || is_for_peer(id)) && !is_blocked).then(|| (position, id, index, chunk.clone()))
+                let is_due = (has_budget || is_for_peer(id)) && !is_blocked;
+                Some((position, id, index, is_due.then(|| blob.get_chunk(index))??))
             })?;
         session.blob_requests[position].1 = index;
         if !is_for_peer(blob) {

@@ -3,7 +3,7 @@
 use super::clock::is_peer_quorum;
 use super::state::{Record, Stage, get_command, get_creation_time, get_issue_time, get_order};
 use super::{Gate, GateInputs, Hold};
-use crate::{Execution, courier::Tag};
+use crate::{Blob, Execution, courier::Tag};
 use orbital_protocol::*;
 use std::borrow::Cow;
 
@@ -20,6 +20,14 @@ pub(super) enum Decision {
     /// End a cancellation or confirmation.
     Finish(OutcomeKind),
     Start(Box<Execution>),
+}
+
+/// Returns [`Execution::image`] if `blob` still matches its digest.
+fn verify_image(blob: &Blob) -> Option<Option<Vec<u8>>> {
+    if blob.get_id().size <= MAX_BLOB_BYTES {
+        return blob.assemble_bytes().map(Some);
+    }
+    blob.write_bytes(&mut std::io::sink()).is_ok().then_some(None)
 }
 
 impl GateInputs<'_> {
@@ -88,16 +96,19 @@ impl Gate {
             None if !is_recovery && self.follows_overdue_command(inputs, command, order) => return Decision::Wait,
             None => {}
         }
-        let image = match order.action {
-            CommandAction::SoftwareLoad { image } => match (inputs.read_image)(image) {
-                Some(bytes) if BlobId::from_bytes(&bytes) == Some(image) => Some(bytes),
-                _ => return Decision::Wait,
-            },
-            _ => None,
+        let (image, stored_image) = match order.action {
+            CommandAction::SoftwareLoad { image } => {
+                let blob = (inputs.read_image)(image).filter(|blob| blob.get_id() == image);
+                let Some((bytes, blob)) = blob.and_then(|blob| Some((verify_image(blob)?, blob))) else {
+                    return Decision::Wait;
+                };
+                (bytes, Some(blob.clone()))
+            }
+            _ => (None, None),
         };
         let max_delay_ms = if is_recovery { u64::MAX } else { order.get_start_deadline().get_ms_since(bounds.latest) };
         let time = self.clock.get_time();
-        Decision::Start(Box::new(Execution { command, order: order.clone(), image, time, max_delay_ms }))
+        Decision::Start(Box::new(Execution { command, order: order.clone(), image, stored_image, time, max_delay_ms }))
     }
 
     /// Returns the time before which no boot can have started `command`, by its own times and those of all its predecessors.

@@ -81,7 +81,7 @@ pub struct GateInputs<'a> {
     /// See [`crate::FlightSoftware::list_past_executions`].
     pub past_executions: &'a BTreeMap<CommandId, MissionTime>,
     /// Returns the bytes of a software image once they are all on board.
-    pub read_image: &'a dyn Fn(BlobId) -> Option<Vec<u8>>,
+    pub read_image: &'a dyn Fn(BlobId) -> Option<&'a crate::Blob>,
     /// See [`crate::courier::Courier::list_void_copies`].
     pub list_void_copies: &'a dyn Fn(CommandId) -> Vec<Tag>,
     /// See [`crate::courier::Courier::list_command_copies`].

@@ -2,6 +2,7 @@
 
 use crate::ledger::*;
 use orbital_command::courier::*;
+use orbital_command::{BlobRecord, StoredBlobs};
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
@@ -13,7 +14,14 @@ const START: MissionTime = MissionTime::ZERO;
 
 pub fn create_courier(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> Courier {
     let config = create_config(ledger, node, plan);
-    Courier::new(START, config, Arc::new(ledger.head.state.clone()), CourierState::default(), Vec::new(), Vec::new())
+    Courier::new(
+        START,
+        config,
+        Arc::new(ledger.head.state.clone()),
+        CourierState::default(),
+        Vec::new(),
+        Default::default(),
+    )
 }
 
 /// The records of a courier.
@@ -21,7 +29,7 @@ pub type Disk = (CourierState, Vec<Arc<CommandBundle>>);
 
 pub fn restore_courier(ledger: &Ledger, now: MissionTime, node: NodeId, (state, cancellations): Disk) -> Courier {
     let config = create_config(ledger, node, ContactPlan::default());
-    Courier::new(now, config, Arc::new(ledger.head.state.clone()), state, cancellations, Vec::new())
+    Courier::new(now, config, Arc::new(ledger.head.state.clone()), state, cancellations, Default::default())
 }
 
 fn create_config(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> CourierConfig {
@@ -367,20 +375,23 @@ fn restore_image_and_its_records_after_flip_of_any_stored_bit() {
     }
     let state = target.take_state().unwrap();
     let expected = BTreeMap::from_iter(
-        target.take_blob_changes().into_iter().map(|(name, blob)| (name, codec::encode(&blob.unwrap()))),
+        target
+            .take_blob_changes()
+            .into_iter()
+            .map(|(name, blob)| (name, codec::encode_versioned(BlobRecord::VERSION, &blob.unwrap()))),
     );
     for (name, bytes) in &expected {
         for bit_index in 0..bytes.len() * 8 {
             let mut disk = expected.clone();
             disk.get_mut(name).unwrap()[bit_index / 8] ^= 1 << (bit_index % 8);
-            let blobs = disk.values().filter_map(|bytes| codec::decode(bytes).ok()).collect();
+            let blobs = StoredBlobs::from_records(&disk);
             let config = create_config(&ledger, TARGET, ContactPlan::default());
             let mut target =
                 Courier::new(START, config, Arc::new(ledger.head.state.clone()), state.clone(), Vec::new(), blobs);
             assert_eq!(target.read_blob(image).as_deref(), Some(&b"image"[..]), "bit_index {bit_index}");
             for (name, blob) in target.take_blob_changes() {
                 disk.remove(&name);
-                disk.extend(blob.map(|blob| (name, codec::encode(&blob))));
+                disk.extend(blob.map(|blob| (name, codec::encode_versioned(BlobRecord::VERSION, &blob))));
             }
             assert_eq!(disk, expected, "bit_index {bit_index}");
         }

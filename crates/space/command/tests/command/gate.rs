@@ -285,11 +285,11 @@ fn report_cancellation_of_started_command_as_too_late() {
 fn load_only_image_that_matches_digest() {
     let mut satellite = TestSatellite::new();
     let image = BlobId::from_bytes(b"genuine").unwrap();
-    satellite.image = Some(b"altered".to_vec());
+    satellite.image = orbital_command::Blob::from_bytes(b"altered");
     let load =
         satellite.uplink_order(&CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(1) });
     assert_eq!(satellite.list_outcomes(load), [Accepted]);
-    satellite.image = Some(b"genuine".to_vec());
+    satellite.image = orbital_command::Blob::from_bytes(b"genuine");
     satellite.run_gate_at(from_hours(1));
     assert_eq!(satellite.executed, [load]);
 }

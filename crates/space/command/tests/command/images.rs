@@ -50,7 +50,7 @@ impl Fixture {
     fn transfer_image(&mut self, image: BlobId) {
         let blob = Blob::from_bytes(&self.gateway.read_blob(image).unwrap()).unwrap();
         for index in (0..Blob::count_chunks(image)).rev() {
-            let message = CourierMessage::Chunk { blob: image, index, chunk: blob.get_chunk(index).unwrap().clone() };
+            let message = CourierMessage::Chunk { blob: image, index, chunk: blob.get_chunk(index).unwrap() };
             self.target.handle_message(START, GATEWAY, message, true);
         }
     }
@@ -63,7 +63,7 @@ impl Fixture {
 
     /// Fills the target's store with two complete images of `OWNER`, and returns the second load.
     fn fill_store(&mut self, hours: [u64; 2]) -> (CommandId, BlobId) {
-        let loads = [0, 1].map(|index| self.add_load(index as u8, MAX_BLOB_BYTES, Some(hours[index]), OWNER));
+        let loads = [0, 1].map(|index| self.add_load(index as u8, MAX_IMAGE_BYTES, Some(hours[index]), OWNER));
         loads.iter().for_each(|(_, image)| self.transfer_image(*image));
         loads[1]
     }
@@ -92,7 +92,7 @@ fn report_load_whose_image_is_displaced_as_stalled() {
     let mut fixture = Fixture::new();
     let (load, _) = fixture.fill_store([3, 3]);
     fixture.add_load(2, 1000, Some(3), THIRD_OPERATOR);
-    fixture.add_load(3, MAX_BLOB_BYTES, Some(99), OWNER);
+    fixture.add_load(3, MAX_IMAGE_BYTES, Some(99), OWNER);
     fixture.target.open_session(START, GATEWAY, SessionKind::TwoWayPass);
     fixture.gateway.open_session(START, TARGET, SessionKind::TwoWayPass);
     let inventory = fixture.gateway.poll_message(START, TARGET, Urgency::Normal).unwrap();
@@ -128,11 +128,11 @@ fn collect_timed_images_by_due_time_once_they_need_the_remaining_passes() {
 #[test]
 fn collect_untimed_images_that_expire_earlier_first_up_to_the_size_of_a_timed_image() {
     let mut fixture = Fixture::new();
-    let (_, timed) = fixture.add_load(0, MAX_BLOB_BYTES, Some(24), OWNER);
+    let (_, timed) = fixture.add_load(0, MAX_IMAGE_BYTES, Some(24), OWNER);
     fixture.not_after = from_hours(4);
     let (_, small) = fixture.add_load(1, 20_000, None, OWNER);
     fixture.not_after = from_hours(20);
-    let (_, large) = fixture.add_load(2, MAX_BLOB_BYTES - 20_000, None, OWNER);
+    let (_, large) = fixture.add_load(2, MAX_IMAGE_BYTES - 20_000, None, OWNER);
     assert_eq!(fixture.target.list_missing_blobs(), [small, large, timed]);
 }
 

@@ -261,7 +261,7 @@ fn report_refused_command_and_store_it_in_place_of_one_that_is_on_board() {
 fn collect_image_of_urgent_load_although_staged_ones_fill_the_store() {
     let mut ledger = Ledger::new();
     let mut target = create_filled_courier(&ledger, TARGET, &[]);
-    let images = [(0, 20, MAX_BLOB_BYTES), (1, 20, MAX_BLOB_BYTES), (2, 1, 1000)].map(|(nonce, hour, size)| {
+    let images = [(0, 20, MAX_IMAGE_BYTES), (1, 20, MAX_IMAGE_BYTES), (2, 1, 1000)].map(|(nonce, hour, size)| {
         let image = BlobId { digest: Hash::compute(&[nonce]), size };
         let action = CommandAction::SoftwareLoad { image };
         let bundle = ledger.finalize_order(&CommandOrder { action, ..create_timed_burn(0, from_hours(hour), None) });
@@ -441,7 +441,7 @@ fn collect_image_of_timed_load_before_that_of_an_earlier_untimed_one() {
 
 #[test]
 fn keep_images_against_a_load_of_other_signers_that_is_due_days_later() {
-    let [first, second] = [0, 1].map(|number| (create_load(number, MAX_BLOB_BYTES, Some(3), None), OWNER));
+    let [first, second] = [0, 1].map(|number| (create_load(number, MAX_IMAGE_BYTES, Some(3), None), OWNER));
     assert_eq!(list_requested_images(&[first, second, (create_load(2, 1000, Some(80), None), THIRD_OPERATOR)]), [0, 1]);
 }
 

@@ -30,7 +30,7 @@ pub struct TestSatellite {
     pub is_suspended: bool,
     pub is_rejoining_with_chain: bool,
     pub has_returned_outcomes: bool,
-    pub image: Option<Vec<u8>>,
+    pub image: Option<orbital_command::Blob>,
     pub executed: Vec<CommandId>,
     pub outcomes: Vec<Outcome>,
 }
@@ -212,7 +212,7 @@ impl TestSatellite {
             is_rejoining_with_chain: self.is_rejoining_with_chain,
             has_returned_outcomes: self.has_returned_outcomes,
             past_executions: &self.past_executions,
-            read_image: &|_| self.image.clone(),
+            read_image: &|_| self.image.as_ref(),
             list_void_copies: &|_| Vec::new(),
             list_command_copies: &|_| Vec::new(),
             holds_bundle: &|_, _| false,

@@ -25,7 +25,7 @@ fn request_image_although_one_pair_of_signers_has_filled_the_store() {
         ledger.apply_governance(GovernanceAction::SetContactPlan { plan, proposers });
         let mut courier = create_courier(&ledger, node, ContactPlan::default());
         let mut insert_load = |nonce: u8, signers: [PrincipalId; 2]| {
-            let image = BlobId { digest: Hash::compute(&[nonce]), size: MAX_BLOB_BYTES };
+            let image = BlobId { digest: Hash::compute(&[nonce]), size: MAX_IMAGE_BYTES };
             let order = CommandOrder { action: CommandAction::SoftwareLoad { image }, ..create_burn(nonce.into()) };
             let bundle = ledger.log_order(&order, &signers);
             courier.insert_bundle(START, Source::Local, ledger.finalize_bundle(&bundle)).unwrap();

@@ -3,7 +3,7 @@
 use super::{Input, network::Network};
 use crate::WanMessage;
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_net::gateway::{GatewayRequest, GatewayResponse, MAX_BLOB_BYTES};
+use orbital_net::gateway::{GatewayRequest, GatewayResponse, MAX_UPLOAD_BYTES};
 use orbital_net::{Connection, Frame, FrameSender, FrameWriter};
 use orbital_protocol::{LogId, NodeId, PrincipalId, ValidatorId};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -119,7 +119,7 @@ pub async fn serve_client(
 ) -> anyhow::Result<()> {
     let Connection { mut reader, mut writer, .. } = connection;
     // A client without the role may send an upload too, so that it gets the reason for the refusal.
-    reader.set_max_frame_bytes(MAX_BLOB_BYTES + MAX_CLIENT_FRAME_BYTES);
+    reader.set_max_frame_bytes(MAX_UPLOAD_BYTES + MAX_CLIENT_FRAME_BYTES);
     loop {
         let response = match timeout(CLIENT_TIMEOUT, reader.read_message()).await?? {
             GatewayRequest::UploadBlob(_)

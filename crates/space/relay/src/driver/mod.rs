@@ -1,9 +1,11 @@
 //! The parts of a process driver that satellites and gateways share: files, the modem socket and start-up.
 
+mod blob_directory;
 mod json_log;
 mod modem;
 mod record_directory;
 
+pub use blob_directory::BlobDirectory;
 pub use json_log::{JsonLog, read_json_log};
 pub use modem::Modems;
 pub use record_directory::RecordDirectory;
@@ -48,6 +50,7 @@ pub fn read_setup(node: NodeId, files: &NodeFiles, plan_path: &Path) -> anyhow::
     let signer = Arc::new(files.read_secret_keys()?);
     let mut setup = NodeSetup::new(node, genesis, Arc::new(StandardScheme::default()), signer, Arc::new(plan), entropy);
     setup.clock_speed = files.read_clock()?.get_speed();
+    setup.blob_disk = Some(Arc::new(BlobDirectory::new(&files.data_directory)));
     if let Some(path) = &files.next_key {
         setup.signers.push(Arc::new(orbital_config::read_secret_keys(path)?) as Arc<dyn Signer>);
     }

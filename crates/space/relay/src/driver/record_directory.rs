@@ -1,18 +1,16 @@
 //! Records in the files of a data directory.
 //!
-//! A blob is one file, `blobs/DIGEST`, since it verifies itself and may be large. Every other record is a
+//! A segment of a blob is one file of the [`BlobDirectory`], since it verifies itself. Every other record is a
 //! [`StateStore`] with three checksummed copies.
 //!
 //! A record of a later format is never overwritten. Its successor, `NAME-1`, `NAME-2` and so on, takes the writes
 //! instead. The last successor is the current record, also for a later release, since only it knows what ran meanwhile.
 
+use super::BlobDirectory;
 use crate::{RecordName, RecordValue, Records, UnreadableRecord, Write};
-use orbital_storage::durable_file::replace_file;
 use orbital_storage::{Directory, StateStore, StorageError, StoredState};
 use std::collections::BTreeMap;
-use std::fs;
 use std::io;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const STORE_NAMES: [(RecordName, &str); 9] = [
@@ -34,7 +32,7 @@ pub struct RecordDirectory {
     /// Lacks the records whose copies have an unknown layout.
     stores: BTreeMap<RecordName, StateStore>,
     unknown_layouts: Vec<UnreadableRecord>,
-    blob_directory: PathBuf,
+    blob_directory: BlobDirectory,
     /// The newest value of each record that is not durable yet.
     queued: BTreeMap<RecordName, Option<RecordValue>>,
     last_scrub: Instant,
@@ -42,7 +40,7 @@ pub struct RecordDirectory {
 }
 
 impl RecordDirectory {
-    /// Repairs damaged copies and returns the intact records.
+    /// Repairs damaged copies and returns the intact records, except those of blobs.
     pub fn open(directory: Directory) -> Result<(Self, Records), StorageError> {
         let mut records = Records::default();
         let mut stores = BTreeMap::new();
@@ -68,10 +66,8 @@ impl RecordDirectory {
                 }
             }
         }
-        let blob_directory = directory.get_path().join("blobs");
-        if let Err(error) = read_blobs(&blob_directory, &mut records) {
-            tracing::warn!(%error, "cannot read the stored blobs; peers will resend them");
-        }
+        let blob_directory = BlobDirectory::new(directory.get_path());
+        blob_directory.remove_temporary_files();
         let queued = BTreeMap::new();
         let last_scrub = Instant::now();
         Ok((
@@ -140,8 +136,8 @@ impl RecordDirectory {
         while let Some((&name, value)) = self.queued.iter().find(|(name, _)| is_selected(**name)) {
             let bytes = value.as_ref().map(RecordValue::encode_value);
             if let RecordName::Blob(digest) = name {
-                let path = self.blob_directory.join(digest.to_string());
-                write_blob(&path, bytes).map_err(|source| match source.kind() {
+                let path = self.blob_directory.get_path(digest);
+                self.blob_directory.write_record(digest, bytes).map_err(|source| match source.kind() {
                     io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StorageError::DiskFull { path },
                     _ => StorageError::Io { path, source },
                 })?;
@@ -183,29 +179,5 @@ fn count_successors(directory: &Directory, stem: &str) -> Result<u32, StorageErr
             Ok(_) | Err(StorageError::UnsupportedVersion { .. }) => count += 1,
             Err(error) => return Err(error),
         }
-    }
-}
-
-/// Also deletes what an interrupted write left behind.
-fn read_blobs(blob_directory: &Path, records: &mut Records) -> io::Result<()> {
-    if !blob_directory.exists() {
-        return Ok(());
-    }
-    for entry in fs::read_dir(blob_directory)? {
-        let path = entry?.path();
-        let file_name = path.file_name().unwrap_or_default().to_string_lossy();
-        if let Ok(digest) = file_name.parse() {
-            records.0.insert(RecordName::Blob(digest), fs::read(&path)?);
-        } else if file_name.starts_with(".tmp") {
-            fs::remove_file(&path)?;
-        }
-    }
-    Ok(())
-}
-
-fn write_blob(path: &Path, bytes: Option<Vec<u8>>) -> io::Result<()> {
-    match bytes {
-        Some(bytes) => replace_file(path, &bytes),
-        None => fs::remove_file(path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) }),
     }
 }
