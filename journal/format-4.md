@@ -43,10 +43,7 @@ These were sketched so that none needs another kind of change than appending a t
 | Countersignatures | The same order, logged again with another approver. Gates already judge every copy |
 | Attachments | An order extension with the file's digest |
 | Scopes and expiry of principals | A registry extension by principal number. `Principal` keeps its encoding, which old operations fix |
-| Several stations per center | A registry extension from station to center. Passes name the station |
 | Endorsements | A finality mode of the committee with its endorsers, a block item and a flag in the log's record |
-| Numbers for several generations | Centers keep 1001 to 1999, and satellites also get 2000 to 65535. No width changes |
-| Images of 64 MiB | A limit that depends on the format. Sizes already have 32 bits |
 | Past epochs behind a Merkle root | The state keeps active logs and the root of closed ones, which `records_root` includes |
 
 ## Tests

@@ -17,13 +17,16 @@ pub fn parse_satellite(text: &str) -> Result<NodeId, String> {
     text.parse()
         .ok()
         .filter(|id: &NodeId| id.is_satellite())
-        .ok_or_else(|| "expected a satellite number from 1 to 1000".to_owned())
+        .ok_or_else(|| "expected a satellite number from 1 to 1000, or from 10001 to 65534".to_owned())
 }
 
 /// Parses a satellite's number, or one of its `names`.
 pub fn resolve_satellite(text: &str, names: &NodeNames) -> anyhow::Result<NodeId> {
     let node = names.parse_node(text).map_err(anyhow::Error::msg)?;
-    anyhow::ensure!(node.is_satellite(), "`{text:.40}` is node {node}, expected a satellite number from 1 to 1000");
+    anyhow::ensure!(
+        node.is_satellite(),
+        "`{text:.40}` is node {node}, expected a satellite number from 1 to 1000, or from 10001 to 65534"
+    );
     Ok(node)
 }
 

@@ -5,7 +5,7 @@ use serde_json::Value;
 use std::time::Duration;
 
 impl TestCluster {
-    /// Starts satellites 1 to 4 of genesis, and satellite 5. The plan of the launch also has 6 and 7, which never run.
+    /// Starts satellites 1 to 4 of genesis, and satellite 10001. The plan of the launch also has 6 and 7, which never run.
     fn start_before_launch(format: u8) -> Self {
         let cluster = Self::create_cluster();
         std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
@@ -15,9 +15,9 @@ impl TestCluster {
         let format_contacts = |satellite| {
             format!("a contact +0 +900000 1001 {satellite} 2000\na contact +0 +900000 {satellite} 1001 2000\n")
         };
-        cluster.write_file("launch.ionrc", String::from_iter((1..=7).map(format_contacts)));
-        cluster.write_file("cluster/actual.ionrc", String::from_iter((1..=5).map(format_contacts)));
-        get_stdout(cluster.run_orbital("cluster add 5"));
+        cluster.write_file("launch.ionrc", [1, 2, 3, 4, 6, 7, 10001].map(format_contacts).concat());
+        cluster.write_file("cluster/actual.ionrc", [1, 2, 3, 4, 10001].map(format_contacts).concat());
+        get_stdout(cluster.run_orbital("cluster add 10001"));
         for name in ["6", "7", "absent"] {
             get_stdout(cluster.run_orbital(&format!("key generate {name}.key")));
         }
@@ -56,7 +56,7 @@ impl TestCluster {
 }
 
 const LAUNCH: [&str; 4] = [
-    "set-satellite 5 cluster/satellite-5/secret.key.pub",
+    "set-satellite 10001 cluster/satellite-10001/secret.key.pub",
     "set-satellite 6 6.key.pub",
     "set-satellite 7 7.key.pub",
     "set-contact-plan launch.ionrc",
@@ -66,15 +66,15 @@ const LAUNCH: [&str; 4] = [
 fn command_new_satellite_before_it_votes_and_keep_quorum_beside_silent_ones() {
     let cluster = TestCluster::start_before_launch(4);
     cluster.apply_operation("launch.json", &LAUNCH);
-    cluster.run_json("command issue --satellite 5 --apid 16 --data 01 --wait");
-    let burn = cluster.execute_burn(5);
-    let prove_history = || cluster.run_client("command history --satellite 5 --proof history.json --json");
+    cluster.run_json("command issue --satellite 10001 --apid 16 --data 01 --wait");
+    let burn = cluster.execute_burn(10001);
+    let prove_history = || cluster.run_client("command history --satellite 10001 --proof history.json --json");
     let has_burn = || {
         let output = prove_history();
         output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&burn)
     };
     assert!(orbital_cluster::wait_until(Duration::from_secs(240), has_burn), "{:?}", prove_history());
-    assert_eq!(cluster.run_json("governance satellites")["satellites"][6]["membership"], "candidate");
+    assert_eq!(cluster.run_json("governance satellites")["satellites"][5]["membership"], "candidate");
 
     // The admission waits for the silent satellites only while they are registered.
     cluster.apply_operation("retirement.json", &["retire-satellite 6", "retire-satellite 7"]);
@@ -83,7 +83,7 @@ fn command_new_satellite_before_it_votes_and_keep_quorum_beside_silent_ones() {
     assert_eq!(cluster.list_satellite_fields("membership")[0], "rekeying");
     // The quorum of 4 now needs the new satellite, and the one whose key is not on board.
     get_stdout(cluster.run_orbital("cluster remove 2"));
-    cluster.execute_burn(5);
+    cluster.execute_burn(10001);
     get_stdout(cluster.run_orbital("verify history.json --genesis cluster/genesis.json"));
 }
 

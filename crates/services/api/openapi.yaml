@@ -511,7 +511,7 @@ components:
     Error: { description: The request failed., content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
   schemas:
     Count: { type: integer, minimum: 0 }
-    Node: { type: integer, minimum: 1, maximum: 65535, description: A satellite from 1 or a center from 1001. }
+    Node: { type: integer, minimum: 1, maximum: 65535, description: A center from 1001 to 10000 or else a satellite. }
     Hash: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Position: { type: string, pattern: "^[0-9]+:[0-9]+$", description: "EPOCH:INDEX" }
     Status: { enum: [ground-final, root-final, contested, orphaned] }

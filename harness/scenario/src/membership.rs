@@ -1,7 +1,7 @@
 //! The launches and retirements of a scenario.
 
 use crate::{Fault, FaultKind, FleetSize, Scenario};
-use orbital_protocol::{Fleet, GovernanceAction, KeyOwner, MissionTime, NodeId, Registry};
+use orbital_protocol::{Fleet, GovernanceAction, KeyOwner, MAX_SATELLITE_COUNT, MissionTime, NodeId, Registry};
 
 impl Scenario {
     /// Tests whether `satellite` is one that the scenario launches, and `registry` does not list it.
@@ -49,8 +49,11 @@ fn list_launches(faults: &[Fault]) -> impl Iterator<Item = (NodeId, MissionTime)
 pub(crate) fn validate_membership(faults: &[Fault], fleet: FleetSize) -> Result<(), String> {
     let mut launched = Vec::from_iter(list_launches(faults).map(|(satellite, _)| satellite.0));
     launched.sort_unstable();
-    let first_number = (usize::from(fleet.satellite_count) + 1).saturating_sub(launched.len()).max(2) as u16;
-    if !launched.iter().copied().eq(first_number..=fleet.satellite_count) {
+    let initial_count = usize::from(fleet.satellite_count).saturating_sub(launched.len()).max(1);
+    if initial_count > MAX_SATELLITE_COUNT {
+        return Err(format!("{initial_count} satellites are not launched; genesis has at most {MAX_SATELLITE_COUNT}"));
+    }
+    if !launched.iter().copied().map(NodeId).eq(fleet.get_satellites().skip(initial_count)) {
         return Err(format!(
             "the `satellite-launch` tables name {launched:?}; expected each of the highest numbers up to satellite_count \
              {} once, and not satellite 1",

@@ -31,10 +31,11 @@ pub struct FleetSize {
 }
 
 impl FleetSize {
-    pub const MAX_SATELLITE_COUNT: u16 = FIRST_CENTER - 1;
+    /// Over the whole run.
+    pub const MAX_SATELLITE_COUNT: u16 = 10_000;
 
     pub fn get_satellites(self) -> impl Iterator<Item = NodeId> + Clone {
-        self.get_satellite_range().map(NodeId)
+        NodeId::list_satellites().take(self.satellite_count.into())
     }
 
     pub fn get_centers(self) -> impl Iterator<Item = NodeId> + Clone {
@@ -46,8 +47,8 @@ impl FleetSize {
         compute_quorum_size(self.satellite_count.into())
     }
 
-    fn get_satellite_range(self) -> RangeInclusive<u16> {
-        1..=self.satellite_count
+    fn get_last_satellite(self) -> NodeId {
+        self.get_satellites().nth(usize::from(self.satellite_count).saturating_sub(1)).unwrap_or(NodeId(0))
     }
 
     fn get_center_range(self) -> RangeInclusive<u16> {
@@ -55,7 +56,11 @@ impl FleetSize {
     }
 
     pub(crate) fn check_satellite(self, node: NodeId) -> Result<(), String> {
-        check_range("satellite", node.0, self.get_satellite_range())
+        let last_satellite = self.get_last_satellite();
+        if node.is_satellite() && node <= last_satellite {
+            return Ok(());
+        }
+        Err(format!("satellite {node} is outside the range 1 to {last_satellite}, or is a center"))
     }
 
     pub(crate) fn check_center(self, node: NodeId) -> Result<(), String> {
@@ -63,7 +68,7 @@ impl FleetSize {
     }
 
     pub(crate) fn check_node(self, node: NodeId) -> Result<(), String> {
-        if node.0 < FIRST_CENTER { self.check_satellite(node) } else { self.check_center(node) }
+        if node.is_center() { self.check_center(node) } else { self.check_satellite(node) }
     }
 }
 

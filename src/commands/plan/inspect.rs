@@ -65,7 +65,11 @@ fn summarize_plan(file: &PlanFile, listed_centers: &[u64]) -> anyhow::Result<Sum
         anyhow::bail!("--centers names node {center}, which has no contact in the plan");
     }
     let centers: BTreeSet<u64> = match listed_centers {
-        [] => nodes.range(u64::from(NodeId::FIRST_CENTER.0)..).copied().collect(),
+        [] => nodes
+            .range(u64::from(NodeId::FIRST_CENTER.0)..)
+            .copied()
+            .filter(|node| !u16::try_from(*node).is_ok_and(|node| NodeId(node).is_satellite()))
+            .collect(),
         _ => listed_centers.iter().copied().collect(),
     };
     let finality = estimate_finality(file, &centers);

@@ -1,12 +1,13 @@
 //! Identifiers of nodes, principals and logs.
 
 use crate::derive::*;
+use std::cmp::Ordering;
 use std::fmt;
 
 macro_rules! define_identifier {
     ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
         $(#[$attribute])*
-        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[serde(transparent)]
         pub struct $name(pub $integer);
@@ -28,29 +29,73 @@ macro_rules! define_identifier {
 }
 
 define_identifier! {
-    /// A node of the contact plan: a satellite (1 to 1000), or a center and its gateway (from 1001).
+    /// A node of the contact plan: a satellite (1 to 1000, and from format 4 on 10001 to 65534), or a center and its gateway
+    /// (1001 to 10000). Every satellite sorts before every center.
     NodeId(u16)
 }
 
 define_identifier! {
     /// A validator's number within its center and epoch, from 1.
+    #[derive(PartialOrd, Ord)]
     ValidatorId(u8)
 }
 
 define_identifier! {
     /// An author of submissions: a person, a program or a gateway.
+    #[derive(PartialOrd, Ord)]
     PrincipalId(u32)
 }
 
 impl NodeId {
     pub const FIRST_CENTER: Self = Self(1001);
+    /// The 1,001st satellite of a mission. A number is never reused, since commands name their target by it.
+    pub const FIRST_EXTENDED_SATELLITE: Self = Self(10_001);
+    const CENTER_COUNT: u16 = Self::FIRST_EXTENDED_SATELLITE.0 - Self::FIRST_CENTER.0;
+
+    /// Lists the numbers of satellites in order.
+    pub fn list_satellites() -> impl Iterator<Item = Self> + Clone {
+        (1..Self::FIRST_CENTER.0).chain(Self::FIRST_EXTENDED_SATELLITE.0..u16::MAX).map(Self)
+    }
 
     pub fn is_satellite(self) -> bool {
-        (1..Self::FIRST_CENTER.0).contains(&self.0)
+        (1..Self::FIRST_CENTER.0).contains(&self.0) || self.is_extended_satellite()
+    }
+
+    pub fn is_extended_satellite(self) -> bool {
+        (Self::FIRST_EXTENDED_SATELLITE.0..u16::MAX).contains(&self.0)
     }
 
     pub fn is_center(self) -> bool {
-        self >= Self::FIRST_CENTER
+        (Self::FIRST_CENTER.0..Self::FIRST_EXTENDED_SATELLITE.0).contains(&self.0)
+    }
+
+    /// Swaps the ranges of centers and extended satellites. 0 and `u16::MAX` stay the bounds of all numbers.
+    #[inline]
+    fn compute_sort_key(self) -> u16 {
+        if self.is_center() {
+            self.0 + (u16::MAX - Self::FIRST_EXTENDED_SATELLITE.0)
+        } else if self.is_extended_satellite() {
+            self.0 - Self::CENTER_COUNT
+        } else {
+            self.0
+        }
+    }
+}
+
+impl Ord for NodeId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        if self.0.max(other.0) < Self::FIRST_EXTENDED_SATELLITE.0 {
+            return self.0.cmp(&other.0);
+        }
+        self.compute_sort_key().cmp(&other.compute_sort_key())
+    }
+}
+
+impl PartialOrd for NodeId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -104,4 +149,19 @@ impl fmt::Display for LogId {
 pub struct EntryLocation {
     pub log: LogId,
     pub index: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sort_every_satellite_before_every_center() {
+        let centers = (0..=u16::MAX).map(NodeId).filter(|node| node.is_center());
+        let nodes = Vec::from_iter(
+            [NodeId(0)].into_iter().chain(NodeId::list_satellites()).chain(centers).chain([NodeId(u16::MAX)]),
+        );
+        assert_eq!(nodes.len(), 1 << 16);
+        assert!(nodes.is_sorted_by(|left, right| left < right && left.compute_sort_key() < right.compute_sort_key()));
+    }
 }

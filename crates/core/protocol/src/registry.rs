@@ -4,7 +4,10 @@ use crate::{codec::Statement, derive::*, *};
 use std::collections::{BTreeMap, HashSet};
 
 pub const MAX_VALIDATOR_COUNT: usize = 16;
+/// At one time. From format 4 on, retired centers do not count.
 pub const MAX_CENTER_COUNT: usize = 64;
+/// Of voters, and of candidates, at one time.
+pub const MAX_SATELLITE_COUNT: usize = 1000;
 pub const MAX_PRINCIPAL_COUNT: usize = 65_536;
 pub const MAX_NAME_BYTES: usize = 64;
 
@@ -170,8 +173,11 @@ impl Registry {
 
     fn check_structure(&self) -> Result<(), RegistryError> {
         let Committee { members, candidates, .. } = &*self.committee;
-        check_count("voting satellite_count", members.len(), 1, usize::from(NodeId::FIRST_CENTER.0 - 1))?;
-        check_count("center_count", self.centers.len(), 1, MAX_CENTER_COUNT)?;
+        check_count("voting satellite_count", members.len(), 1, MAX_SATELLITE_COUNT)?;
+        check_count("candidate satellite_count", candidates.len(), 0, MAX_SATELLITE_COUNT)?;
+        let has_format_4 = self.get_format() >= FleetFormat::V4;
+        let center_count = if has_format_4 { self.list_active_centers().count() } else { self.centers.len() };
+        check_count("center_count", center_count, 1, MAX_CENTER_COUNT)?;
         check_count("principal_count", self.principals.len(), 0, MAX_PRINCIPAL_COUNT)?;
         check_count("proposer_count", self.proposers.len(), 1, usize::from(u16::MAX))?;
         check_count("governance key_count", self.governance_keys.keys.len(), 1, u8::MAX.into())?;
@@ -180,6 +186,10 @@ impl Registry {
             || !members.iter().chain(candidates).all(|satellite| satellite.id.is_satellite())
         {
             return Err(RegistryError::InvalidIdentifier("a satellite".into()));
+        }
+        if let Some(satellite) = members.iter().find(|satellite| satellite.id.is_extended_satellite() && !has_format_4)
+        {
+            return Err(RegistryError::InvalidIdentifier(format!("before format 4, satellite {}", satellite.id)));
         }
         for (id, center) in &self.centers {
             if !id.is_center() {

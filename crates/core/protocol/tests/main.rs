@@ -6,6 +6,7 @@ mod endorsements;
 mod extensions;
 mod fast_quorum;
 mod governance_queue;
+mod limits;
 mod membership;
 mod order;
 mod outcome_chain;

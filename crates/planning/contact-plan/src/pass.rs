@@ -15,7 +15,7 @@ pub struct Pass {
     pub start: MissionTime,
     #[serde(rename = "end_ms")]
     pub end: MissionTime,
-    /// The node with the lower number.
+    /// The node that sorts first.
     pub satellite: NodeId,
     /// A center, or the other satellite of a crosslink.
     pub peer: NodeId,

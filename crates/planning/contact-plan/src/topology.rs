@@ -62,7 +62,7 @@ impl Topology {
         nodes.extend(centers);
         let center_end = nodes.len();
         nodes.extend(non_voters);
-        let mut indexes = vec![None; nodes.iter().max().map_or(0, |node| usize::from(node.0) + 1)];
+        let mut indexes = vec![None; nodes.iter().map(|node| usize::from(node.0) + 1).max().unwrap_or(0)];
         for (index, node) in nodes.iter().enumerate() {
             indexes[usize::from(node.0)] = Some(index);
         }

@@ -115,7 +115,7 @@ pub fn parse_stations(text: &str, names: &NodeNames) -> Result<Vec<Station>, Str
             format!("line {line_number}: the station has no center number, and --names gives it none")
         })?;
         if !center.is_center() {
-            return Err(format!("line {line_number}: center {center} is below {}", NodeId::FIRST_CENTER));
+            return Err(format!("line {line_number}: center {center} is not from 1001 to 10000"));
         }
         stations.push(Station { center, ..station });
     }

@@ -75,7 +75,7 @@ pub fn generate_random_passes(fleet: FleetSize, duration_s: f64, random: &mut Ch
 }
 
 fn get_ring_pairs(fleet: FleetSize) -> impl Iterator<Item = [NodeId; 2]> {
-    fleet.get_satellites().map(move |satellite| [satellite, NodeId(satellite.0 % fleet.satellite_count + 1)])
+    fleet.get_satellites().zip(fleet.get_satellites().cycle().skip(1)).map(<[NodeId; 2]>::from)
 }
 
 pub fn generate_ring_passes(fleet: FleetSize, duration_s: f64, random: &mut ChaCha8Rng) -> Vec<Pass> {

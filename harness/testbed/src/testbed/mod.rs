@@ -349,7 +349,6 @@ fn create_context(
     options: &RunOptions,
     directory: &TemporaryDirectory,
 ) -> anyhow::Result<Context> {
-    let satellite_count = scenario.fleet.satellite_count;
     let initial_count = scenario.get_initial_fleet().satellite_count;
     let center_count = scenario.fleet.center_count;
     let mut cluster_options = ClusterOptions {
@@ -365,7 +364,7 @@ fn create_context(
         link: scenario.link,
         link_seed: scenario.seed,
         speed: options.speed,
-        ..ClusterOptions::new(satellite_count, center_count, scenario.plan.clone(), scenario.ground.wan)
+        ..ClusterOptions::new(initial_count, center_count, scenario.plan.clone(), scenario.ground.wan)
     };
     if let Some(workload) = &options.workload {
         ensure!(
