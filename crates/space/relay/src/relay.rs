@@ -357,7 +357,7 @@ impl Relay {
     pub fn take_courier_writes(&mut self, now: MissionTime) -> Vec<Write> {
         let is_recent = |time: MissionTime| (time..time.add_ms(COURIER_WRITE_INTERVAL_MS)).contains(&now);
         let courier = &mut self.protocols.courier;
-        let is_due = !self.last_courier_write.is_some_and(is_recent) || courier.has_unsaved_upload();
+        let is_due = !self.last_courier_write.is_some_and(is_recent) || courier.has_unsaved_blob();
         if !is_due && !courier.has_unsaved_cancellation() {
             return Vec::new();
         }

@@ -190,7 +190,7 @@ impl Blob {
 
     /// Stores the verified `chunk` at the next position. A last segment that is not full must be in memory.
     fn push_chunk(&mut self, chunk: Arc<Chunk>) {
-        if self.chaining_values.len().is_multiple_of(SEGMENT_CHUNK_COUNT) {
+        if self.is_at_segment_boundary() {
             self.segments.push(Segment { residence: Residence::Memory(Arc::default()), is_stored: [false; 2] });
         }
         let Some(Segment { residence: Residence::Memory(chunks), is_stored }) = self.segments.last_mut() else {
@@ -199,6 +199,10 @@ impl Blob {
         self.chaining_values.push(chunk.chaining_value);
         Arc::make_mut(chunks).push(chunk);
         *is_stored = [false; 2];
+    }
+
+    pub(crate) fn is_at_segment_boundary(&self) -> bool {
+        self.chaining_values.len().is_multiple_of(SEGMENT_CHUNK_COUNT)
     }
 
     fn is_segment_full(&self, segment_index: usize) -> bool {

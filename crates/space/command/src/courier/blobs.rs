@@ -48,6 +48,7 @@ pub struct BlobStore {
     /// Blobs that a client has uploaded ahead of their command, to this gateway or to another.
     uploads: BTreeMap<BlobId, Upload>,
     changed: BTreeSet<BlobId>,
+    has_unsaved_segment: bool,
     /// Increases whenever the requests, the offers or the displaced images may have changed.
     revision: u64,
 }
@@ -67,6 +68,7 @@ impl BlobStore {
             disk: stored.disk,
             obsolete_names: stored.obsolete_names,
             changed: blobs.keys().copied().collect(),
+            has_unsaved_segment: false,
             blobs,
             needed: Vec::new(),
             displaced: BTreeSet::new(),
@@ -112,8 +114,8 @@ impl BlobStore {
             .filter(|id| self.is_complete_upload(*id))
     }
 
-    pub fn has_unsaved_upload(&self) -> bool {
-        self.changed.iter().any(|id| self.is_complete_upload(*id))
+    pub fn has_unsaved_blob(&self) -> bool {
+        self.has_unsaved_segment || self.changed.iter().any(|id| self.is_complete_upload(*id))
     }
 
     fn is_complete_upload(&self, id: BlobId) -> bool {
@@ -203,6 +205,7 @@ impl BlobStore {
         let Some(blob) = blob else { return Ok(false) };
         blob.prepend_chunk(chunk)?;
         self.revision += u64::from(blob.is_complete());
+        self.has_unsaved_segment |= blob.is_at_segment_boundary();
         self.changed.insert(id);
         Ok(true)
     }
@@ -263,6 +266,7 @@ impl BlobStore {
 
     /// Returns the names of the records to write, and with `None` those to delete.
     pub fn take_changes(&mut self) -> Vec<(Hash, Option<BlobRecord>)> {
+        self.has_unsaved_segment = false;
         let mut changes = Vec::from_iter(self.obsolete_names.drain(..).map(|name| (name, None)));
         for id in std::mem::take(&mut self.changed) {
             let records = self.blobs.get_mut(&id).map(|blob| blob.take_records(self.has_backups, self.disk.as_ref()));

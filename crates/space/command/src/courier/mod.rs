@@ -305,9 +305,10 @@ impl Courier {
         orders.iter().for_each(|order| self.is_dirty |= self.images.blobs.announce_load(uploader, *order));
     }
 
-    /// Returns whether [`Self::take_blob_changes`] has a complete upload, or a complete copy of another gateway's.
-    pub fn has_unsaved_upload(&self) -> bool {
-        self.images.blobs.has_unsaved_upload()
+    /// Returns whether [`Self::take_blob_changes`] has a complete upload, a complete copy of another gateway's, or a full
+    /// segment, which occupies memory until it is written.
+    pub fn has_unsaved_blob(&self) -> bool {
+        self.images.blobs.has_unsaved_blob()
     }
 
     /// Returns the bytes of a complete blob.

@@ -20,11 +20,15 @@ struct Fixture {
 impl Fixture {
     /// The plan has an uplink of 480 kB at minute 30 of every hour.
     fn new() -> Self {
+        Self::with_rate(2000)
+    }
+
+    fn with_rate(bytes_per_s: u32) -> Self {
         let mut ledger = Ledger::new();
         ledger.add_third_operator();
         let plan = ContactPlan::new((0..100).map(|hour| {
             let start = from_hours(hour).add_ms(1_800_000);
-            Contact { start, end: start.add_ms(240_000), sender: GATEWAY, receiver: TARGET, bytes_per_s: 2000 }
+            Contact { start, end: start.add_ms(240_000), sender: GATEWAY, receiver: TARGET, bytes_per_s }
         }));
         let [target, gateway] = [TARGET, GATEWAY].map(|node| create_courier(&ledger, node, plan.clone()));
         Self { ledger, target, gateway, not_after: from_hours(100) }
@@ -89,7 +93,8 @@ fn displace_image_beyond_its_share_for_a_load_that_cannot_wait() {
 
 #[test]
 fn report_load_whose_image_is_displaced_as_stalled() {
-    let mut fixture = Fixture::new();
+    // At this rate the last load can wait.
+    let mut fixture = Fixture::with_rate(16_000);
     let (load, _) = fixture.fill_store([3, 3]);
     fixture.add_load(2, 1000, Some(3), THIRD_OPERATOR);
     fixture.add_load(3, MAX_IMAGE_BYTES, Some(99), OWNER);

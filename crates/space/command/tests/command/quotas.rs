@@ -426,9 +426,9 @@ fn list_requested_images(loads: &[(CommandOrder, PrincipalId)]) -> Vec<u8> {
 #[test]
 fn collect_image_of_a_load_before_those_of_its_successors() {
     for [first_hour, last_hour] in [[Some(20), None], [None, Some(2)]] {
-        let first = create_load(0, 6 << 20, first_hour, None);
-        let second = create_load(1, 6 << 20, None, Some(&first));
-        let third = create_load(2, 6 << 20, last_hour, Some(&second));
+        let first = create_load(0, 48 << 20, first_hour, None);
+        let second = create_load(1, 48 << 20, None, Some(&first));
+        let third = create_load(2, 48 << 20, last_hour, Some(&second));
         assert_eq!(list_requested_images(&[third, second, first].map(|order| (order, OWNER))), [0, 1]);
     }
 }
