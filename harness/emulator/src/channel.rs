@@ -57,6 +57,8 @@ pub struct Channel {
     /// Future changes of rate in time order; rate 0 ends a pass.
     rate_changes: VecDeque<(MissionTime, Direction, u32)>,
     links: BTreeMap<Direction, Link>,
+    /// When the next datagram of any link has left.
+    first_transmit_end_us: Option<u64>,
     /// Keyed by time, then by order of creation.
     events: BTreeMap<(MissionTime, u64), ChannelEvent>,
     event_count: u64,
@@ -86,6 +88,7 @@ impl Channel {
             random: ChaCha8Rng::seed_from_u64(seed),
             rate_changes: compute_rate_changes(plan),
             links: BTreeMap::new(),
+            first_transmit_end_us: None,
             events: BTreeMap::new(),
             event_count: 0,
         }
@@ -121,6 +124,7 @@ impl Channel {
         }
         link.queued_bytes += datagram.len() as u64;
         link.queue.push_back(datagram);
+        self.first_transmit_end_us = link.get_transmit_end_us().into_iter().chain(self.first_transmit_end_us).min();
     }
 
     /// Returns the next event that is due at `now`.
@@ -131,9 +135,8 @@ impl Channel {
 
     /// Returns when to call [`Self::poll_event`] next. It changes with every datagram that is sent.
     pub fn get_deadline(&self) -> Option<MissionTime> {
-        let transmit_end_us = self.links.values().filter_map(Link::get_transmit_end_us).min();
         let deadlines = [
-            transmit_end_us.map(|time_us| self.compute_arrival_time(time_us)),
+            self.first_transmit_end_us.map(|time_us| self.compute_arrival_time(time_us)),
             self.rate_changes.front().map(|&(time, ..)| time),
             self.events.first_key_value().map(|(&(time, _), _)| time),
         ];
@@ -156,6 +159,9 @@ impl Channel {
     }
 
     fn complete_transmissions(&mut self, time: MissionTime) {
+        if self.first_transmit_end_us.is_none_or(|end_us| end_us > time.0 * 1000) {
+            return;
+        }
         let mut completed = Vec::new();
         for (&direction, link) in &mut self.links {
             while let Some(end_us) = link.get_transmit_end_us().filter(|&end_us| end_us <= time.0 * 1000)
@@ -169,6 +175,11 @@ impl Channel {
         for (end_us, direction, datagram) in completed {
             self.propagate_datagram(end_us, direction, datagram);
         }
+        self.update_first_transmit_end();
+    }
+
+    fn update_first_transmit_end(&mut self) {
+        self.first_transmit_end_us = self.links.values().filter_map(Link::get_transmit_end_us).min();
     }
 
     fn change_rate(&mut self, time: MissionTime, direction: Direction, bytes_per_s: u32) {
@@ -191,8 +202,9 @@ impl Channel {
             link.bytes_per_s = bytes_per_s;
             link.transmit_start_us = time_us.saturating_sub(link.compute_duration_us(transmitted_bytes));
             self.links.insert(direction, link);
-            return;
+            return self.update_first_transmit_end();
         }
+        self.update_first_transmit_end();
         if let Some(mut datagram) = link.queue.pop_front()
             && transmitted_bytes > 0
         {

@@ -95,6 +95,12 @@ impl Operators {
         self.commands.get(&index).is_some_and(|command| command.is_withdrawn)
     }
 
+    /// Lists the indexes of the commands with a logged hold.
+    pub fn list_held_indexes(&self) -> Vec<usize> {
+        let commands = self.commands.iter().take_while(|_| !self.held_commands.is_empty());
+        commands.filter(|(_, command)| self.held_commands.contains(&command.id)).map(|(index, _)| *index).collect()
+    }
+
     /// Returns the confirmation or cancellation that is due for the command with `index`.
     /// `has_run` answers from telemetry, the only trace of a run whose link was lost with a disk.
     pub fn answer_hold(

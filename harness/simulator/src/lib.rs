@@ -21,14 +21,30 @@ pub use random::{RandomRun, RunResult, SeedResult, SeedVerdict, check_seed, chec
 pub use simulation::Simulation;
 pub use space::DisputeStep;
 
+use orbital_protocol::MissionTime;
 use orbital_scenario::{Report, Scenario};
 
+const DAY_MS: u64 = 86_400_000;
 const MAX_MEMORY_MB: f64 = 16_000.0;
 
 /// Runs a scenario from start to end.
 pub fn run_scenario(scenario: &Scenario, options: &SimulationOptions) -> anyhow::Result<Report> {
+    run_scenario_by_day(scenario, options, |_| {})
+}
+
+/// Does what [`run_scenario`] does, and calls `finish_day` with the number of each whole day, from 1.
+pub fn run_scenario_by_day(
+    scenario: &Scenario,
+    options: &SimulationOptions,
+    mut finish_day: impl FnMut(u64),
+) -> anyhow::Result<Report> {
     check_memory_limit(scenario)?;
-    Simulation::new(scenario, options).finish_run()
+    let mut simulation = Simulation::new(scenario, options);
+    for day in 1..=scenario.duration.0 / DAY_MS {
+        simulation.run_until(MissionTime(day * DAY_MS))?;
+        finish_day(day);
+    }
+    simulation.finish_run()
 }
 
 /// Simulated disks are in memory, so each center's log counts for every day. Each satellite also has state for every other.

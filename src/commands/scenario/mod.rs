@@ -9,6 +9,7 @@ use orbital_scenario::generator::{GeneratorOptions, MissionOptions, PlanShape, g
 use orbital_scenario::{FleetSize, Report, Scenario};
 use orbital_simulator::SimulationOptions;
 use orbital_testbed::Testbed;
+use orbital_workload::ProcessUsage;
 use std::path::PathBuf;
 
 /// Run or generate a scenario: days of passes, faults and hazardous commands.
@@ -65,6 +66,9 @@ struct RunArguments {
     /// Overrides a protocol parameter or tuning value in simulation mode, as in block_window=64. Repeatable.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
+    /// In simulation mode, prints the CPU time of each simulated day and the peak memory.
+    #[arg(long)]
+    progress: bool,
     /// Where to write the JSON report.
     #[arg(long)]
     report: Option<PathBuf>,
@@ -121,7 +125,13 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
             for setting in &arguments.settings {
                 options.apply_setting(setting)?;
             }
-            orbital_simulator::run_scenario(&scenario, &options)?
+            let mut previous_cpu_s = 0.0;
+            orbital_simulator::run_scenario_by_day(&scenario, &options, |day| {
+                if let Some(usage) = ProcessUsage::read_usage(std::process::id()).filter(|_| arguments.progress) {
+                    let cpu_s = usage.cpu_s - std::mem::replace(&mut previous_cpu_s, usage.cpu_s);
+                    eprintln!("day {day}: {cpu_s:.2} CPU s, {} MB", usage.max_rss_bytes / 1_000_000);
+                }
+            })?
         }
         Mode::Cluster => {
             ensure!(arguments.settings.is_empty(), "--set needs --mode simulation");

@@ -198,6 +198,8 @@ struct Flood {
     knowledge: Vec<FixedBitSet>,
     /// Per sender: the edges that have started. Ended ones are removed when the sender next forwards.
     open_edges: Vec<Vec<Edge>>,
+    /// Per node: the leading phases in which it holds a quorum.
+    complete_phase_counts: Vec<usize>,
     changed_nodes: Vec<usize>,
     completed_nodes: FixedBitSet,
 }
@@ -212,6 +214,7 @@ impl Flood {
             phase_count,
             knowledge: vec![FixedBitSet::with_capacity(phase_count * satellite_count + 1); node_count],
             open_edges: vec![Vec::new(); node_count],
+            complete_phase_counts: vec![0; node_count],
             changed_nodes: Vec::new(),
             completed_nodes: FixedBitSet::with_capacity(node_count),
         }
@@ -230,12 +233,14 @@ impl Flood {
 
     /// Returns whether `node`, which has the news, holds a quorum in every phase.
     fn add_own_votes(&mut self, node: usize) -> bool {
-        (0..self.phase_count).all(|phase| {
+        (self.complete_phase_counts[node]..self.phase_count).all(|phase| {
             let first_bit = phase * self.satellite_count;
             if node < self.satellite_count {
                 self.knowledge[node].insert(first_bit + node);
             }
-            self.knowledge[node].count_ones(first_bit..first_bit + self.satellite_count) >= self.quorum_size
+            let vote_count = self.knowledge[node].count_ones(first_bit..first_bit + self.satellite_count);
+            self.complete_phase_counts[node] = phase + usize::from(vote_count >= self.quorum_size);
+            vote_count >= self.quorum_size
         })
     }
 

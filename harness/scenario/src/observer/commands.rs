@@ -240,8 +240,7 @@ impl Observer {
 
     /// Lists the satellites, Byzantine or not, that have power at some time from `start` to `end`.
     fn list_powered_satellites(&self, start: MissionTime, end: MissionTime) -> Vec<NodeId> {
-        let times = self.scenario.get_fault_times().into_iter().filter(|time| (start..=end).contains(time));
-        let conditions: Vec<_> = times.chain([start]).map(|time| self.scenario.compute_conditions(time)).collect();
+        let conditions = self.list_conditions(start, end);
         let has_power = |&satellite: &NodeId| conditions.iter().any(|conditions| conditions.is_node_online(satellite));
         self.scenario.fleet.get_satellites().filter(has_power).collect()
     }

@@ -81,7 +81,7 @@ impl Observer {
 
     /// Lists `time`, and each wrong reading of its clock that `satellite` had no means to detect.
     fn list_plausible_times(&self, satellite: NodeId, time: MissionTime) -> impl Iterator<Item = MissionTime> {
-        let conditions = self.list_conditions(self.find_boot_time(satellite, time), time).into_iter();
+        let conditions = self.list_conditions(self.find_boot_time(satellite, time), time).iter();
         let offsets_ms = conditions.map(move |conditions| conditions.get_clock_offset_ms(satellite));
         let offsets_ms = offsets_ms.filter(move |&ms| !self.is_clock_error_detectable(satellite, time, ms));
         [0].into_iter().chain(offsets_ms).map(move |offset_ms| MissionTime(time.0.saturating_add_signed(offset_ms)))
@@ -105,8 +105,7 @@ impl Observer {
         // One gateway against the satellite's clock and a neighbor's could be the faulty one.
         let is_outvoted =
             passes.iter().all(|pass| {
-                pass.center == passes[0].center
-                    && self.scenario.compute_conditions(pass.start).get_clock_offset_ms(satellite) != 0
+                pass.center == passes[0].center && self.get_conditions(pass.start).get_clock_offset_ms(satellite) != 0
             }) && self.list_contacts(satellite, oldest_time, time).any(|contact| self.may_report_wrong_time(contact));
         offset_ms.unsigned_abs() > self.get_transit_ms()
             && !is_outvoted

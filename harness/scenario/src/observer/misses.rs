@@ -215,7 +215,7 @@ impl Observer {
     }
 
     fn is_late_by_own_clock(&self, record: &OrderRecord, satellite: NodeId, time: MissionTime) -> bool {
-        let offset_ms = self.scenario.compute_conditions(time).get_clock_offset_ms(satellite);
+        let offset_ms = self.get_conditions(time).get_clock_offset_ms(satellite);
         let get_deadline = |command: &SignedCommand| *compute_start_window(&command.order).end();
         record
             .command
@@ -312,10 +312,10 @@ impl Observer {
         let is_correct = |conditions: &Conditions| conditions.get_clock_offset_ms(satellite) == 0;
         let may_have_stepped =
             self.list_contacts(satellite, boot_time, time).any(|contact| self.may_confirm_step(contact, time));
-        if is_correct(&self.scenario.compute_conditions(boot_time)) && !may_have_stepped {
+        if is_correct(self.get_conditions(boot_time)) && !may_have_stepped {
             return peer_margin >= 0 && (gateway_votes.len() < 2 || compute_margin(&gateway_votes) >= 0);
         }
-        is_correct(&self.scenario.compute_conditions(time)) && peer_margin > 0 && compute_margin(&gateway_votes) > 0
+        is_correct(self.get_conditions(time)) && peer_margin > 0 && compute_margin(&gateway_votes) > 0
     }
 
     /// The gate ignores the briefings of a retired peer.
@@ -326,7 +326,7 @@ impl Observer {
 
     /// Tests whether the clock of `satellite` is ahead at `time` as after a freeze, and no peer has refuted that step.
     fn may_suspect_freeze(&self, satellite: NodeId, boot_time: MissionTime, time: MissionTime) -> bool {
-        let offset_ms = self.scenario.compute_conditions(time).get_clock_offset_ms(satellite);
+        let offset_ms = self.get_conditions(time).get_clock_offset_ms(satellite);
         let is_refutation = |contact: &Contact| {
             let follows_step = |state: &Conditions| state.get_clock_offset_ms(satellite) == offset_ms;
             contact.start >= boot_time

@@ -15,6 +15,7 @@ mod misses;
 mod passes;
 mod reports;
 mod statuses;
+mod timelines;
 
 use crate::{
     BookingKind, BookingReport, CommandKind, CommandReport, PassByteTotals, Promise, Punctuality, Report, Scenario,
@@ -31,6 +32,8 @@ use passes::UsablePass;
 pub use statuses::{ForecastReading, StatusCounts, StatusReading};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use timelines::{ConditionTimeline, ContactIndex};
 
 /// One defect usually breaks many checks, so the report lists only the first violations.
 const MAX_VIOLATION_COUNT: usize = 1000;
@@ -38,6 +41,9 @@ const MAX_VIOLATION_COUNT: usize = 1000;
 #[derive(Clone)]
 pub struct Observer {
     scenario: Scenario,
+    conditions: Arc<ConditionTimeline>,
+    /// Of `scenario.actual`.
+    contact_index: OnceCell<ContactIndex>,
     verifier: RootVerifier,
     entries: BTreeMap<EntryKey, TrackedEntry>,
     /// The entries that are neither root-final nor orphaned yet.
@@ -77,6 +83,8 @@ impl Observer {
         let genesis_registry = verifier.get_genesis_registry().clone();
         let mut observer = Self {
             scenario: scenario.clone(),
+            conditions: Arc::new(ConditionTimeline::new(scenario)),
+            contact_index: OnceCell::new(),
             verifier,
             entries: BTreeMap::new(),
             unsettled_entries: BTreeSet::new(),
@@ -109,6 +117,7 @@ impl Observer {
     /// Declares all contacts that occur, from the start of the run.
     pub fn replace_contacts(&mut self, contacts: orbital_contact_plan::ContactPlan) {
         self.scenario.actual = contacts;
+        self.contact_index = OnceCell::new();
         self.usable_passes.values_mut().for_each(|passes| *passes = OnceCell::new());
     }
 
@@ -147,7 +156,7 @@ impl Observer {
     /// Records the bytes of one direction of a pass that started at `start`, unless the sender was off or is ever
     /// Byzantine.
     pub fn observe_pass(&mut self, start: MissionTime, sender: NodeId, sent_bytes: u64) {
-        let had_power = sent_bytes > 0 || self.scenario.compute_conditions(start).is_node_online(sender);
+        let had_power = sent_bytes > 0 || self.get_conditions(start).is_node_online(sender);
         if had_power && self.scenario.is_node_honest(sender) {
             self.pass_bytes.push(sent_bytes as f64);
             let PassByteTotals { gateways, satellites } = &mut self.total_pass_bytes;

@@ -1,5 +1,6 @@
 //! What the contact plan and the faults allowed a satellite to send and to learn.
 
+use super::timelines::ContactIndex;
 use super::{EntryKey, Observer};
 use crate::{Conditions, VALIDATOR_COUNT};
 use orbital_contact_plan::Contact;
@@ -93,10 +94,9 @@ impl Observer {
         known_time: MissionTime,
     ) -> impl Iterator<Item = &UsablePass> {
         let ready_time = known_time.add_ms(self.get_startup_ms());
-        self.list_usable_passes(satellite).iter().filter(move |pass| {
-            pass.start >= ready_time
-                && pass.connected_centers.contains(&center)
-                && !self.is_withheld_from_gateways(center, known_time, pass.start)
+        let passes = self.list_usable_passes(satellite);
+        passes[passes.partition_point(|pass| pass.start < ready_time)..].iter().filter(move |pass| {
+            pass.connected_centers.contains(&center) && !self.is_withheld_from_gateways(center, known_time, pass.start)
         })
     }
 
@@ -104,13 +104,12 @@ impl Observer {
     pub(super) fn is_two_way_contact(&self, contact: &Contact) -> bool {
         let is_reverse = |other: &Contact| {
             other.sender == contact.receiver
-                && other.receiver == contact.sender
                 && other.end.min(contact.end).get_ms_since(other.start.max(contact.start)) > HANDSHAKE_MS
         };
         let has_power =
             |state: &Conditions| state.is_node_online(contact.sender) && state.is_node_online(contact.receiver);
         self.list_conditions(contact.start, contact.end).iter().all(has_power)
-            && self.scenario.actual.get_contacts().iter().any(is_reverse)
+            && self.list_contacts(contact.sender, contact.start, contact.end).any(is_reverse)
     }
 
     /// Lists the contacts in which any node could transmit to `satellite` between `start` and `end`.
@@ -120,8 +119,7 @@ impl Observer {
         start: MissionTime,
         end: MissionTime,
     ) -> impl Iterator<Item = &Contact> {
-        let contacts = self.scenario.actual.get_contacts().iter();
-        contacts.filter(move |contact| contact.receiver == satellite && contact.start < end && contact.end > start)
+        self.contact_index.get_or_init(|| ContactIndex::new(&self.scenario.actual)).list_contacts(satellite, start, end)
     }
 
     /// Returns the time of the last start of `node` up to `time`.
@@ -135,19 +133,21 @@ impl Observer {
     }
 
     /// Lists all conditions that hold at some time from `start` to `end`.
-    pub(super) fn list_conditions(&self, start: MissionTime, end: MissionTime) -> Vec<Conditions> {
-        let times = self.scenario.get_fault_times().into_iter().filter(|time| (start..=end).contains(time));
-        times.chain([start]).map(|time| self.scenario.compute_conditions(time)).collect()
+    pub(super) fn list_conditions(&self, start: MissionTime, end: MissionTime) -> &[Conditions] {
+        self.conditions.list_conditions(start, end)
+    }
+
+    pub(super) fn get_conditions(&self, time: MissionTime) -> &Conditions {
+        &self.list_conditions(time, time)[0]
     }
 
     fn compute_passes(&self, satellite: NodeId) -> Vec<UsablePass> {
-        let contacts = self.scenario.actual.get_contacts();
-        let uplinks: Vec<_> =
-            contacts.iter().filter(|contact| contact.receiver == satellite && contact.sender.is_center()).collect();
+        let contacts = self.list_contacts(satellite, MissionTime::ZERO, MissionTime::MAX);
         let mut passes = Vec::new();
-        for downlink in contacts.iter().filter(|contact| contact.sender == satellite) {
-            let uplinks = uplinks.iter().filter(|uplink| uplink.sender == downlink.receiver);
-            passes.extend(uplinks.filter_map(|uplink| self.create_pass(uplink, downlink)));
+        for uplink in contacts.filter(|contact| contact.sender.is_center()) {
+            let downlinks = self.list_contacts(uplink.sender, uplink.start, uplink.end);
+            let downlinks = downlinks.filter(|downlink| downlink.sender == satellite);
+            passes.extend(downlinks.filter_map(|downlink| self.create_pass(uplink, downlink)));
         }
         passes.sort_by_key(|pass| pass.start);
         passes

@@ -128,7 +128,7 @@ impl Observer {
     /// Returns the later of the true time of the first run and its time by the satellite's clock, to which a window refers.
     fn find_run_time(&self, command: CommandId) -> Option<MissionTime> {
         let run = self.orders.get(&command)?.executions.first()?;
-        let offset_ms = self.scenario.compute_conditions(run.time).get_clock_offset_ms(run.satellite);
+        let offset_ms = self.get_conditions(run.time).get_clock_offset_ms(run.satellite);
         Some(run.time.add_ms(offset_ms.max(0).unsigned_abs()))
     }
 

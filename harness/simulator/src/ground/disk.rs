@@ -276,6 +276,6 @@ impl IndexedLog for SharedLog {
     }
 
     fn read_control_leaves(&self, from_index: u64, max_count: usize) -> Result<Vec<(u64, Leaf)>, SourceError> {
-        Ok(self.lock_log().list_control_leaves(from_index).into_iter().take(max_count).collect())
+        Ok(self.lock_log().read_control_leaves(from_index, max_count))
     }
 }

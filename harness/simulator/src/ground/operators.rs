@@ -84,7 +84,7 @@ impl Ground {
     /// Submits each answer through the command's center, or through a reachable one that does not fork if that does.
     pub(super) fn answer_holds(&mut self, context: &mut Context) -> anyhow::Result<()> {
         context.schedule_after(REVIEW_INTERVAL_MS, GroundEvent::HoldReviewDue);
-        for index in 0..context.scenario.commands.len() {
+        for index in self.operators.list_held_indexes() {
             let own_center = context.scenario.commands[index].center;
             let has_run = |command| context.observer.was_executed(command);
             let Some(order) = self.operators.answer_hold(context.now, index, has_run) else { continue };

@@ -1,6 +1,6 @@
 //! Records which steps of a dispute occur in a run, to show what the random seeds cover.
 
-use orbital_protocol::{BlockId, NodeId};
+use orbital_protocol::{BlockId, LogState, NodeId};
 use orbital_root::{Item, Replica};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,11 @@ impl DisputeRecorder {
         }
         if tip.state.chain.logs.values().any(|state| state.is_tail_undecided()) {
             self.steps.insert(DisputeStep::UndecidedTail);
+        }
+        // Every step starts from a claim or from evidence, and a recovery report builds certificates.
+        let has_conflict = |state: &LogState| state.is_disputed() || !state.status.is_active();
+        if !tip.state.chain.logs.values().any(has_conflict) {
+            return;
         }
         let blocks = replica.create_recovery_report().blocks;
         self.steps.extend(blocks.iter().flat_map(|signed| &signed.block.items).filter_map(|item| match item {

@@ -119,18 +119,21 @@ impl Space {
         if !host.is_honest() {
             return;
         }
-        let Some(relay) = host.get_relay() else { return };
+        let Some(relay) = host.process.as_ref().and_then(|(_, machine)| machine.get_relay()) else { return };
         let witnessed = relay.get_replica().get_witnessed_block();
-        for state in witnessed.map(|block| &block.state).into_iter().chain([&**relay.get_root_state()]) {
-            context.observer.observe_root_state(context.now, id.node, state);
-        }
-        if id.node.is_satellite() {
-            self.disputes.record_chain(id.node, relay.get_replica());
-        } else {
-            for (&log, state) in &relay.get_root_state().chain.logs {
+        let head_position = relay.get_replica().get_snapshot().head.header.get_position();
+        let positions = (head_position, witnessed.map(|block| block.head.header.compute_id()));
+        if host.observed_positions.replace(positions) != Some(positions) {
+            for state in witnessed.map(|block| &block.state).into_iter().chain([&**relay.get_root_state()]) {
+                context.observer.observe_root_state(context.now, id.node, state);
+            }
+            for (&log, state) in relay.get_root_state().chain.logs.iter().filter(|_| id.node.is_center()) {
                 let size = witnessed.map_or(0, |block| block.get_anchored_size(log)).max(state.get_size());
                 context.observer.observe_gateway_anchor(context.now, id.node, log, size);
             }
+        }
+        if id.node.is_satellite() {
+            self.disputes.record_chain(id.node, relay.get_replica());
         }
         for event in events {
             tracing::debug!(?event);

@@ -4,7 +4,7 @@ use super::disk::RecordDisk;
 use crate::context::{Context, Timer};
 use orbital_byzantine::{CensoringSatellite, ColludingGateway, Collusion, NodeMachine};
 use orbital_gateway::GatewayMachine;
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::{BlockId, MissionTime, NodeId};
 use orbital_relay::{NodeSetup, RadioNode, Relay};
 use orbital_satellite::SatelliteMachine;
 use orbital_scenario::CenterStrategy;
@@ -44,6 +44,8 @@ pub(crate) struct Host {
     /// The true time at which the process started.
     pub start_time: MissionTime,
     pub timer: Timer,
+    /// The position of the final head and of the witnessed block that the observer last saw in this process.
+    pub observed_positions: Option<((u32, u64), Option<BlockId>)>,
 }
 
 impl Host {
@@ -62,6 +64,7 @@ impl Host {
             _ => NodeMachine::new(now, setup, records, software == Software::Byzantine),
         };
         self.start_time = context.now;
+        self.observed_positions = None;
         self.process = Some((software, machine));
     }
 
