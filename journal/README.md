@@ -11,6 +11,8 @@ were not measured with it.
 | | [baseline](baseline.md) | The first end-to-end version, against which later ones are measured |
 | | [released-formats](released-formats.md) | Data and known-answer bytes from the release, and why a round trip pins nothing |
 | | [format-4](format-4.md) | One format number in the registry, and room for the planned features |
+| | [sites](sites.md) | Several sites and antennas per center, and satellite numbers beyond 1,000 |
+| | [large-images](large-images.md) | Images of 64 MiB stay on the disk |
 | Ground | [ground-protocol](ground-protocol.md) | The choice of BFT protocol, by the disk syncs on the path of a receipt |
 | | [ground-timeouts](ground-timeouts.md) | Fast failover without heartbeats or needless view changes |
 | | [ground-recovery](ground-recovery.md) | Every start assumes an old disk |
@@ -141,6 +143,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A backup hid what its location had lost](bug-backup-hides-losses.md)
 - [Three faults of backup and restore with ordinary locations](bug-backup-locations.md)
 - [A backup to a location with the other tail of a fork lost entries](bug-backup-skips-other-tail.md)
+- [A target discarded every command of a pass, behind a cancellation that it had already applied](bug-barrier-misses-ended-cancellation.md)
 - [Blocked commands filled the gate's reserve, and holds came too late](bug-blocked-commands-fill-gate-reserve.md)
 - [A blocked standard output stopped the mission gate](bug-blocked-output-stops-gate.md)
 - [The successor of a cancelled command read as waiting](bug-blocked-successor-reads-waiting.md)
