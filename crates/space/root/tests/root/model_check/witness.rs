@@ -88,7 +88,7 @@ fn keep_endorsed_checkpoint_in_every_ruling() {
     let trees: &[&[BlockRow]] = &[
         &[(0, 1, Plain, &[UnendorsedAnchor("a")]), (1, 1, Plain, &[Endorsement]), (0, 2, Closing, CLAIMS)],
         &[(0, 1, Plain, &[Anchor("a")]), (1, 1, Plain, &[UnendorsedAnchor("aa")]), (0, 2, Closing, CLAIMS)],
-        &[(0, 1, Plain, &[Anchor("aa")]), (0, 2, Plain, &[Anchor("b")]), (0, 3, Closing, CLAIMS)],
+        &[(0, 1, Plain, &[Anchor("aa")]), (0, 2, Plain, &[]), (2, 2, Plain, &[Anchor("b")]), (2, 3, Closing, CLAIMS)],
         &[(0, 1, Plain, &[Anchor("a")]), (1, 2, Plain, &[UnendorsedAnchor("aa")]), (0, 3, Closing, CLAIMS)],
     ];
     assert_eq!(check_listed_trees(FORKED_CENTER_INDEX, Properties::Safety, trees).ruled_tree_count, trees.len());

@@ -77,6 +77,7 @@ fn prove_an_endorsed_log_beside_an_unendorsed_one() {
     let (mut replica, endorsed) = start_locked("a");
     let block = FORGE.build_child(&endorsed, 1, 1);
     deliver_blocks(&mut replica, &[&block]);
+    assert!(has_voted(&replica, Phase::Witness, &block));
     deliver(&mut replica, Message::Votes(FORGE.sign_votes(Phase::Witness, &block, &[2, 3])));
     let witnessed = replica.get_witnessed_block().unwrap();
     assert_eq!([LOG, get_log(1)].map(|log| witnessed.get_anchored_size(log)), [1, 0]);
