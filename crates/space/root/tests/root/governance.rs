@@ -224,3 +224,37 @@ fn count_no_retired_gateway_toward_the_quorum_of_the_active_ones() {
     });
     assert_eq!(verdicts, [Err(CertificateError::InsufficientSigners { signer_count: 2, quorum_size: 3 }), Ok(())]);
 }
+
+/// Each change of the mode also changes the lock rule, if genesis has `reports`.
+#[test]
+fn migrate_to_endorsers_and_switch_to_two_phases_and_back() {
+    let selection = GovernanceAction::SetEndorsers { centers: vec![PEER, get_log(1).center], threshold: 2 };
+    let steps = [
+        (GovernanceAction::EnableFormat { format: FleetFormat::V4 }, FinalityMode::Witness),
+        (selection.clone(), FinalityMode::Endorsed),
+        (GovernanceAction::DisableWitnessVotes {}, FinalityMode::TwoPhase),
+        (selection, FinalityMode::Endorsed),
+    ];
+    for lock_rule in [LockRule::Reports, LockRule::Unlock] {
+        let spec =
+            FleetSpec { finality: FinalityMode::Witness, format: FleetFormat::V3, ..create_spec(4, 2, lock_rule) };
+        let mut network = Network::start(&spec, 800, 3);
+        for ((action, finality), sequence) in steps.clone().into_iter().zip(0..) {
+            submit_operation(&mut network, sequence, vec![action]);
+            network.wait_until(96, |network| {
+                network
+                    .replicas
+                    .values()
+                    .all(|replica| replica.get_final_state().registry.governance_sequence > sequence)
+            });
+            assert_eq!(network.get_replica(1).get_final_state().registry.committee.finality, finality);
+
+            let Proposer::Node(proposer) = network.get_replica(1).get_status().proposer else { unreachable!() };
+            network.start_nodes(&list_nodes(&spec));
+            network.stop_nodes(&[proposer]);
+            network.run_for_hours(1);
+            network.wait_for_finality(150);
+            network.start_nodes(&[proposer]);
+        }
+    }
+}
