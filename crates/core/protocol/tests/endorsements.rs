@@ -158,10 +158,17 @@ fn refuse_invalid_endorsers() {
         assert_eq!(operation.compute_next_state(scheme, &head.state), Err(expected.into()));
     }
     assert_eq!(Genesis::from_json(&fleet.genesis.to_json(), scheme), Ok(fleet.genesis.clone()));
-    let previous_format = fleet.fleet.create_genesis(&FleetSpec { format: FleetFormat::V3, ..create_spec(2) });
+    let with_endorsers = |spec: &FleetSpec| {
+        let genesis = fleet.fleet.create_genesis(spec);
+        let committee = fleet.genesis.registry.committee.clone();
+        Genesis { registry: Hashed::new(Registry { committee, ..Registry::clone(&genesis.registry) }), ..genesis }
+    };
+    let previous_format = with_endorsers(&FleetSpec { format: FleetFormat::V3, ..create_spec(7) });
     assert!(matches!(previous_format.validate(scheme), Err(GenesisError::Endorsers(EndorsersError::Format(_)))));
-    let single_center = fleet.fleet.create_genesis(&create_spec(1));
-    assert_eq!(single_center.validate(scheme), Err(EndorsersError::InvalidCount(1).into()));
+    let expected = EndorsersError::InvalidCenter(get_log(1, 0).center);
+    assert_eq!(with_endorsers(&create_spec(1)).validate(scheme), Err(expected.into()));
+    let other_validators = with_endorsers(&FleetSpec { validator_count: 4, ..create_spec(7) });
+    assert_eq!(other_validators.validate(scheme), Err(EndorsersError::InvalidGenesis.into()));
 }
 
 #[test]

@@ -13,7 +13,8 @@ fn bound_blocks_items_and_disk_over_a_month_without_a_quorum() {
     network.stop_nodes(&stopped);
     network.run_for_hours(720);
     let status = network.get_replica(2).get_status();
-    assert!(status.block_count <= 256 && status.pending_item_count <= 2 * 256, "{status:?}");
+    // Each log has its anchors and one endorsement.
+    assert!(status.block_count <= 256 && status.pending_item_count <= 2 * (256 + 1), "{status:?}");
     assert!(network.count_stored_bytes(NodeId(2)) < 400_000);
     network.start_nodes(&stopped);
     network.wait_for_finality(72);

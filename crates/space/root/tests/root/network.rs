@@ -362,10 +362,17 @@ impl Network {
         }
     }
 
-    /// Validators repeat their anchors on each new connection.
+    /// Validators repeat their anchors on each new connection. The endorsers sign each at once.
     fn submit_anchors(&mut self, log: LogId, sizes: std::ops::Range<u64>) {
         for start in sizes.step_by(ENTRIES_PER_ANCHOR as usize) {
-            self.submit_item(log.center, &self.forge.create_anchor(log, start, start + ENTRIES_PER_ANCHOR));
+            let anchor = self.forge.create_anchor(log, start, start + ENTRIES_PER_ANCHOR);
+            self.submit_item(log.center, &anchor);
+            let head = self.replicas[&log.center].get_final_state();
+            if let Some(endorsement) =
+                self.forge.endorse_checkpoint(head, *anchor.as_anchor().unwrap().get_checkpoint())
+            {
+                self.submit_item(log.center, &endorsement);
+            }
         }
     }
 
