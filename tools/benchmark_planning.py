@@ -157,7 +157,7 @@ def simulate_stage(
 
 
 def list_model_options(finality: str) -> list[str]:
-    return ["--witness-votes"] if finality == "witness" else []
+    return ["--finality", finality]
 
 
 def simulate_expediting(

@@ -118,6 +118,7 @@ fn format_notice(notice: &Notice, utc: UtcScale) -> String {
         Notice::Book(passes) => format!("request to book {} passes", passes.len()),
         Notice::Cancel(passes) => format!("request to cancel {} passes", passes.len()),
         Notice::UrgentBookings(passes) => format!("{} urgent passes booked", passes.len()),
+        Notice::UplinkOffers(offers) => format!("{} uplinks offered for new commands", offers.len()),
         Notice::Heartbeat(heartbeat) => {
             let role = heartbeat.term.map_or("standby".to_owned(), |term| format!("term {term}"));
             let end = utc.format_time(heartbeat.expires_at);

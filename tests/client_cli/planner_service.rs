@@ -434,3 +434,18 @@ fn expedite_without_overlapping_passes_in_declared_outage() {
     let report = cluster.run_json(&format!("plan expedite --command {id} --opportunities moved.ionrc"));
     assert_eq!(report["bookings"], serde_json::json!([]));
 }
+
+#[test]
+fn count_uplink_that_the_service_would_book_in_dry_run() {
+    let cluster = TestCluster::create_with_options(" --speed 10 --planner-count 1");
+    get_stdout(cluster.run_orbital("cluster up"));
+    let has_unplanned_uplink = |satellite: u16| {
+        let draft =
+            cluster.run_json(&format!("command issue --satellite {satellite} --apid 0x100 --data 01 --dry-run"));
+        let Some(time) = draft["forecast"]["uplinked"]["expected_ms"].as_u64().map(MissionTime) else { return false };
+        cluster.wait_for_plan_status(|_| true);
+        let is_uplink = |pass: &Pass| pass.satellite.0 == satellite && (pass.start..pass.end).contains(&time);
+        !cluster.read_current_plan().list_passes().iter().any(is_uplink)
+    };
+    assert!(wait_until(TIMEOUT, || (1..=4).any(has_unplanned_uplink)));
+}

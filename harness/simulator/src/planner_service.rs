@@ -87,6 +87,9 @@ impl PlannerService {
         let reports = &space.collect_link_reports(context);
         let relay = space.get_relay(center).expect("the caller has chosen a center with a gateway");
         let registry = &ground.get_client_head(center).state.registry;
+        let log = ground.get_client_head(center).state.chain.logs.keys().rfind(|log| log.center == center);
+        let gateway = space.get_gateway(center).zip(log);
+        let next_progress = gateway.map(|(gateway, log)| gateway.get_vote_progress(context.now, *log, u64::MAX));
         self.planner.decide_bookings(&PlannerInput {
             now: context.now,
             registry,
@@ -96,6 +99,7 @@ impl PlannerService {
             reports,
             outages: &[],
             commands: &list_open_commands(context, ground, space, relay),
+            phase_count: orbital_planner::count_phases(&next_progress.unwrap_or_default()),
             pinned: &[],
             excluded: &[],
             urgent_bookings: &[],

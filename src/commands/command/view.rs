@@ -3,7 +3,7 @@
 use crate::commands::client_session::ClientSession;
 use anyhow::Context;
 use orbital_client::{AwaitedEvent, ClientError, CommandProgress, CommandReport, CommandStatus, Explanation};
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::FleetPlan;
 use orbital_orders::Decoding;
 use orbital_protocol::{CommandAction, CommandClass, CommandOrder, MissionTime};
 use serde_json::{Value, json};
@@ -35,7 +35,8 @@ impl<'a> CommandView<'a> {
         let now = session.get_time()?;
         let mut views = Self::decode_orders(session, &orders).await;
         add_forecasts(session, &mut views, async |plan| {
-            session.client.forecast_orders(session.center, &orders, plan, now).await
+            let plan = session.client.select_forecast_plan(plan, &orders, &[], now);
+            session.client.forecast_orders(session.center, &orders, &plan, now).await
         })
         .await;
         Ok(views)
@@ -47,7 +48,8 @@ impl<'a> CommandView<'a> {
         let reports = Vec::from_iter(reports);
         if reports.iter().any(|report| report.expects_forecast()) {
             add_forecasts(session, &mut views, async |plan| {
-                session.client.forecast_commands(&reports, plan, now).await
+                let plan = session.client.select_forecast_plan(plan, &[], &reports, now);
+                session.client.forecast_commands(&reports, &plan, now).await
             })
             .await;
         } else if reports.iter().any(|report| report.depends_on_gateways(now))
@@ -129,10 +131,10 @@ impl<'a> CommandView<'a> {
 async fn add_forecasts(
     session: &ClientSession,
     views: &mut [CommandView<'_>],
-    compute_progress: impl AsyncFnOnce(&ContactPlan) -> Result<Vec<CommandProgress>, ClientError>,
+    compute_progress: impl AsyncFnOnce(&FleetPlan) -> Result<Vec<CommandProgress>, ClientError>,
 ) {
     let forecasts = async {
-        let plan = session.client.get_fleet_plan().await?.select_expected_passes(session.get_time()?);
+        let plan = session.client.get_fleet_plan().await?;
         anyhow::Ok(compute_progress(&plan).await?)
     };
     let result = tokio::time::timeout(session.get_timeout(), forecasts).await.context("no gateway answered");

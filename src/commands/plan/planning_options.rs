@@ -1,7 +1,7 @@
 //! The options that `optimize`, `baseline` and `expedite` share.
 
 use orbital_planner::BookingRules;
-use orbital_protocol::MissionTime;
+use orbital_protocol::{FinalityMode, MissionTime};
 
 #[derive(clap::Args)]
 pub struct RuleArguments {
@@ -27,10 +27,13 @@ pub struct ModelArguments {
     /// The share of booked passes that do not occur [default: 0.05, or for a logged command the observed share].
     #[arg(long, value_parser = parse_probability)]
     pub miss_probability: Option<f64>,
-    /// The fleet casts witness votes, so a command needs one sweep instead of two.
-    #[arg(long, conflicts_with = "two_phases")]
-    pub witness_votes: bool,
-    /// Selects the default. Scripts of earlier releases pass it.
+    /// The fleet's mode: with `witness` a command needs one sweep, and with `two-phase` two [default: that of a new fleet].
+    #[arg(long, conflicts_with_all = ["witness_votes", "two_phases"])]
+    finality: Option<FinalityMode>,
+    /// Means `--finality witness`. Scripts of earlier releases pass it.
+    #[arg(long, hide = true, conflicts_with = "two_phases")]
+    witness_votes: bool,
+    /// Means `--finality two-phase`. Scripts of earlier releases pass it.
     #[arg(long, hide = true)]
     two_phases: bool,
     /// Has no effect. Scripts of earlier releases pass it.
@@ -39,6 +42,14 @@ pub struct ModelArguments {
     /// Has no effect. Scripts of earlier releases pass it.
     #[arg(long, hide = true)]
     fast_quorum: Option<String>,
+}
+
+impl ModelArguments {
+    /// A new fleet without a WAN has two phases.
+    pub fn has_witness_votes(&self, has_wan: bool) -> bool {
+        let default = (has_wan && !self.two_phases).then(FinalityMode::default);
+        self.witness_votes || self.finality.or(default).is_some_and(|mode| mode != FinalityMode::TwoPhase)
+    }
 }
 
 impl RuleArguments {

@@ -2,7 +2,7 @@
 
 use crate::{Client, ClientError, CommandReport, CommandStage};
 use futures::future::join_all;
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, FleetPlan};
 use orbital_forecast::{
     Forecast, ForecastInput, Prerequisites, QuorumHealth, QuorumState, WindowWarning, compute_forecasts,
 };
@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 const QUORUM_PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
 /// A gate keeps no more commands waiting, so a longer chain cannot be on board at once.
 const MAX_PREDECESSOR_COUNT: usize = 256;
+/// The planner service has booked the uplink of a command this long after its approval.
+const PLANNING_DELAY_MS: u64 = 5 * 60_000;
 const CONCURRENT_VOTE_READ_COUNT: usize = 16;
 
 /// The log and the time of an entry, and whether its command needs no further vote.
@@ -179,7 +181,25 @@ impl Client {
         Ok(results)
     }
 
-    /// Does the same for orders that are not logged, as if they were issued and approved at `center` at `now`.
+    /// Returns the plan on which a forecast of `drafts` and `reports` may rely. It has the uplinks that the planner service
+    /// would book for those that it has not seen yet.
+    pub fn select_forecast_plan(
+        &self,
+        plan: &FleetPlan,
+        drafts: &[&CommandOrder],
+        reports: &[&CommandReport],
+        now: MissionTime,
+    ) -> ContactPlan {
+        let is_new = |report: &&&CommandReport| match report.stage {
+            CommandStage::AwaitingApproval => true,
+            stage => stage == CommandStage::AwaitingRoot && now < report.logged_at.add_ms(PLANNING_DELAY_MS),
+        };
+        let new_orders = reports.iter().filter(is_new).map(|report| &report.command.order);
+        let head = self.get_session().get_head();
+        plan.add_offered_uplinks(now, &head.state.registry, drafts.iter().copied().chain(new_orders))
+    }
+
+    /// Does what [`Self::forecast_commands`] does for orders that are not logged, as if they were issued and approved at `center` at `now`.
     pub async fn forecast_orders(
         &self,
         center: NodeId,

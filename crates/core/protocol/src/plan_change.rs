@@ -73,10 +73,13 @@ pub struct PlanStatus {
 pub struct PlanChangeSet {
     base_plan: Hash,
     format: FleetFormat,
+    satellite_count: usize,
     planner_keys: BTreeMap<PrincipalId, Ed25519PublicKey>,
     /// The key is the sequence number and the hash.
     changes: BTreeMap<(u64, Hash), Arc<SignedPlanChange>>,
     revision: u64,
+    /// No change expires before this time.
+    first_expiry: MissionTime,
 }
 
 impl PlanChangeSet {
@@ -92,7 +95,10 @@ impl PlanChangeSet {
         let keys: BTreeMap<_, _> = planners.map(|(id, principal)| (*id, principal.key)).collect();
         let previous_keys = std::mem::replace(&mut self.planner_keys, keys.clone());
         self.base_plan = registry.contact_plan.digest;
-        self.format = registry.get_format();
+        let limits = (registry.get_format(), registry.committee.members.len());
+        // They decide which of the added contacts apply.
+        self.revision += u64::from(limits != (self.format, self.satellite_count) && !self.changes.is_empty());
+        (self.format, self.satellite_count) = limits;
         self.retain_changes(|change| {
             change.base_plan == registry.contact_plan.digest
                 && keys.get(&change.planner) == previous_keys.get(&change.planner)
@@ -101,7 +107,11 @@ impl PlanChangeSet {
     }
 
     pub fn remove_expired_changes(&mut self, now: MissionTime) {
-        self.retain_changes(|change| now < change.expires_at);
+        if now >= self.first_expiry {
+            self.retain_changes(|change| now < change.expires_at);
+            let expiries = self.changes.values().map(|signed| signed.change.expires_at);
+            self.first_expiry = expiries.min().unwrap_or(MissionTime::MAX);
+        }
     }
 
     /// Returns whether the change is new and was kept. A planner with a full share loses its lowest sequence number.
@@ -130,6 +140,7 @@ impl PlanChangeSet {
             return Err(PlanChangeError::InvalidSignature(planner));
         }
         let previous_revision = self.revision;
+        self.first_expiry = self.first_expiry.min(expires_at);
         self.changes.insert(key, signed);
         self.evict_excess_changes();
         let is_kept = self.changes.contains_key(&key);
@@ -151,12 +162,16 @@ impl PlanChangeSet {
         self.format
     }
 
+    pub fn get_satellite_count(&self) -> usize {
+        self.satellite_count
+    }
+
     /// Returns how many changes of one planner a node keeps.
     pub fn get_share(&self) -> usize {
         (MAX_PLAN_CHANGE_COUNT / self.planner_keys.len().max(1)).max(1)
     }
 
-    /// Returns a number that grows whenever the set of changes differs from before.
+    /// Returns a number that grows whenever the set of changes or their effect differs from before.
     pub fn get_revision(&self) -> u64 {
         self.revision
     }

@@ -62,6 +62,25 @@ impl Antennas {
             && self.get_radios(first).iter().any(|radio| self.get_radios(second).contains(radio))
     }
 
+    /// Returns the passes of `booked` that must yield so that the radios can serve `pass`. Earlier ones yield first.
+    pub fn list_displaced_passes(
+        &self,
+        pass: &Pass,
+        booked: impl IntoIterator<Item = Pass>,
+        slew_ms: u64,
+    ) -> Vec<Pass> {
+        let mut competing =
+            Vec::from_iter(booked.into_iter().filter(|other| self.has_shared_radio(pass, other, slew_ms)));
+        let mut displaced = Vec::new();
+        // The last pass is the first to keep its radios.
+        for index in (0..competing.len()).rev() {
+            if self.find_conflict(pass, competing[index..].iter().copied(), slew_ms).is_some() {
+                displaced.push(competing.remove(index));
+            }
+        }
+        displaced
+    }
+
     /// Returns a radio that cannot serve `pass` in addition to `booked`.
     pub fn find_conflict(&self, pass: &Pass, booked: impl IntoIterator<Item = Pass>, slew_ms: u64) -> Option<Radio> {
         let competing = Vec::from_iter(booked.into_iter().filter(|other| self.has_shared_radio(pass, other, slew_ms)));

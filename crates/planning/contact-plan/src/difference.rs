@@ -1,11 +1,11 @@
 //! Differences between plans, and the plan that results from a base plan and the planners' changes.
 
-use crate::repetition::{OrderedDifference, order_differences};
+use crate::repetition::{OrderedDifference, Repetition, order_differences};
 use crate::{Contact, ContactPlan, MissionTime, NodeId, PlanError};
-use orbital_protocol::PlanChangeSet;
 use orbital_protocol::codec::DecodeError;
+use orbital_protocol::{PlanChange, PlanChangeSet};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 
 const FORMAT_VERSION: u8 = 1;
@@ -14,8 +14,8 @@ pub(crate) const REQUEST_MARKER: Range<MissionTime> = MissionTime(1)..MissionTim
 const HOUR_MS: u64 = 3_600_000;
 /// One difference removes and adds at most this many contacts, which bounds a node's memory.
 pub const MAX_DIFFERENCE_CONTACT_COUNT: usize = 2048;
-/// Changes give one sender at most this many contacts in any hour of the mission. Nodes ignore the others, because
-/// the cost of a route grows with the square of the number of simultaneous contacts.
+/// Changes give one sender at most this many contacts in any hour of the mission, or in format 4 one for each satellite if that is
+/// more. Nodes ignore the others, because the cost of a route grows with the square of the number of simultaneous contacts.
 pub const MAX_ADDED_CONTACTS_PER_HOUR: usize = 64;
 
 /// The milliseconds since the previous start, the duration in milliseconds, the sender, the receiver, the rate, and
@@ -90,37 +90,72 @@ fn decode_passes(passes: Vec<EncodedPass>) -> ContactPlan {
     ContactPlan::new(contacts)
 }
 
+/// The satellites whose contacts one change edits.
+#[derive(Clone, Debug, Default)]
+pub struct EditedSatellites {
+    /// Per satellite, the last end of those contacts.
+    last_ends: BTreeMap<NodeId, MissionTime>,
+    has_cleared_starts: bool,
+}
+
+impl EditedSatellites {
+    pub fn from_change(change: &PlanChange) -> Self {
+        let repeated = Repetition::decode(&change.difference).unwrap_or_default().differences;
+        let original = PlanDifference::decode(&change.difference).ok();
+        let mut edited = Self::default();
+        for difference in repeated.into_iter().map(|(_, difference)| difference).chain(original) {
+            edited.has_cleared_starts |= !difference.cleared_starts.is_empty();
+            for contact in difference.removed.get_contacts().iter().chain(difference.added.get_contacts()) {
+                for node in [contact.sender, contact.receiver].into_iter().filter(|node| node.is_satellite()) {
+                    let last_end = edited.last_ends.entry(node).or_default();
+                    *last_end = contact.end.max(*last_end);
+                }
+            }
+        }
+        edited
+    }
+
+    /// Returns whether the change can affect a contact of `satellite` that ends after `now`.
+    pub fn has_satellite(&self, satellite: NodeId, now: MissionTime) -> bool {
+        self.has_cleared_starts || self.last_ends.get(&satellite).is_some_and(|end| *end > now)
+    }
+}
+
+pub(crate) fn get_max_added_count(changes: &PlanChangeSet) -> usize {
+    let is_scaled = crate::migration::allows_dense_changes(changes);
+    MAX_ADDED_CONTACTS_PER_HOUR.max(if is_scaled { changes.get_satellite_count() } else { 0 })
+}
+
 impl ContactPlan {
     /// Returns the plan that nodes use, given this base plan.
     pub fn apply_changes(&self, changes: &PlanChangeSet) -> Self {
-        self.apply_differences(changes).remove_excess_contacts(self)
+        self.apply_differences(changes).remove_excess_contacts(self, get_max_added_count(changes))
     }
 
     /// Returns the plan before [`MAX_ADDED_CONTACTS_PER_HOUR`] applies.
     pub(crate) fn apply_differences(&self, changes: &PlanChangeSet) -> Self {
-        let mut contacts = BTreeSet::from_iter(self.get_contacts().iter().copied());
-        let create_bound =
-            |start| Contact { start, end: start, sender: NodeId(0), receiver: NodeId(0), bytes_per_s: 0 };
+        // Each contact with whether it is added, in the order in which the edits apply.
+        let mut edits = Vec::from_iter(self.get_contacts().iter().map(|contact| (*contact, true)));
         for PlanDifference { cleared_starts, removed, added } in
             order_differences(changes).iter().filter_map(OrderedDifference::decode)
         {
-            contacts
-                .extract_if(create_bound(cleared_starts.start)..create_bound(cleared_starts.end), |_| true)
-                .for_each(drop);
-            for contact in removed.get_contacts() {
-                contacts.remove(contact);
+            if !cleared_starts.is_empty() {
+                edits.retain(|(contact, _)| !cleared_starts.contains(&contact.start));
             }
-            contacts.extend(added.get_contacts());
+            edits.extend(removed.get_contacts().iter().map(|contact| (*contact, false)));
+            edits.extend(added.get_contacts().iter().map(|contact| (*contact, true)));
         }
-        Self::new(contacts)
+        edits.sort_by_key(|(contact, _)| *contact);
+        let last_edits = edits.chunk_by(|left, right| left.0 == right.0).filter_map(<[_]>::last);
+        Self::new(last_edits.filter(|(_, is_added)| *is_added).map(|(contact, _)| *contact))
     }
 
-    pub(crate) fn remove_excess_contacts(&self, base: &Self) -> Self {
-        self.subtract_plan(&self.subtract_plan(base).select_excess_contacts())
+    pub(crate) fn remove_excess_contacts(&self, base: &Self, max_count: usize) -> Self {
+        self.subtract_plan(&self.subtract_plan(base).select_excess_contacts(max_count))
     }
 
-    /// Returns the contacts beyond [`MAX_ADDED_CONTACTS_PER_HOUR`].
-    pub(crate) fn select_excess_contacts(&self) -> Self {
+    /// Returns the contacts beyond `max_count` of one sender in one hour.
+    pub(crate) fn select_excess_contacts(&self, max_count: usize) -> Self {
         let mut last_hours: BTreeMap<NodeId, BinaryHeap<Reverse<u64>>> = BTreeMap::new();
         let mut excess = Vec::new();
         for contact in self.get_contacts() {
@@ -128,7 +163,7 @@ impl ContactPlan {
             while open.peek().is_some_and(|&Reverse(last_hour)| last_hour < contact.start.0 / HOUR_MS) {
                 open.pop();
             }
-            if open.len() < MAX_ADDED_CONTACTS_PER_HOUR {
+            if open.len() < max_count {
                 open.push(Reverse((contact.end.0 - 1) / HOUR_MS));
             } else {
                 excess.push(*contact);

@@ -1,13 +1,12 @@
 //! Computes the changes that turn the fleet's plan into another.
 
+use crate::difference::get_max_added_count;
 use crate::edits::{Edits, EncodedEdits, SplitEdits, split_edits};
 use crate::marked_edits::list_marked_requests;
 use crate::migration;
 use crate::notice::is_notice;
 use crate::repetition::{OrderedDifference, order_differences};
-use crate::{
-    Contact, ContactPlan, MAX_ADDED_CONTACTS_PER_HOUR, MissionTime, NodeId, Notice, NoticeError, NoticeSummary,
-};
+use crate::{Contact, ContactPlan, MissionTime, NodeId, Notice, NoticeError, NoticeSummary};
 use orbital_protocol::{
     Hash, MAX_PLAN_CHANGE_COUNT, PlanChange, PlanChangeSet, PrincipalId, Registry, SignedPlanChange,
 };
@@ -45,10 +44,10 @@ pub struct RevertedChanges {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DraftError {
     #[error(
-        "the change gives node {sender} more than {MAX_ADDED_CONTACTS_PER_HOUR} contacts in the hour of {start}; set \
+        "the change gives node {sender} more than {max_count} contacts in the hour of {start}; set \
          such a plan through governance"
     )]
-    TooDense { sender: NodeId, start: MissionTime },
+    TooDense { sender: NodeId, start: MissionTime, max_count: usize },
     #[error("the plan does not fit in the {0} changes that nodes keep for a planner; set it through governance")]
     TooLarge(usize),
     #[error("planner {0} has used the greatest sequence number; revoke it, which voids its changes")]
@@ -94,9 +93,11 @@ impl FleetPlan {
         }
     }
 
-    /// Counts the notices other than heartbeats, also those that a later one has withdrawn or replaced.
+    /// Counts the notices other than heartbeats and offers, also those that a later one has withdrawn or replaced.
     fn count_notices(&self, planner: PrincipalId) -> usize {
-        self.list_notices(planner).filter(|notice| !matches!(notice, Notice::Heartbeat(_))).count()
+        self.list_notices(planner)
+            .filter(|notice| !matches!(notice, Notice::Heartbeat(_) | Notice::UplinkOffers(_)))
+            .count()
     }
 
     fn list_notices(&self, planner: PrincipalId) -> impl Iterator<Item = Notice> {
@@ -106,7 +107,7 @@ impl FleetPlan {
             .filter_map(|change| Some(Notice::from_change(change)?.0))
     }
 
-    /// An eighth of the share, or more if the heartbeats need it, since their number does not depend on the share.
+    /// An eighth of the share, or more if the heartbeats and offers need it, since their number does not depend on the share.
     fn get_heartbeat_reserve(&self, planner: PrincipalId) -> usize {
         let min_count = self.changes.get_share() / 4 - self.changes.get_share() / 8;
         let heartbeat_count = self.list_notices(planner).count() - self.count_notices(planner);
@@ -186,10 +187,11 @@ impl FleetPlan {
         let future = target.select_unfinished_contacts(now);
         let past = self.current.subtract_plan(&self.current.select_unfinished_contacts(now));
         let target = past.merge_plan(&future);
+        let max_count = get_max_added_count(&self.changes);
         if let Some(&Contact { sender, start, .. }) =
-            target.subtract_plan(&self.base.0).select_excess_contacts().get_contacts().first()
+            target.subtract_plan(&self.base.0).select_excess_contacts(max_count).get_contacts().first()
         {
-            return Err(DraftError::TooDense { sender, start });
+            return Err(DraftError::TooDense { sender, start, max_count });
         }
         let mut requested = Edits {
             removed: self.current.subtract_plan(&target),
@@ -200,7 +202,7 @@ impl FleetPlan {
         // Contacts that nodes ignore as too dense must not take the place of removed ones, or displace added ones.
         let unlimited = self.base.0.apply_differences(&self.changes);
         let edited = unlimited.subtract_plan(&requested.removed).merge_plan(&requested.added);
-        if edited.remove_excess_contacts(&self.base.0) != target {
+        if edited.remove_excess_contacts(&self.base.0, max_count) != target {
             requested.removed = unlimited.subtract_plan(&target);
         }
         let mut marked = requested.extract_marked(marked_passes);

@@ -8,7 +8,11 @@ use crate::difference::REQUEST_MARKER;
 use crate::{Contact, ContactPlan, MAX_DIFFERENCE_CONTACT_COUNT, MissionTime, PlanDifference, Repetition};
 use orbital_protocol::MAX_PLAN_DIFFERENCE_BYTES;
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+
+/// The edits of more satellites are divided by satellite instead of by time, because each satellite of a large fleet gets only the
+/// changes that edit its own passes.
+const MAX_UNSORTED_SATELLITE_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Edits {
@@ -104,7 +108,9 @@ pub(crate) fn split_edits(requested: &[Edits], held: Vec<Vec<Edits>>, capacity: 
 
 /// Removes as many of the first `edits` as fit in one difference. Marked edits come last, in differences of their own.
 fn take_difference(edits: &mut VecDeque<PassEdit>) -> EncodedEdits {
-    edits.make_contiguous().sort_by_key(|edit| edit.is_marked);
+    let get_satellite = |edit: &PassEdit| edit.contact.sender.min(edit.contact.receiver);
+    let is_by_satellite = BTreeSet::from_iter(edits.iter().map(get_satellite)).len() > MAX_UNSORTED_SATELLITE_COUNT;
+    edits.make_contiguous().sort_by_key(|edit| (edit.is_marked, is_by_satellite.then(|| get_satellite(edit))));
     let same_kind = edits.iter().copied().take_while(|edit| edit.is_marked == edits[0].is_marked);
     let candidates = Vec::from_iter(same_kind.take(MAX_DIFFERENCE_CONTACT_COUNT));
     let edit_count = count_fitting_edits(&candidates);
@@ -124,10 +130,12 @@ fn count_fitting_edits(edits: &[PassEdit]) -> usize {
 
 /// Either all of `edits` have an original sequence number, or none.
 fn encode_edits(edits: &[PassEdit]) -> Vec<u8> {
+    let mut edits = edits.to_vec();
+    edits.sort_by_key(|edit| edit.original_sequence);
     let groups = edits.chunk_by(|left, right| left.original_sequence == right.original_sequence);
     let differences: Option<_> =
         groups.map(|group| Some((group[0].original_sequence?, create_difference(group)))).collect();
-    differences.map_or_else(|| create_difference(edits).encode(), |differences| Repetition { differences }.encode())
+    differences.map_or_else(|| create_difference(&edits).encode(), |differences| Repetition { differences }.encode())
 }
 
 fn create_difference(edits: &[PassEdit]) -> PlanDifference {

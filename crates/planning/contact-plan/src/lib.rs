@@ -23,6 +23,7 @@ mod migration;
 mod names;
 mod notice;
 mod notice_summary;
+mod offers;
 mod pass;
 mod pass_list;
 mod pass_list_writer;
@@ -40,14 +41,17 @@ pub use antennas::Antennas;
 pub use booking::{
     MAX_SCHEDULE_BYTES, PassBooking, ScheduleId, ScheduleRequest, ScheduleResponse, StationPass, StationRefusal,
 };
-pub use difference::{MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
+pub use difference::{EditedSatellites, MAX_ADDED_CONTACTS_PER_HOUR, MAX_DIFFERENCE_CONTACT_COUNT, PlanDifference};
 pub use draft::{DraftError, FleetPlan, RevertedChanges};
 pub use duration::parse_duration;
 pub use estimate::{FinalityEstimate, WaitSummary, estimate_finality};
 pub use file::{ParseError, PlanContext, PlanFile, PlanFormat, ScheduledContact};
 pub use ground_passes::GroundPass;
 pub use names::NodeNames;
-pub use notice::{Heartbeat, InstanceReport, MAX_NOTICE_PASS_COUNT, NodePeriod, Notice, NoticeError, RequestRefusal};
+pub use notice::{
+    Heartbeat, InstanceReport, MAX_NOTICE_PASS_COUNT, NodePeriod, Notice, NoticeError, OFFER_LIFETIME_MS,
+    RequestRefusal, UplinkOffer,
+};
 pub use notice_summary::{
     BookingRequest, BookingState, BookingStatus, NoticeSummary, PlannerCountError, ServiceState, ServiceStatus,
 };

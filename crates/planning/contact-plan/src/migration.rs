@@ -7,3 +7,8 @@ use orbital_protocol::{FleetFormat, PlanChangeSet};
 pub(crate) fn allows_repetitions(changes: &PlanChangeSet) -> bool {
     changes.get_format() >= FleetFormat::V4
 }
+
+/// Release a96668e5 ignores more than [`MAX_ADDED_CONTACTS_PER_HOUR`](crate::MAX_ADDED_CONTACTS_PER_HOUR) in a fleet of any size.
+pub(crate) fn allows_dense_changes(changes: &PlanChangeSet) -> bool {
+    changes.get_format() >= FleetFormat::V4
+}

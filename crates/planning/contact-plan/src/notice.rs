@@ -15,6 +15,10 @@ const FIRST_SEQUENCE: u64 = 1 << 52;
 pub const MAX_NOTICE_PASS_COUNT: usize = 512;
 const MAX_LEAD_DAY_COUNT: u64 = 366;
 const URGENT_NOTICE_LIFETIME_MS: u64 = 5 * 60_000;
+/// Offers hold for the commands that are logged within this time.
+pub const OFFER_LIFETIME_MS: u64 = 20 * 60_000;
+/// The Borsh tag of [`Notice::UplinkOffers`].
+const OFFERS_TAG: u8 = 6;
 
 /// Where notices of operators overlap, the later one holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -33,6 +37,17 @@ pub enum Notice {
     /// service's instances read it from the logs.
     #[serde(skip_deserializing)]
     UrgentBookings(Vec<Pass>),
+    /// What the planner service would book for a hazardous command that is logged soon. It needs format 4, and no pass carries it.
+    #[serde(skip_deserializing)]
+    UplinkOffers(Vec<UplinkOffer>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct UplinkOffer {
+    #[serde(flatten)]
+    pub booking: PassBooking,
+    /// The service books it only for a command that the satellite's other offers would not all deliver in time.
+    pub is_urgent: bool,
 }
 
 #[derive(
@@ -112,6 +127,11 @@ impl Notice {
         Some((codec::decode_versioned(FORMAT_VERSION, &change.difference).ok()?, issued_at))
     }
 
+    /// Returns whether `change` holds [`Self::UplinkOffers`], without decoding it.
+    pub fn has_offers(change: &PlanChange) -> bool {
+        is_notice(change) && change.difference.get(1) == Some(&OFFERS_TAG)
+    }
+
     /// Returns the change that `planner` signs. It expires when the notice has no more effect.
     pub fn create_change(&self, planner: PrincipalId, base_plan: Hash, issued_at: MissionTime) -> PlanChange {
         let expires_at = match self {
@@ -121,6 +141,7 @@ impl Notice {
             }
             Self::Heartbeat(heartbeat) => heartbeat.expires_at,
             Self::UrgentBookings(_) => issued_at.add_ms(URGENT_NOTICE_LIFETIME_MS),
+            Self::UplinkOffers(_) => issued_at.add_ms(OFFER_LIFETIME_MS),
         };
         let sequence = FIRST_SEQUENCE.saturating_add(issued_at.0);
         PlanChange {
@@ -141,7 +162,7 @@ impl Notice {
                 }
                 passes.iter().try_for_each(|pass| pass.validate_fields(registry, now))
             }
-            Self::Heartbeat(_) | Self::UrgentBookings(_) => Ok(()),
+            Self::Heartbeat(_) | Self::UrgentBookings(_) | Self::UplinkOffers(_) => Ok(()),
         }
     }
 }

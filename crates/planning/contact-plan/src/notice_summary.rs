@@ -132,7 +132,7 @@ impl NoticeSummary {
                     summary.service.retained_until = change.expires_at.max(summary.service.retained_until);
                     heartbeats.push(heartbeat);
                 }
-                Notice::UrgentBookings(_) => {}
+                Notice::UrgentBookings(_) | Notice::UplinkOffers(_) => {}
             }
         }
         summary.outages.retain(|outage| outage.start.max(now) < outage.end);
@@ -196,8 +196,9 @@ impl NoticeSummary {
     pub fn select_bookable_passes(&self, opportunities: &ContactPlan, plan: &ContactPlan, slew_ms: u64) -> ContactPlan {
         let unavailable = plan.subtract_plan(&self.select_available_passes(plan)).list_passes();
         let available = self.select_available_passes(opportunities);
+        let antennas = crate::Antennas::new(opportunities, plan);
         available.filter_contacts(|contact| {
-            !unavailable.iter().any(|pass| pass.has_radio_conflict(&contact.into(), slew_ms))
+            !unavailable.iter().any(|pass| antennas.has_shared_radio(pass, &contact.into(), slew_ms))
         })
     }
 

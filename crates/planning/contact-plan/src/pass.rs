@@ -61,15 +61,6 @@ impl Pass {
         self.get_nodes() == other.get_nodes() && self.is_within_slew(other, 0)
     }
 
-    /// Returns whether the passes need one radio less than `slew_ms` apart. A pass conflicts with itself.
-    pub fn has_radio_conflict(&self, other: &Self, slew_ms: u64) -> bool {
-        self.is_within_slew(other, slew_ms) && self.get_radios().iter().any(|radio| other.get_radios().contains(radio))
-    }
-
-    pub fn get_radios(&self) -> [Radio; 2] {
-        self.get_nodes().map(|node| Radio::new(node, self.is_crosslink()))
-    }
-
     /// Returns whether fewer than `slew_ms` lie between the two passes, whatever their radios.
     pub fn is_within_slew(&self, other: &Self, slew_ms: u64) -> bool {
         self.start < other.end.add_ms(slew_ms) && other.start < self.end.add_ms(slew_ms)

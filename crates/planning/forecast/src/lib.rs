@@ -92,6 +92,11 @@ pub fn compute_forecast(input: &ForecastInput<'_>) -> Forecast {
     compute_forecasts(&[(*input, Prerequisites::default())])[0]
 }
 
+/// Returns the sweeps from the entry of `progress` to its proof. While an endorser is away, gateways report no witness votes.
+pub fn count_phases(progress: &VoteProgress) -> usize {
+    if progress.has_witness_votes { 1 } else { 2 }
+}
+
 /// Returns the satellites that have voted in the sweep that a command is in, and the number of sweeps that it still
 /// needs, including that one.
 pub fn get_current_sweep(progress: &VoteProgress) -> (&[NodeId], usize) {

@@ -1,7 +1,7 @@
 //! What makes a schedule feasible, and a checker that is independent of the search.
 
 use itertools::Itertools;
-use orbital_contact_plan::{ContactPlan, Pass, Radio};
+use orbital_contact_plan::{Antennas, ContactPlan, Pass, Radio};
 use orbital_protocol::MissionTime;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,14 +22,6 @@ impl Default for BookingRules {
     }
 }
 
-impl BookingRules {
-    /// Returns whether one radio cannot serve both passes. Only a satellite's radio has a least interval.
-    pub(crate) fn has_conflict(&self, first: &Pass, second: &Pass, is_satellite_radio: bool) -> bool {
-        (is_satellite_radio && first.start.0.abs_diff(second.start.0) < self.min_interval_ms)
-            || first.is_within_slew(second, self.slew_ms)
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
     #[error("{0} is not an opportunity with a contact in each direction")]
@@ -44,28 +36,35 @@ pub enum Violation {
     LongInterval { radio: Radio, interval_ms: u64, limit_ms: u64 },
 }
 
-/// Checks that no pass of `added` needs a radio while `plan`, which includes `added`, points it at another node.
+/// Checks that no pass of `added` needs a radio while `plan`, which includes `added`, points all its antennas at other nodes.
 pub fn check_added_passes(plan: &ContactPlan, added: &ContactPlan) -> Result<(), Violation> {
-    let added = added.list_passes();
-    let is_added = |pass: &Pass| added.binary_search(pass).is_ok();
-    for (radio, passes) in group_by_radio(&plan.list_passes()) {
-        for (index, &first) in passes.iter().enumerate() {
-            for &second in passes[index + 1..].iter().take_while(|second| second.start < first.end) {
-                let has_same_nodes = first.get_radios() == second.get_radios();
-                if !has_same_nodes && (is_added(&first) || is_added(&second)) {
-                    return Err(Violation::RadioConflict { radio, first, second });
-                }
-            }
-        }
+    // The plan in force names no sites, so a center has as many antennas as it has used at once.
+    let antennas = &Antennas::new(&ContactPlan::default(), &plan.subtract_plan(added));
+    let passes = plan.list_passes();
+    for pass in added.list_passes() {
+        let others = passes.iter().copied().filter(|other| other.get_nodes() != pass.get_nodes());
+        check_free_radios(&pass, others, antennas, 0)?;
     }
     Ok(())
 }
 
+fn check_free_radios(
+    pass: &Pass,
+    others: impl Iterator<Item = Pass> + Clone,
+    antennas: &Antennas,
+    slew_ms: u64,
+) -> Result<(), Violation> {
+    let Some(radio) = antennas.find_conflict(pass, others.clone(), slew_ms) else { return Ok(()) };
+    let mut users = others.filter(|other| other.is_within_slew(pass, slew_ms));
+    let other = users.find(|other| antennas.get_radios(other).contains(&radio)).expect("a busy radio has a pass");
+    Err(Violation::RadioConflict { radio, first: other.min(*pass), second: other.max(*pass) })
+}
+
 /// Groups `passes` by radio, in their order.
-pub(crate) fn group_by_radio(passes: &[Pass]) -> BTreeMap<Radio, Vec<Pass>> {
+pub(crate) fn group_by_radio(passes: &[Pass], antennas: &Antennas) -> BTreeMap<Radio, Vec<Pass>> {
     let mut groups: BTreeMap<Radio, Vec<Pass>> = BTreeMap::new();
     for pass in passes {
-        for radio in pass.get_radios() {
+        for radio in antennas.get_radios(pass) {
             groups.entry(radio).or_default().push(*pass);
         }
     }
@@ -81,6 +80,7 @@ pub(crate) struct Budget {
 
 pub(crate) struct Constraints {
     pub rules: BookingRules,
+    pub antennas: Antennas,
     /// The bookable passes, sorted.
     pub opportunities: Vec<Pass>,
     pub fixed: Vec<Pass>,
@@ -108,11 +108,13 @@ impl Constraints {
         if let Some(pass) = passes.iter().find(|pass| self.opportunities.binary_search(pass).is_err()) {
             return Err(Violation::NotAnOpportunity(*pass));
         }
-        for (radio, passes) in group_by_radio(passes) {
-            for (first, second) in passes.into_iter().tuple_windows() {
-                if self.rules.has_conflict(&first, &second, radio.node.is_satellite()) {
+        for (radio, passes) in group_by_radio(passes, &self.antennas) {
+            for (index, &second) in passes.iter().enumerate().skip(1) {
+                let first = passes[index - 1];
+                if radio.node.is_satellite() && second.start.get_ms_since(first.start) < self.rules.min_interval_ms {
                     return Err(Violation::RadioConflict { radio, first, second });
                 }
+                check_free_radios(&second, passes[..index].iter().copied(), &self.antennas, self.rules.slew_ms)?;
             }
         }
         Ok(())
@@ -124,7 +126,9 @@ impl Constraints {
         if let Some(pass) = self.fixed.iter().find(|pass| passes.binary_search(pass).is_err()) {
             return Err(Violation::MissingFixedPass(*pass));
         }
-        for (radio, passes) in group_by_radio(passes).into_iter().filter(|(radio, _)| radio.node.is_satellite()) {
+        for (radio, passes) in
+            group_by_radio(passes, &self.antennas).into_iter().filter(|(radio, _)| radio.node.is_satellite())
+        {
             let budget = self.get_budget(radio).pass_count;
             if passes.len() > budget {
                 return Err(Violation::WrongPassCount { radio, pass_count: passes.len(), budget });
@@ -135,7 +139,7 @@ impl Constraints {
 
     /// Lists where the sorted `passes` give a satellite fewer ground passes than its budget, or too long an interval.
     pub fn list_shortfalls(&self, passes: &[Pass]) -> Vec<Violation> {
-        let groups = group_by_radio(passes);
+        let groups = group_by_radio(passes, &self.antennas);
         let mut shortfalls = Vec::new();
         for &radio in self.baseline.keys().filter(|radio| radio.node.is_satellite() && !radio.is_crosslink) {
             let passes = groups.get(&radio).map_or(&[][..], Vec::as_slice);

@@ -28,5 +28,5 @@ pub use machine::{
     BookingAction, BookingChange, BookingReason, Decision, OpenCommand, Planner, PlannerInput, PlannerOptions,
 };
 pub use optimize::{OptimizeError, OptimizeOptions, OptimizeReport, optimize_plan};
-pub use orbital_forecast::{DEFAULT_MISS_PROBABILITY, ForecastInput};
+pub use orbital_forecast::{DEFAULT_MISS_PROBABILITY, ForecastInput, count_phases};
 pub use waits::{WaitPercentiles, WaitReport};

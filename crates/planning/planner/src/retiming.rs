@@ -10,7 +10,7 @@ pub(crate) fn match_opportunities(bookings: &[Pass], opportunities: &[Pass]) -> 
     let shifted = bookings.iter().filter(|pass| !is_offered(pass));
     let mut candidates: BTreeMap<(NodeId, NodeId), Vec<Pass>> =
         shifted.map(|pass| ((pass.satellite, pass.peer), Vec::new())).collect();
-    for pass in opportunities {
+    for pass in opportunities.iter().take(if candidates.is_empty() { 0 } else { usize::MAX }) {
         if let Some(passes) = candidates.get_mut(&(pass.satellite, pass.peer)) {
             passes.push(*pass);
         }

@@ -1,18 +1,21 @@
 //! The hazardous commands and cancellations that still need passes.
 
-use futures::future::join_all;
+use futures::StreamExt;
 use orbital_client::{
     Client, CommandFollower, CommandReport, CommandStage, EntryLocation, LinkReports, LoggedPlanChanges,
 };
-use orbital_planner::OpenCommand;
-use orbital_protocol::{CommandClass, MissionTime, VoteProgress};
+use orbital_planner::{OpenCommand, count_phases};
+use orbital_protocol::{CommandClass, LogId, MissionTime, NodeId, VoteProgress};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A dead center or gateway delays a cycle by this much. A longer read of a log continues in the background.
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 /// The planner gets this many commands, those with the first deadlines.
-const MAX_COMMAND_COUNT: usize = 64;
+const MAX_COMMAND_COUNT: usize = 4096;
+/// The commands that one log has taken in the same period of this length share one read of their votes.
+const VOTE_PERIOD_MS: u64 = 60_000;
+const CONCURRENT_VOTE_READ_COUNT: usize = 64;
 /// The memory for the orders of one principal: about 25,000 small ones.
 const MAX_SHARE_BYTES: usize = 64 << 20;
 
@@ -20,7 +23,9 @@ pub(crate) struct CommandWatcher {
     client: Client,
     follower: CommandFollower,
     /// The votes of the last cycle, which stand in while a gateway does not answer.
-    last_votes: BTreeMap<EntryLocation, VoteProgress>,
+    last_votes: BTreeMap<(LogId, u64), VoteProgress>,
+    /// The same for an entry that is not logged yet.
+    next_progress: VoteProgress,
 }
 
 impl CommandWatcher {
@@ -29,6 +34,7 @@ impl CommandWatcher {
             follower: client.follow_commands_with_limit(MAX_SHARE_BYTES).keep_plan_changes(),
             client,
             last_votes: BTreeMap::new(),
+            next_progress: VoteProgress::default(),
         }
     }
 
@@ -46,18 +52,36 @@ impl CommandWatcher {
         drop(catalog);
         commands.sort_by_key(|(location, command)| (command.deadline, *location));
         commands.truncate(MAX_COMMAND_COUNT);
-        let voted = commands.iter_mut().filter(|(_, command)| !command.progress.is_final);
-        join_all(voted.map(async |(location, command)| command.progress = self.fetch_votes(*location, reports).await))
-            .await;
-        self.last_votes = commands.iter().map(|(location, command)| (*location, command.progress.clone())).collect();
+        let get_key =
+            |(location, command): &(EntryLocation, OpenCommand)| (location.log, command.logged_at.0 / VOTE_PERIOD_MS);
+        let mut last_locations = BTreeMap::new();
+        for item @ (location, _) in commands.iter().filter(|(_, command)| !command.progress.is_final) {
+            let last = last_locations.entry(get_key(item)).or_insert(*location);
+            *last = (*location).max(*last);
+        }
+        let reads = futures::stream::iter(last_locations).map(async |(key, location)| {
+            let progress = self.fetch_votes(location, reports).await.or_else(|| self.last_votes.get(&key).cloned());
+            (key, progress.unwrap_or_else(|| self.next_progress.clone()))
+        });
+        self.last_votes = reads.buffer_unordered(CONCURRENT_VOTE_READ_COUNT).collect().await;
+        for item in commands.iter_mut().filter(|(_, command)| !command.progress.is_final) {
+            item.1.progress = self.last_votes[&get_key(item)].clone();
+        }
         commands.into_iter().map(|(_, command)| command).collect()
     }
 
-    async fn fetch_votes(&self, location: EntryLocation, reports: &LinkReports) -> VoteProgress {
-        match tokio::time::timeout(2 * READ_TIMEOUT, self.client.fetch_votes(location, reports)).await {
-            Ok(Ok(progress)) => progress,
-            _ => self.last_votes.get(&location).cloned().unwrap_or_default(),
+    /// Returns the sweeps that a command needs if `center` logs it now.
+    pub async fn count_phases(&mut self, center: NodeId, reports: &LinkReports) -> usize {
+        if let Ok(log) = self.client.get_session().get_current_log(center)
+            && let Some(progress) = self.fetch_votes(EntryLocation { log, index: u64::MAX }, reports).await
+        {
+            self.next_progress = progress;
         }
+        count_phases(&self.next_progress)
+    }
+
+    async fn fetch_votes(&self, location: EntryLocation, reports: &LinkReports) -> Option<VoteProgress> {
+        tokio::time::timeout(2 * READ_TIMEOUT, self.client.fetch_votes(location, reports)).await.ok()?.ok()
     }
 }
 

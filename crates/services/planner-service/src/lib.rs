@@ -8,6 +8,7 @@ mod commands;
 mod inputs;
 mod lease;
 mod ledger;
+mod offers;
 mod requests;
 mod service;
 mod settlement;

@@ -2,7 +2,7 @@
 
 use crate::truncate_text;
 use orbital_contact_plan::{
-    BookingRequest, ContactPlan, DEFAULT_BYTES_PER_S, NoticeSummary, Pass, PassBooking, RequestRefusal,
+    Antennas, BookingRequest, ContactPlan, DEFAULT_BYTES_PER_S, NoticeSummary, Pass, PassBooking, RequestRefusal,
 };
 use orbital_protocol::{MissionTime, Registry};
 use std::collections::BTreeMap;
@@ -20,6 +20,7 @@ pub(crate) struct RequestContext<'a> {
     pub station_refusals: &'a StationRefusals,
     /// No pass that starts earlier can change.
     pub first_start: MissionTime,
+    pub antennas: &'a Antennas,
     pub slew_ms: u64,
 }
 
@@ -67,11 +68,15 @@ impl RequestContext<'_> {
     fn list_displaced_passes(&self, request: &BookingRequest, bookings: &[Pass]) -> Result<Vec<Pass>, String> {
         request.booking.validate_fields(self.registry, request.issued_at).map_err(|error| error.to_string())?;
         let pass = request.booking.pass;
-        let is_displaced = |booking: &Pass| match request.is_cancellation {
-            true => request.concerns_pass(booking),
-            false => booking.has_radio_conflict(&pass, self.slew_ms),
+        let displaced = if request.is_cancellation {
+            Vec::from_iter(bookings.iter().copied().filter(|booking| request.concerns_pass(booking)))
+        } else {
+            // Of a site's passes, those that the service has booked and can still cancel yield first.
+            let mut nearby =
+                Vec::from_iter(bookings.iter().copied().filter(|other| other.is_within_slew(&pass, self.slew_ms)));
+            nearby.sort_by_key(|other| other.start < self.first_start || self.notices.find_request(other).is_some());
+            self.antennas.list_displaced_passes(&pass, nearby, self.slew_ms)
         };
-        let displaced = Vec::from_iter(bookings.iter().copied().filter(is_displaced));
         for booking in displaced.iter().chain((!request.is_cancellation).then_some(&pass)) {
             if let Some((time, reason)) = self.station_refusals.get(booking)
                 && *time >= request.issued_at

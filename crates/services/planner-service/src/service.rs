@@ -4,6 +4,7 @@ use crate::commands::CommandWatcher;
 use crate::inputs::InputFiles;
 use crate::lease::{HeartbeatTask, InstanceState};
 use crate::ledger::Ledger;
+use crate::offers::{are_offers_due, draft_offers};
 use crate::requests::RequestContext;
 use crate::settlement::PlanEdit;
 use crate::stations::{RequestScope, Stations};
@@ -14,7 +15,8 @@ use anyhow::ensure;
 use orbital_client::{Client, LinkReports, LoggedPlanChanges};
 use orbital_config::{ClientProfile, PlannerConfig};
 use orbital_contact_plan::{
-    ContactPlan, FleetPlan, InstanceReport, MAX_NOTICE_PASS_COUNT, Notice, NoticeSummary, Pass, ServiceStatus, UtcScale,
+    Antennas, ContactPlan, FleetPlan, InstanceReport, MAX_NOTICE_PASS_COUNT, Notice, NoticeSummary, Pass,
+    ServiceStatus, UplinkOffer, UtcScale,
 };
 use orbital_planner::{
     BookingAction, BookingChange, BookingReason, BookingRules, Decision, OpenCommand, Planner, PlannerInput,
@@ -55,6 +57,7 @@ struct Service {
     commands: CommandWatcher,
     unlisted_changes: UnlistedChanges,
     urgent_bookings: UrgentBookings,
+    offer_task: Option<tokio::task::JoinHandle<()>>,
 }
 
 /// Fails only at the start, or with too many planners. It must run in a multi-threaded runtime, whose end stops its tasks.
@@ -78,6 +81,7 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
         commands: CommandWatcher::new(client),
         unlisted_changes: UnlistedChanges::default(),
         urgent_bookings: UrgentBookings::default(),
+        offer_task: None,
     };
     tracing::info!(instance = config.instance, "started as a standby");
     service.run_cycle().await;
@@ -149,14 +153,17 @@ impl Service {
         self.record_progress(Duration::ZERO);
         let reports = self.ledger.client.fetch_link_reports().await;
         let now = self.ledger.clock.get_time();
+        let phase_count = self.commands.count_phases(self.ledger.get_preferred_center(), &reports).await;
         let commands = self.commands.list_open_commands(now, &reports).await;
         let notices = &NoticeSummary::from_changes(&plan.changes, now);
         self.stations.expire_refusals(now, notices);
         self.record_progress(MAX_WALL_SEARCH);
-        let (target, decision) = block_in_place(|| self.decide_target(now, &plan, notices, &reports, &commands));
+        let (target, decision, offers) =
+            block_in_place(|| self.decide_target(now, &plan, notices, &reports, &commands, phase_count));
         self.record_progress(Duration::ZERO);
+        self.publish_offers(&plan, &offers);
 
-        let mut edit = PlanEdit::new(&plan.current, target, self.options.rules.slew_ms);
+        let mut edit = PlanEdit::new(&plan.current, target, self.create_antennas(&plan), self.options.rules.slew_ms);
         let is_optional =
             |change: &&BookingChange| (change.action, change.reason) == (BookingAction::Book, BookingReason::Rebooking);
         edit.optional_bookings.extend(decision.changes.iter().filter(is_optional).map(|change| change.pass));
@@ -198,6 +205,21 @@ impl Service {
         self.ledger.log_changes(&changes).await?;
         self.log_edit(&edit, &decision);
         Ok(())
+    }
+
+    /// Offers are advice, so the cycle does not wait for them, and the next one repeats those that are lost.
+    fn publish_offers(&mut self, plan: &FleetPlan, offers: &[UplinkOffer]) {
+        let Ok(planner) = self.ledger.client.get_principal() else { return };
+        let changes = draft_offers(plan, offers, planner, self.ledger.clock.get_time());
+        if changes.is_empty() || self.offer_task.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let ledger = self.ledger.clone();
+        self.offer_task = Some(tokio::spawn(async move {
+            if let Err(error) = ledger.client.log_plan_changes(ledger.get_preferred_center(), &changes).await {
+                tracing::debug!(%error, "cannot log the offered uplinks");
+            }
+        }));
     }
 
     fn add_logged_changes(&mut self, logged: LoggedPlanChanges) {
@@ -248,7 +270,13 @@ impl Service {
         Ok(())
     }
 
-    /// Returns the plan with the operators' requests and the planner's decision, and that decision.
+    fn create_antennas(&self, plan: &FleetPlan) -> Antennas {
+        let inputs = self.files.get_inputs();
+        let opportunities = inputs.map(|inputs| inputs.opportunities.clone()).unwrap_or_default();
+        Antennas::new(&opportunities, inputs.and_then(|inputs| inputs.budget.as_ref()).unwrap_or(plan.get_base()))
+    }
+
+    /// Returns the plan with the operators' requests and the planner's decision, that decision, and the offers if they are due.
     fn decide_target(
         &mut self,
         now: orbital_protocol::MissionTime,
@@ -256,13 +284,15 @@ impl Service {
         notices: &NoticeSummary,
         reports: &LinkReports,
         commands: &[OpenCommand],
-    ) -> (ContactPlan, Decision) {
+        phase_count: usize,
+    ) -> (ContactPlan, Decision, Vec<UplinkOffer>) {
         let registry = &self.ledger.client.get_session().get_head().state.registry;
         let context = RequestContext {
             registry,
             notices,
             station_refusals: &self.stations.refusals,
             first_start: now.add_ms(self.options.lead_ms),
+            antennas: &self.create_antennas(plan),
             slew_ms: self.options.rules.slew_ms,
         };
         let (requested, refusals) = context.apply_requests(&plan.current);
@@ -276,7 +306,7 @@ impl Service {
         );
         self.stations.opportunities = opportunities.clone();
         self.planner.set_lead_ms(self.options.lead_ms + self.search_margin_ms);
-        let decision = self.planner.decide_bookings(&PlannerInput {
+        let input = &PlannerInput {
             now,
             registry,
             plan: &requested,
@@ -285,16 +315,19 @@ impl Service {
             reports,
             outages: &notices.outages,
             commands,
+            phase_count,
             pinned: &pinned,
             excluded: &excluded,
             urgent_bookings: &self.urgent_bookings.list_bookings(),
-        });
+        };
+        let decision = self.planner.decide_bookings(input);
+        let offers = if are_offers_due(plan, now) { self.planner.list_offers(input) } else { Vec::new() };
         if !decision.changes.is_empty() {
             let search_ms = self.ledger.clock.get_time().get_ms_since(now);
             self.search_margin_ms = (search_ms * 3 / 2).max(self.search_margin_ms / 2).min(MAX_SEARCH_MARGIN_MS);
             tracing::debug!(search_ms, change_count = decision.changes.len(), "decided");
         }
-        (decision.apply_changes(&requested, opportunities), decision)
+        (decision.apply_changes(&requested, opportunities), decision, offers)
     }
 
     fn log_edit(&self, edit: &PlanEdit<'_>, decision: &Decision) {

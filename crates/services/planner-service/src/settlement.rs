@@ -1,12 +1,13 @@
 //! Takes back the parts of a decision that cannot be applied, so that the rest stays consistent.
 
-use orbital_contact_plan::{ContactPlan, Pass, PassBooking};
+use orbital_contact_plan::{Antennas, ContactPlan, Pass, PassBooking};
 use orbital_protocol::MissionTime;
 use std::collections::BTreeSet;
 
 pub(crate) struct PlanEdit<'a> {
     pub current: &'a ContactPlan,
     pub target: ContactPlan,
+    antennas: Antennas,
     slew_ms: u64,
     /// The passes of the target before anything was taken back.
     decided: Vec<Pass>,
@@ -15,8 +16,8 @@ pub(crate) struct PlanEdit<'a> {
 }
 
 impl<'a> PlanEdit<'a> {
-    pub fn new(current: &'a ContactPlan, target: ContactPlan, slew_ms: u64) -> Self {
-        Self { current, decided: target.list_passes(), target, slew_ms, optional_bookings: BTreeSet::new() }
+    pub fn new(current: &'a ContactPlan, target: ContactPlan, antennas: Antennas, slew_ms: u64) -> Self {
+        Self { current, decided: target.list_passes(), target, antennas, slew_ms, optional_bookings: BTreeSet::new() }
     }
 
     pub fn list_bookings(&self) -> Vec<Pass> {
@@ -31,14 +32,15 @@ impl<'a> PlanEdit<'a> {
     pub fn revert_bookings(&mut self, is_reverted: impl Fn(&Pass) -> bool) {
         let reverted = BTreeSet::from_iter(self.list_bookings().into_iter().filter(is_reverted));
         self.remove_passes(&reverted);
-        let slew_ms = self.slew_ms;
-        self.revert_cancellations(|pass| reverted.iter().any(|booking| booking.has_radio_conflict(pass, slew_ms)));
+        let mut cancelled = self.list_cancellations();
+        cancelled.retain(|pass| self.has_shared_radio(pass, &reverted));
+        self.revert_cancellations(|pass| cancelled.contains(pass));
     }
 
     /// Takes back the selected cancellations, and the bookings that need the radios of those passes.
     pub fn revert_cancellations(&mut self, is_reverted: impl Fn(&Pass) -> bool) {
         let restored = BTreeSet::from_iter(self.list_cancellations().into_iter().filter(is_reverted));
-        let has_conflict = |booking: &Pass| restored.iter().any(|pass| booking.has_radio_conflict(pass, self.slew_ms));
+        let has_conflict = |booking: &Pass| self.has_shared_radio(booking, &restored);
         let conflicting = self.list_bookings().into_iter().filter(has_conflict).collect();
         self.remove_passes(&conflicting);
         self.target =
@@ -48,13 +50,20 @@ impl<'a> PlanEdit<'a> {
 
     /// Adds the passes that stations do not cancel, whenever they left the plan, and frees their radios from `first_start` on.
     pub fn insert_retained_passes(&mut self, retained: &BTreeSet<PassBooking>, first_start: MissionTime) {
-        let is_displaced = |pass: &Pass| {
-            pass.start >= first_start
-                && retained.iter().any(|booking| booking.pass.has_radio_conflict(pass, self.slew_ms))
-        };
-        let remaining = self.target.filter_contacts(|contact| !is_displaced(&contact.into()));
-        self.target = remaining.merge_plan(&ContactPlan::from_bookings(retained.iter().copied()));
+        for booking in retained {
+            let mut passes = self.target.list_passes();
+            passes.retain(|pass| *pass != booking.pass);
+            passes.sort_by_key(|pass| pass.start < first_start || retained.iter().any(|other| other.pass == *pass));
+            let displaced = self.antennas.list_displaced_passes(&booking.pass, passes, self.slew_ms).into_iter();
+            self.remove_passes(&displaced.chain([booking.pass]).filter(|pass| pass.start >= first_start).collect());
+            self.target = self.target.merge_plan(&ContactPlan::from_bookings([*booking]));
+        }
+        self.target = self.target.merge_plan(&ContactPlan::from_bookings(retained.iter().copied()));
         self.remove_excess_bookings();
+    }
+
+    fn has_shared_radio(&self, pass: &Pass, others: &BTreeSet<Pass>) -> bool {
+        others.iter().any(|other| self.antennas.has_shared_radio(pass, other, self.slew_ms))
     }
 
     /// Removes optional bookings until no time has more earlier passes than both the current plan and the decision give it.
@@ -107,7 +116,7 @@ mod tests {
         let target = create_plan(&[(1000, 3, 1002), (9000, 4, 1002), (20_000, 1, 1002)]);
         let expected = create_plan(&[(0, 1, 1001), (9000, 4, 1002), (20_000, 1, 1002)]);
         for is_refused in [false, true] {
-            let mut edit = PlanEdit::new(current, target.clone(), 60_000);
+            let mut edit = PlanEdit::new(current, target.clone(), Antennas::default(), 60_000);
             edit.optional_bookings.extend(target.list_passes());
             if is_refused {
                 edit.insert_retained_passes(&[current.list_bookings()[0]].into(), MissionTime::ZERO);
@@ -123,7 +132,7 @@ mod tests {
         let current = &create_plan(&[(0, 1, 1001), (5000, 2, 1001)]);
         let target = create_plan(&[(100, 1, 1002), (9000, 2, 1003)]);
         let expected = create_plan(&[(0, 1, 1001), (9000, 2, 1003)]);
-        let mut edit = PlanEdit::new(current, target.clone(), 60_000);
+        let mut edit = PlanEdit::new(current, target.clone(), Antennas::default(), 60_000);
         edit.revert_bookings(|pass| pass.peer == NodeId(1002));
         assert_eq!(edit.target, expected);
         edit.target = target;

@@ -297,7 +297,7 @@ mod tests {
         tokio::spawn(axum::serve(listener, router).into_future());
         let mut stations = Stations::new([(ScheduleId::Station(NodeId(1001)), endpoint)].into(), UTC).unwrap();
         let current = &ContactPlan::from_bookings(plan.iter().copied());
-        let mut edit = PlanEdit::new(current, current.clone(), 60_000);
+        let mut edit = PlanEdit::new(current, current.clone(), Default::default(), 60_000);
         let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 2)).genesis.registry;
         stations.negotiate_edit(&mut edit, SCOPE, &registry).await.unwrap();
         assert_eq!(stations.list_errors(), []);
@@ -328,7 +328,8 @@ mod tests {
     /// Returns the `from_utc` of each request that is due for `plan`.
     fn list_first_starts(stations: &Stations, plan: &[PassBooking], scope: RequestScope) -> Vec<MissionTime> {
         let current = &ContactPlan::from_bookings(plan.iter().copied());
-        let requests = stations.list_due_requests(&PlanEdit::new(current, current.clone(), 60_000), scope);
+        let requests =
+            stations.list_due_requests(&PlanEdit::new(current, current.clone(), Default::default(), 60_000), scope);
         requests.iter().map(|request| request.scope.first_start).collect()
     }
 

@@ -2,11 +2,13 @@
 //!
 //! Two-way peers list the changes that they hold and then send the others, newest first. A fleet without changes sends
 //! nothing. The relay polls this layer last, and a budget bounds what a planner can add to a pass.
+//!
+//! In a direct pass (see [`crate::carriage`]) the gateway sends only the changes that edit the satellite's coming passes.
 
 use crate::plan_chunks::{CHUNK_SIZE, ChangeTag, ChunkBuffer, ChunkPosition, PlanChunk};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier::SessionKind;
-use orbital_contact_plan::ContactPlan;
+use orbital_contact_plan::{ContactPlan, EditedSatellites, Notice, Pass};
 use orbital_protocol::codec::Statement;
 use orbital_protocol::*;
 use orbital_root::Replica;
@@ -30,12 +32,20 @@ pub enum PlanMessage {
     Change(Arc<SignedPlanChange>),
     /// A two-way pass splits each change that exceeds one chunk.
     Chunk(PlanChunk),
+    /// Replaces a gateway's inventory in a direct pass, and needs format 4. The satellite lists its changes and sends none.
+    OwnChangesOnly,
 }
 
 struct PlanSession {
     kind: SessionKind,
+    /// On a gateway, the pass is direct. On a satellite, it may be.
+    is_direct: bool,
+    /// The peer has sent an inventory with a change, or [`PlanMessage::OwnChangesOnly`].
+    has_peer_changes: bool,
     /// The changes that the peer holds or was sent. `None` until a two-way peer has sent its inventory.
     known_tags: Option<BTreeSet<ChangeTag>>,
+    /// The revision of the changes at which the peer has needed none.
+    complete_revision: Option<u64>,
     /// The chunk that the peer expects next.
     next_position: Option<ChunkPosition>,
     inventory_sent_at: Option<MissionTime>,
@@ -43,8 +53,35 @@ struct PlanSession {
     sent_bytes: usize,
 }
 
+impl PlanSession {
+    /// Returns the newest of `changes` that `peer` lacks and needs.
+    fn find_next_change<'a>(
+        &self,
+        now: MissionTime,
+        peer: NodeId,
+        changes: &'a PlanChangeSet,
+        edited_satellites: &mut BTreeMap<Hash, EditedSatellites>,
+    ) -> Option<(Hash, &'a Arc<SignedPlanChange>)> {
+        let tags = self.known_tags.as_ref()?;
+        changes.list_changes().filter(|(hash, _)| !tags.contains(&get_tag(*hash))).rfind(|(hash, signed)| {
+            if self.is_direct && peer.is_satellite() {
+                let edited =
+                    edited_satellites.entry(*hash).or_insert_with(|| EditedSatellites::from_change(&signed.change));
+                edited.has_satellite(peer, now)
+            } else {
+                self.kind == SessionKind::Wan || !Notice::has_offers(&signed.change)
+            }
+        })
+    }
+}
+
 pub struct Plans {
     context: CryptoContext,
+    node: NodeId,
+    /// The last gateway has sent this satellite only its own changes, so `current` has only its own passes.
+    has_own_passes_only: bool,
+    /// By the hash of each change that a direct pass has considered.
+    edited_satellites: BTreeMap<Hash, EditedSatellites>,
     base: Arc<ContactPlan>,
     changes: PlanChangeSet,
     current: Arc<ContactPlan>,
@@ -64,12 +101,16 @@ pub struct Plans {
 impl Plans {
     pub(crate) fn new(
         now: MissionTime,
+        node: NodeId,
         base: Arc<ContactPlan>,
         replica: &Replica,
         stored: Vec<Arc<SignedPlanChange>>,
     ) -> Self {
         let mut plans = Self {
             context: replica.get_context().clone(),
+            node,
+            has_own_passes_only: false,
+            edited_satellites: BTreeMap::new(),
             current: base.clone(),
             base,
             changes: PlanChangeSet::default(),
@@ -89,7 +130,7 @@ impl Plans {
         plans
     }
 
-    /// Returns the base plan with the changes.
+    /// Returns the base plan with the changes. After a direct pass, a satellite has only its own contacts.
     pub fn get_current_plan(&self) -> &Arc<ContactPlan> {
         &self.current
     }
@@ -151,8 +192,16 @@ impl Plans {
             return None;
         }
         let change_count = self.changes.list_changes().len();
-        self.current =
-            if change_count == 0 { self.base.clone() } else { Arc::new(self.base.apply_changes(&self.changes)) };
+        let select_own = |plan: &ContactPlan| plan.filter_contacts(|contact| Pass::from(contact).has_node(self.node));
+        self.current = if change_count == 0 {
+            self.base.clone()
+        } else if self.has_own_passes_only {
+            Arc::new(select_own(&select_own(&self.base).apply_changes(&self.changes)))
+        } else {
+            Arc::new(self.base.apply_changes(&self.changes))
+        };
+        let hashes = BTreeSet::from_iter(self.changes.list_changes().map(|(hash, _)| hash));
+        self.edited_satellites.retain(|hash, _| hashes.contains(hash));
         self.applied_revision = Some(self.changes.get_revision());
         self.updated_at = Some(now);
         self.ends_at = Cell::default();
@@ -177,15 +226,20 @@ impl Plans {
 
     pub(crate) fn open_session(&mut self, now: MissionTime, peer: NodeId, kind: SessionKind) {
         // One-way passes continue where the last one stopped, and start again once every change has been sent.
-        let is_incomplete = |tags: &BTreeSet<ChangeTag>| list_tags(&self.changes).any(|tag| !tags.contains(&tag));
-        let previous_tags = self.sessions.remove(&peer).and_then(|session| session.known_tags);
-        let known_tags =
-            (kind == SessionKind::OneWayPass).then(|| previous_tags.filter(is_incomplete).unwrap_or_default());
+        let mut previous = self.sessions.remove(&peer).filter(|_| kind == SessionKind::OneWayPass);
+        let is_incomplete = |session: &mut PlanSession| {
+            session.find_next_change(now, peer, &self.changes, &mut self.edited_satellites).is_some()
+        };
+        let previous_tags = previous.take_if(is_incomplete).and_then(|session| session.known_tags);
+        let known_tags = (kind == SessionKind::OneWayPass).then(|| previous_tags.unwrap_or_default());
         self.sessions.insert(
             peer,
             PlanSession {
                 kind,
+                is_direct: false,
+                has_peer_changes: false,
                 known_tags,
+                complete_revision: None,
                 next_position: None,
                 inventory_sent_at: None,
                 budget_start: now,
@@ -194,14 +248,41 @@ impl Plans {
         );
     }
 
+    pub(crate) fn set_pass_direct(&mut self, peer: NodeId, is_direct: bool) {
+        let is_direct = is_direct && self.changes.get_format() >= FleetFormat::V4;
+        if let Some(session) = self.sessions.get_mut(&peer).filter(|session| session.is_direct != is_direct) {
+            session.is_direct = is_direct;
+            session.complete_revision = None;
+            session.inventory_sent_at = None;
+        }
+    }
+
+    fn set_own_passes_only(&mut self, has_own_passes_only: bool) {
+        if std::mem::replace(&mut self.has_own_passes_only, has_own_passes_only) != has_own_passes_only {
+            self.applied_revision = None;
+        }
+    }
+
     pub(crate) fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: PlanMessage) {
         let session = self.sessions.get_mut(&peer);
         match message {
             PlanMessage::Inventory(tags, next_position) => {
                 if let Some(session) = session {
+                    session.has_peer_changes = !tags.is_empty();
                     session.known_tags = Some(tags.into_iter().take(MAX_PLAN_CHANGE_COUNT).collect());
+                    session.complete_revision = None;
                     session.next_position = next_position;
                 }
+                if peer.is_center() {
+                    self.set_own_passes_only(false);
+                }
+            }
+            PlanMessage::OwnChangesOnly => {
+                let Some(session) = session.filter(|_| peer.is_center() && self.node.is_satellite()) else { return };
+                session.has_peer_changes = true;
+                session.known_tags = None;
+                let is_direct = session.is_direct;
+                self.set_own_passes_only(is_direct);
             }
             PlanMessage::Change(signed) => {
                 if let Some(tags) = session.and_then(|session| session.known_tags.as_mut()) {
@@ -221,11 +302,16 @@ impl Plans {
 
     pub(crate) fn poll_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PlanMessage> {
         let session = self.sessions.get_mut(&peer)?;
-        if self.changes.list_changes().len() == 0 && session.known_tags.as_ref().is_none_or(BTreeSet::is_empty) {
+        if self.changes.list_changes().len() == 0 && !session.has_peer_changes {
             return None;
         }
-        if session.kind != SessionKind::OneWayPass && !is_within(session.inventory_sent_at, PASS_INTERVAL_MS, now) {
+        let is_filtered = session.is_direct && peer.is_satellite();
+        let has_inventory = is_filtered || session.kind != SessionKind::OneWayPass;
+        if has_inventory && !is_within(session.inventory_sent_at, PASS_INTERVAL_MS, now) {
             session.inventory_sent_at = Some(now);
+            if is_filtered {
+                return Some(PlanMessage::OwnChangesOnly);
+            }
             let next_position = self.chunk_buffers.get(&peer).and_then(ChunkBuffer::get_next_position);
             return Some(PlanMessage::Inventory(list_tags(&self.changes).collect(), next_position));
         }
@@ -237,11 +323,15 @@ impl Plans {
             session.budget_start = now;
             session.sent_bytes = 0;
         }
-        if session.sent_bytes >= budget_bytes {
+        let revision = Some(self.changes.get_revision());
+        if session.sent_bytes >= budget_bytes || session.complete_revision == revision {
             return None;
         }
-        let tags = session.known_tags.as_mut()?;
-        let (hash, signed) = self.changes.list_changes().rfind(|(hash, _)| !tags.contains(&get_tag(*hash)))?;
+        let Some((hash, signed)) = session.find_next_change(now, peer, &self.changes, &mut self.edited_satellites)
+        else {
+            session.complete_revision = revision;
+            return None;
+        };
         let (message, is_complete) =
             if session.kind == SessionKind::TwoWayPass && codec::get_encoded_size(signed) > CHUNK_SIZE {
                 let chunk = PlanChunk::new(get_tag(hash), &codec::encode(signed), session.next_position);
@@ -250,7 +340,7 @@ impl Plans {
             } else {
                 (PlanMessage::Change(signed.clone()), true)
             };
-        if is_complete {
+        if let Some(tags) = session.known_tags.as_mut().filter(|_| is_complete) {
             record_tag(tags, hash, &self.changes);
         }
         session.sent_bytes += codec::get_encoded_size(&message);

@@ -92,6 +92,7 @@ impl Relay {
         let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), cancellations, blobs);
         let plans = Plans::new(
             now,
+            setup.node,
             setup.plan.clone(),
             &replica,
             records.take_record(RecordName::PlanChanges).unwrap_or_default(),
@@ -455,15 +456,17 @@ impl Relay {
         self.protocols.courier.set_root_state(now, self.root.clone());
     }
 
-    /// Tells both layers whether the session with `peer` is a ground pass of a satellite that is no carrier.
+    /// Tells each layer whether the session with `peer` is a ground pass of a satellite that is no carrier.
     fn update_carriage(&mut self, now: MissionTime, peer: NodeId) {
         let Protocols { replica, courier, plans, carriers, .. } = &mut self.protocols;
         if self.setup.node.is_center() && peer.is_satellite() {
             let is_direct = !carriers.is_carrier(now, peer, replica, plans.get_current_plan());
             replica.set_pass_direct(peer, is_direct);
             courier.set_pass_direct(peer, is_direct);
+            plans.set_pass_direct(peer, is_direct);
         } else if self.setup.node.is_satellite() && peer.is_center() {
             courier.set_pass_direct(peer, !is_fleet_flooded(replica));
+            plans.set_pass_direct(peer, !is_fleet_flooded(replica));
         }
     }
 

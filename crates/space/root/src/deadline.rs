@@ -7,7 +7,7 @@
 //! and at most [`MAX_LEG_EXTENSION_MS`] longer.
 
 use crate::{HOUR_MS, MINUTE_MS, Proposer};
-use orbital_contact_plan::{ContactPlan, Topology};
+use orbital_contact_plan::{Contact, ContactPlan, Topology};
 use orbital_protocol::*;
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -74,6 +74,8 @@ pub(crate) struct Deadlines {
     typical_legs_ms: BTreeMap<(Leg, NodeId), u64>,
     /// The plan with the planners' changes, if there are any.
     changed_topology: Option<Arc<Topology>>,
+    /// That plan has only this node's passes, as after a direct pass. It says nothing about a leg through other satellites.
+    has_own_passes_only: bool,
     fixed_timeout_ms: Option<u64>,
     timers: BTreeMap<(Expectation, Proposer), Timer>,
 }
@@ -87,12 +89,15 @@ impl Deadlines {
             base_period: first_start..plan.get_last_end().unwrap_or(first_start),
             typical_legs_ms: BTreeMap::new(),
             changed_topology: None,
+            has_own_passes_only: false,
             fixed_timeout_ms,
             timers: BTreeMap::new(),
         }
     }
 
     pub fn set_changed_plan(&mut self, plan: &ContactPlan, registry: &Registry) {
+        let is_own = |contact: &Contact| [contact.sender, contact.receiver].contains(&self.node);
+        self.has_own_passes_only = !plan.get_contacts().is_empty() && plan.get_contacts().iter().all(is_own);
         self.changed_topology = Some(create_topology(plan, registry));
         self.clear_timers();
     }
@@ -164,7 +169,9 @@ impl Deadlines {
                         compute_upper_quartile(&self.base_period, |start| measure_leg_ms(&self.base_topology, start))
                     }),
                 };
-                let changed_ms = measure_leg_ms(changed_topology, start).unwrap_or(u64::MAX);
+                let is_unknown = self.has_own_passes_only && (leg == Leg::Voting || location.is_satellite());
+                let changed_ms =
+                    if is_unknown { min_ms } else { measure_leg_ms(changed_topology, start).unwrap_or(u64::MAX) };
                 changed_ms.clamp(min_ms, min_ms.saturating_add(MAX_LEG_EXTENSION_MS))
             }
         };
@@ -191,7 +198,6 @@ fn compute_upper_quartile(period: &Range<MissionTime>, measure_leg_ms: impl Fn(M
 #[cfg(test)]
 mod tests {
     use super::*;
-    use orbital_contact_plan::Contact;
     use orbital_fixtures::TestFleet;
 
     /// Every satellite meets the center for a minute at each multiple of `interval_minutes` until `end_hour`.
@@ -230,6 +236,18 @@ mod tests {
             minutes += 1;
         }
         minutes
+    }
+
+    #[test]
+    fn follow_own_passes_and_keep_voting_leg_of_base_plan_after_direct_pass() {
+        let plan = create_plan(240, 200);
+        let own_passes = plan.filter_contacts(|contact| [contact.sender, contact.receiver].contains(&NodeId(1)));
+        for (expectation, expected_plan) in [(Expectation::Heartbeat, Some(&plan)), (Expectation::Finality, None)] {
+            assert_eq!(
+                measure_timeout(expectation, Some(&own_passes), 10),
+                measure_timeout(expectation, expected_plan, 10)
+            );
+        }
     }
 
     #[test]

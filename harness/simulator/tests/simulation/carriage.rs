@@ -13,7 +13,7 @@ fn create_contacts(start: MissionTime, nodes: [NodeId; 2]) -> [Contact; 2] {
 }
 
 /// Each satellite has one pass an hour, over the center that `select_center` returns for it and the hour.
-fn create_large_scenario(
+pub(super) fn create_large_scenario(
     satellite_count: u16,
     hours: u64,
     commands: &[(f64, NodeId, u16)],

@@ -47,6 +47,27 @@ fn use_change_on_the_ground_at_once_and_on_board_after_one_pass() {
 }
 
 #[test]
+fn send_satellite_of_large_fleet_only_changes_of_its_own_passes() {
+    let mut scenario =
+        super::carriage::create_large_scenario(132, 24, &[], |satellite, _| CENTERS[usize::from(satellite) % 3]);
+    // The planner adds 2,772 passes, which take three changes.
+    scenario.plan = scenario.plan.filter_contacts(|contact| contact.start < convert_hours(3.0));
+    let mut simulation = start_with_planner(&scenario, Some(PlannerAction::CorrectPlan));
+    simulation.run_to_hour(2.0);
+    let count_changes = |node| simulation.get_relay(node).unwrap().get_plans().get_changes().list_changes().len();
+    assert!(
+        CENTERS.iter().all(|&center| uses_plan(&simulation, center, &scenario.actual) && count_changes(center) == 3)
+    );
+    for satellite in scenario.fleet.get_satellites() {
+        let own_plan =
+            scenario.actual.filter_contacts(|contact| [contact.sender, contact.receiver].contains(&satellite));
+        assert!(uses_plan(&simulation, satellite, &own_plan), "satellite {satellite}");
+    }
+    // The passes of two satellites are divided between two changes.
+    assert!(scenario.fleet.get_satellites().map(count_changes).sum::<usize>() <= 132 + 2);
+}
+
+#[test]
 fn carry_change_without_wan_and_over_one_way_passes() {
     let mut scenario = Scenario { plan: create_plan(4, 10.0), ..create_scenario(&[], Vec::new()) };
     scenario.ground.wan = false;

@@ -81,8 +81,7 @@ impl WaitingCommand {
             select_excluded_nodes(health, &progress, target).map_err(ExpediteError::Unreachable)?;
         excluded_nodes.extend(registry.centers.keys().filter(|center| registry.is_center_retired(**center)));
         let nodes = registry.list_satellites().into_iter().chain(registry.centers.keys().copied());
-        let mut fleet =
-            Fleet::from_nodes(&nodes.collect(), registry.committee.has_witness_votes(), registry.parameters.has_wan);
+        let mut fleet = Fleet::from_nodes(&nodes.collect(), progress.has_witness_votes, registry.parameters.has_wan);
         fleet.set_voters(&registry.committee);
         fleet.set_clock_speed(clock_speed);
         let proposer = progress.proposer.filter(|proposer| !excluded_nodes.contains(proposer));

@@ -1,11 +1,11 @@
 //! The free passes, and simulated annealing over sets of them.
 
 use super::{ExpediteOptions, WaitingCommand};
-use crate::constraints::group_by_radio;
 use crate::fleet::Link;
 use crate::flood::{Arrival, Flood, Origin};
+use crate::machine::Draft;
 use itertools::Itertools;
-use orbital_contact_plan::{ContactPlan, Pass, list_two_way_passes};
+use orbital_contact_plan::{Antennas, ContactPlan, Pass, list_two_way_passes};
 use orbital_protocol::MissionTime;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -30,6 +30,7 @@ pub(super) struct Search<'a> {
     /// The opportunities whose radios the plan leaves free, by start.
     pub candidates: Vec<(Pass, Link)>,
     planned_links: Vec<Link>,
+    antennas: Antennas,
 }
 
 impl<'a> Search<'a> {
@@ -42,13 +43,9 @@ impl<'a> Search<'a> {
         let is_relevant = |pass: &Pass| pass.end > command.now && pass.start < command.now.add_ms(HORIZON_MS);
         let mut planned = plan.list_passes();
         planned.retain(|pass| pass.end.add_ms(options.slew_ms) > command.now);
-        let bookings = group_by_radio(&planned);
-        let is_free = |pass: &Pass| {
-            pass.get_radios().iter().filter_map(|radio| bookings.get(radio)).all(|booked| {
-                let mut earlier = booked.iter().take_while(|other| other.start < pass.end.add_ms(options.slew_ms));
-                !earlier.any(|other| other.is_within_slew(pass, options.slew_ms))
-            })
-        };
+        let antennas = Antennas::new(opportunities, plan);
+        let bookings = Draft::new(&planned, antennas.clone(), options.slew_ms);
+        let is_free = |pass: &Pass| bookings.list_displaced_passes(*pass).is_empty();
         let candidates = list_two_way_passes(opportunities.get_contacts_from(command.now.add_ms(options.lead_ms)))
             .into_iter()
             .filter(|pass| (options.allows_crosslinks || !pass.is_crosslink()) && is_relevant(pass) && is_free(pass))
@@ -57,7 +54,7 @@ impl<'a> Search<'a> {
             })
             .collect();
         let usable: Vec<Pass> = list_two_way_passes(plan.get_contacts()).into_iter().filter(is_relevant).collect();
-        Self { command, options, candidates, planned_links: command.fleet.create_links(&usable) }
+        Self { command, options, candidates, planned_links: command.fleet.create_links(&usable), antennas }
     }
 
     /// Returns the time from the present to `arrival`. An arrival that never occurs counts as the horizon.
@@ -91,9 +88,9 @@ impl<'a> Search<'a> {
         self.replay_selection(&(0..self.candidates.len()).collect()).on_board
     }
 
-    /// Returns whether two candidates need one radio at the same time. A candidate conflicts with itself.
+    /// Returns whether two candidates need one radio at the same time, so a site gets one further pass at a time. A candidate conflicts with itself.
     pub fn has_conflict(&self, first: usize, second: usize) -> bool {
-        self.candidates[first].0.has_radio_conflict(&self.candidates[second].0, self.options.slew_ms)
+        self.antennas.has_shared_radio(&self.candidates[first].0, &self.candidates[second].0, self.options.slew_ms)
     }
 
     pub fn count_candidates_until(&self, time: MissionTime) -> usize {

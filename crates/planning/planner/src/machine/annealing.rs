@@ -1,27 +1,18 @@
 //! Simulated annealing of a few hours of a running fleet's plan.
 
 use super::budget::Limits;
-use super::command_cost::CommandCost;
-use super::wait_cost::WaitCost;
-use crate::search::{Exchange, Mover, Schedule, Slot};
+use super::wait_cost::{Terms, WaitCost};
+use crate::search::{Mover, Schedule, Slot};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
-/// A satellite has received a plan change this long after the start of an exchange. Changes go after all other data.
-const PLAN_TRANSFER_MS: u32 = 120_000;
+/// The share of the moves that book an uplink for an open command.
+const COMMAND_MOVE_PERCENT: u32 = 12;
 
 /// The cost of a schedule.
 pub(super) struct Objective {
     pub limits: Limits,
-    /// `None`: only the open commands count.
-    pub waits: Option<WaitCost>,
-    pub commands: CommandCost,
-    /// Per satellite.
-    pub is_voter: Vec<bool>,
-    /// Per slot, when its plan change is logged. `None`: its satellites are known to have it.
-    pub announcement_times_ms: Vec<Option<u32>>,
-    /// Exchanges that are assumed to follow the period, so that every wait ends.
-    pub continuation: Vec<Exchange>,
+    pub waits: WaitCost,
     /// The cost of one booking or cancellation.
     pub change_cost: f64,
     /// The cost of two passes that are close together at one station.
@@ -39,16 +30,6 @@ pub(super) struct Annealer<'a> {
     change_counts: [i32; 2],
     /// The sum of [`Schedule::compute_crowding_change`] since the start.
     crowding_change: i32,
-    /// The exchanges of the committed schedule, of the open transaction, and those of the latter that occur.
-    exchanges: Vec<Exchange>,
-    changed_exchanges: Vec<Exchange>,
-    usable_exchanges: Vec<Exchange>,
-    /// Per satellite, its last two exchanges during a scan, as their starts and ends.
-    recent_exchanges: Vec<[[u32; 2]; 2]>,
-}
-
-fn get_sort_key(exchange: &Exchange) -> (u32, u16, Option<u32>) {
-    (exchange.start_ms, exchange.satellite, exchange.crosslink)
 }
 
 impl<'a> Annealer<'a> {
@@ -56,24 +37,23 @@ impl<'a> Annealer<'a> {
         let mut initial_slots =
             Vec::from_iter(schedule.list_slots().filter(|slot| !schedule.problem.is_fixed(slot)).copied());
         initial_slots.sort_unstable_by_key(|slot| slot.index);
-        let mut exchanges = schedule.list_exchanges();
-        exchanges.sort_unstable_by_key(get_sort_key);
-        Self {
-            recent_exchanges: vec![Default::default(); objective.is_voter.len()],
-            schedule,
-            objective,
-            random,
-            initial_slots,
-            change_counts: [0; 2],
-            crowding_change: 0,
-            exchanges,
-            changed_exchanges: Vec::new(),
-            usable_exchanges: Vec::new(),
-        }
+        Self { schedule, objective, random, initial_slots, change_counts: [0; 2], crowding_change: 0 }
     }
 
-    pub fn compute_cost(&mut self) -> f64 {
-        self.compute_booking_cost() + self.compute_exchange_cost()
+    pub fn compute_cost(&self) -> f64 {
+        self.compute_booking_cost() + self.objective.waits.get_total()
+    }
+
+    /// Computes the cost of the waits anew, with `terms`.
+    pub fn replace_terms(mut self, terms: Terms) -> Self {
+        self.objective.waits = self.objective.waits.replace_terms(terms, &self.schedule);
+        self
+    }
+
+    /// Returns whether the moves have kept the cost equal to that of a new computation.
+    pub fn has_exact_cost(self) -> bool {
+        let (cost, terms) = (self.objective.waits.get_total(), self.objective.waits.model.terms);
+        (self.replace_terms(terms).objective.waits.get_total() - cost).abs() < 1e-3
     }
 
     /// Cools geometrically from the first of `temperatures` to the second.
@@ -83,8 +63,7 @@ impl<'a> Annealer<'a> {
         let mut cost = self.compute_cost();
         for _ in 0..move_count {
             temperature *= cooling_factor;
-            let mut mover = Mover { schedule: &mut self.schedule, random: &mut self.random };
-            if mover.make_rebooking_move(&self.initial_slots).is_none() || self.schedule.has_long_interval() {
+            if self.make_move().is_none() || self.schedule.has_long_interval() {
                 self.schedule.revert_changes();
                 continue;
             }
@@ -92,13 +71,24 @@ impl<'a> Annealer<'a> {
             self.count_changes(1);
             if let Some(changed_cost) = self.compute_cost_below(max_cost) {
                 cost = changed_cost;
-                std::mem::swap(&mut self.exchanges, &mut self.changed_exchanges);
+                self.objective.waits.commit_changes();
                 self.schedule.commit_changes();
             } else {
                 self.count_changes(-1);
+                self.objective.waits.revert_changes();
                 self.schedule.revert_changes();
             }
         }
+    }
+
+    fn make_move(&mut self) -> Option<()> {
+        let waits = &self.objective.waits;
+        let command_count = waits.model.commands.len();
+        let is_for_command = command_count > 0 && self.random.random_ratio(COMMAND_MOVE_PERCENT, 100);
+        let index = is_for_command.then(|| self.random.random_range(0..command_count));
+        let mut mover = Mover { schedule: &mut self.schedule, random: &mut self.random };
+        let Some(index) = index else { return mover.make_rebooking_move(&self.initial_slots) };
+        mover.add_uplink(waits.model.commands[index].target, (waits.get_proof_time_s(index) * 1000.0) as u32)
     }
 
     /// `direction` is 1 to count the open transaction, and -1 to undo that.
@@ -120,7 +110,7 @@ impl<'a> Annealer<'a> {
         if booking_cost > max_cost || self.change_counts[0] as usize > self.objective.max_booking_count {
             return None;
         }
-        let cost = booking_cost + self.compute_exchange_cost();
+        let cost = booking_cost + self.objective.waits.apply_changes(&self.schedule)?;
         (cost <= max_cost).then_some(cost)
     }
 
@@ -129,46 +119,5 @@ impl<'a> Annealer<'a> {
         self.objective.limits.compute_cost()
             + self.objective.change_cost * f64::from(booking_count + cancellation_count)
             + self.objective.crowding_cost * f64::from(self.crowding_change)
-    }
-
-    fn compute_exchange_cost(&mut self) -> f64 {
-        self.changed_exchanges.clone_from(&self.exchanges);
-        for exchange in self.schedule.get_changed_exchanges() {
-            match self.changed_exchanges.binary_search_by_key(&get_sort_key(exchange), get_sort_key) {
-                Ok(index) => drop(self.changed_exchanges.remove(index)),
-                Err(index) => self.changed_exchanges.insert(index, *exchange),
-            }
-        }
-        self.select_usable_exchanges();
-        let Objective { waits, commands, is_voter, .. } = &mut self.objective;
-        let wait_cost = waits.as_mut().map_or(0.0, |waits| waits.compute_cost(&self.usable_exchanges, is_voter));
-        wait_cost + commands.compute_cost(&self.usable_exchanges, is_voter)
-    }
-
-    /// Leaves out each crosslink of which a satellite does not learn in an earlier exchange.
-    fn select_usable_exchanges(&mut self) {
-        let problem = self.schedule.problem;
-        self.usable_exchanges.clear();
-        self.recent_exchanges.fill(Default::default());
-        for exchange in &self.changed_exchanges {
-            if let Some(index) = exchange.crosslink
-                && let Some(announced_ms) = self.objective.announcement_times_ms[index as usize]
-            {
-                let crosslink = &problem.slots[index as usize];
-                let carries_change = |[start_ms, end_ms]: [u32; 2]| {
-                    start_ms.max(announced_ms) + PLAN_TRANSFER_MS <= end_ms.min(crosslink.start_ms)
-                };
-                let is_informed = |radio: u16| {
-                    self.recent_exchanges[usize::from(radio - problem.satellite_count)].into_iter().any(carries_change)
-                };
-                if !crosslink.radios.into_iter().all(is_informed) {
-                    continue;
-                }
-            }
-            let recent = &mut self.recent_exchanges[usize::from(exchange.satellite)];
-            *recent = [[exchange.start_ms, exchange.end_ms], recent[0]];
-            self.usable_exchanges.push(*exchange);
-        }
-        self.usable_exchanges.extend(&self.objective.continuation);
     }
 }

@@ -19,7 +19,7 @@ const EXCESS_COST: f64 = 1e6;
 const SHORTFALL_COST: f64 = 1e4;
 /// The prices of the last spare ground pass and crosslink, which keep a few in reserve. A crosslink can rarely replace
 /// a missed pass in time, because its satellites must first learn of it.
-const LAST_PASS_PRICES: [f64; 2] = [4.0, 1.0];
+const LAST_PASS_PRICES: [f64; 2] = [20.0, 8.0];
 /// A spare pass is free beyond this many times the extra passes of a day.
 const MAX_PRICED_DAY_COUNT: f64 = 12.0;
 
@@ -83,6 +83,10 @@ impl Budget {
         FLEET_ACCOUNTS.iter().map(|&account| self.compute_rate(account)).sum::<f64>().recip()
     }
 
+    pub fn compute_crosslink_share(&self) -> f64 {
+        self.compute_rate(Account::Crosslinks) * self.compute_pass_interval_ms()
+    }
+
     fn compute_rate(&self, account: Account) -> f64 {
         self.counts.count_passes(account, self.period.clone())
             / self.period.end.get_ms_since(self.period.start).max(HOUR_MS) as f64
@@ -113,6 +117,8 @@ pub(super) struct Limits {
     fleet: [FleetLimit; 2],
     /// Per satellite, its ground passes above the minimum and below the maximum.
     satellites: Vec<[i32; 2]>,
+    /// The sums of the negative counts in `satellites`, negated.
+    violation_counts: [i32; 2],
 }
 
 #[derive(Clone, Default)]
@@ -144,6 +150,11 @@ fn list_reserve_costs(last_price: f64, daily_extra_count: f64) -> Vec<f64> {
 }
 
 impl Limits {
+    fn new(fleet: [FleetLimit; 2], satellites: Vec<[i32; 2]>) -> Self {
+        let violation_counts = [0, 1].map(|limit| satellites.iter().map(|counts| (-counts[limit]).max(0)).sum());
+        Self { fleet, satellites, violation_counts }
+    }
+
     /// `direction` is 1 to apply `changes`, and -1 to revert them.
     pub fn apply_changes(&mut self, problem: &Problem<'_>, changes: &[(Slot, i8)], direction: i8) {
         for (slot, sign) in changes {
@@ -151,9 +162,11 @@ impl Limits {
             let pass = &problem.passes[slot.index as usize];
             let spare_counts = self.fleet[usize::from(pass.is_crosslink())].spare_counts.iter_mut().rev();
             spare_counts.take_while(|(time, _)| pass.start < *time).for_each(|(_, count)| *count -= step);
-            if let Some([surplus_count, spare_count]) = self.satellites.get_mut(usize::from(slot.radios[0])) {
-                *surplus_count += step;
-                *spare_count -= step;
+            let Some(counts) = self.satellites.get_mut(usize::from(slot.radios[0])) else { continue };
+            for ((count, step), violation_count) in counts.iter_mut().zip([step, -step]).zip(&mut self.violation_counts)
+            {
+                *violation_count += (*count).min(0) - (*count + step).min(0);
+                *count += step;
             }
         }
     }
@@ -164,8 +177,7 @@ impl Limits {
     }
 
     pub fn compute_cost(&self) -> f64 {
-        let shortfall_count: i32 = self.satellites.iter().map(|[surplus_count, _]| (-surplus_count).max(0)).sum();
-        let mut excess_count: i32 = self.satellites.iter().map(|[_, spare_count]| (-spare_count).max(0)).sum();
+        let [shortfall_count, mut excess_count] = self.violation_counts;
         let mut reserve_cost = 0.0;
         for limit in &self.fleet {
             excess_count += limit.spare_counts.iter().map(|(_, count)| (-count).max(0)).sum::<i32>();
@@ -177,7 +189,7 @@ impl Limits {
 
 impl Step<'_> {
     /// Returns the limits of changes to passes that start before `end`. The fleet's limits hold at every whole hour.
-    /// A pass that was reported as missed is free, and probes and urgent and pinned passes are beside the budget.
+    /// A pass that is known to be missed is free, and probes and urgent and pinned passes are beside the budget.
     pub fn create_rebooking_limits(&self, end: MissionTime) -> Limits {
         let start = self.history.get_start();
         let now = self.input.now;
@@ -217,10 +229,8 @@ impl Step<'_> {
                 .min(self.budget.count_passes(account, now..end) + MAX_REGAINED_COUNT);
             [(booked.count_passes(account, now..end) - min_coming_count).floor() as i32, i32::MAX / 2]
         };
-        Limits {
-            fleet: FLEET_ACCOUNTS.map(create_fleet_limit),
-            satellites: self.fleet.get_satellites().iter().map(create_satellite_limit).collect(),
-        }
+        let satellites = self.fleet.get_satellites().iter();
+        Limits::new(FLEET_ACCOUNTS.map(create_fleet_limit), satellites.map(create_satellite_limit).collect())
     }
 
     /// Returns the ground passes that the draft has in `period`, and those that the budget has.
@@ -246,10 +256,8 @@ impl Step<'_> {
             let min_count = ((1.0 - MAX_LOST_SHARE / 2.0) * planned_count).round();
             [(booked_count - min_count) as i32, (planned_count.ceil() - booked_count) as i32]
         };
-        Limits {
-            fleet: FLEET_ACCOUNTS.map(create_fleet_limit),
-            satellites: self.fleet.get_satellites().iter().map(create_satellite_limit).collect(),
-        }
+        let satellites = self.fleet.get_satellites().iter();
+        Limits::new(FLEET_ACCOUNTS.map(create_fleet_limit), satellites.map(create_satellite_limit).collect())
     }
 }
 

@@ -1,22 +1,24 @@
 //! The plan while a decision edits it.
 
 use super::{BookingAction, BookingChange, BookingReason, Decision};
-use orbital_contact_plan::Pass;
+use orbital_contact_plan::{Antennas, Pass};
 use orbital_protocol::{MissionTime, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-pub(super) struct Draft {
+pub(crate) struct Draft {
     passes: BTreeSet<Pass>,
     /// The differences from the plan in force.
     changes: BTreeMap<Pass, BookingChange>,
     longest_pass_ms: u64,
+    pub antennas: Antennas,
+    slew_ms: u64,
 }
 
 impl Draft {
-    pub fn new(passes: &[Pass]) -> Self {
+    pub fn new(passes: &[Pass], antennas: Antennas, slew_ms: u64) -> Self {
         let longest_pass_ms = passes.iter().map(|pass| pass.end.get_ms_since(pass.start)).max().unwrap_or(0);
-        Self { passes: passes.iter().copied().collect(), changes: BTreeMap::new(), longest_pass_ms }
+        Self { passes: passes.iter().copied().collect(), changes: BTreeMap::new(), longest_pass_ms, antennas, slew_ms }
     }
 
     pub fn list_passes(&self, starts: Range<MissionTime>) -> impl Iterator<Item = Pass> {
@@ -29,10 +31,20 @@ impl Draft {
         self.list_passes(first_start..period.end).filter(move |pass| pass.end > period.start)
     }
 
-    /// Lists the bookings that need a radio of `pass`, which includes `pass` if it is booked.
-    pub fn list_conflicts(&self, pass: Pass, slew_ms: u64) -> impl Iterator<Item = Pass> {
-        let period = MissionTime(pass.start.0.saturating_sub(slew_ms))..pass.end.add_ms(slew_ms);
-        self.list_overlapping_passes(period).filter(move |other| other.has_radio_conflict(&pass, slew_ms))
+    /// Lists the bookings that must yield their radios to `pass`, which includes `pass` if it is booked.
+    pub fn list_displaced_passes(&self, pass: Pass) -> Vec<Pass> {
+        self.antennas.list_displaced_passes(&pass, self.list_nearby_passes(pass), self.slew_ms)
+    }
+
+    /// Returns whether a booking uses a radio of `pass` at its time, whatever the capacity of that radio.
+    pub fn has_shared_radio(&self, pass: Pass) -> bool {
+        self.list_nearby_passes(pass).any(|other| self.antennas.has_shared_radio(&other, &pass, self.slew_ms))
+    }
+
+    fn list_nearby_passes(&self, pass: Pass) -> impl Iterator<Item = Pass> {
+        self.list_overlapping_passes(
+            MissionTime(pass.start.0.saturating_sub(self.slew_ms))..pass.end.add_ms(self.slew_ms),
+        )
     }
 
     /// Returns whether the plan in force has `pass`, and this decision keeps it.

@@ -1,7 +1,8 @@
 //! What the planner remembers of its inputs. The ledger and the gateways have all but the oldest days of it.
 
-use super::{BookingAction, BookingReason, DAY_MS, Decision, HOUR_MS, PlannerInput};
+use super::{BookingAction, BookingReason, DAY_MS, Decision, HOUR_MS, OpenCommand, PlannerInput};
 use orbital_contact_plan::Pass;
+use orbital_forecast::{count_phases, get_current_sweep};
 use orbital_protocol::{LinkReport, MissionTime, NodeId, PassResult};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,7 @@ pub(super) struct History {
     /// The start of the period that `started_passes` covers.
     start: MissionTime,
     started_passes: BTreeSet<Pass>,
-    /// The end and the result of each reported pass, by its satellite, center and start.
+    /// The end and the result of each reported pass, by its center, satellite and start.
     results: BTreeMap<(NodeId, NodeId, MissionTime), (MissionTime, PassResult)>,
     last_heard_times: BTreeMap<NodeId, MissionTime>,
     /// The centers whose gateways answered the last time.
@@ -28,6 +29,23 @@ pub(super) struct History {
     unreachable_since: BTreeMap<NodeId, MissionTime>,
     /// When and why each pass was booked. Of other instances' bookings, it has only the urgent ones.
     bookings: BTreeMap<Pass, (MissionTime, BookingReason)>,
+    /// The crosslinks that should have relayed a vote and have not. No gateway reports a crosslink.
+    missed_crosslinks: BTreeSet<Pass>,
+    /// The open commands, by center, target and the time of their entry.
+    commands: BTreeMap<(NodeId, NodeId, MissionTime), CommandRecord>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct CommandRecord {
+    first_seen_at: MissionTime,
+    /// The sweeps that its proof needs or has needed.
+    phase_count: usize,
+    /// When it was first seen with its proof.
+    final_at: Option<MissionTime>,
+}
+
+fn get_command_key(command: &OpenCommand) -> (NodeId, NodeId, MissionTime) {
+    (command.center, command.target, command.logged_at)
 }
 
 impl History {
@@ -45,6 +63,7 @@ impl History {
                 self.bookings.insert(pass, (time, BookingReason::Deadline));
             }
         }
+        self.record_commands(input);
         self.reporting_centers.clear();
         for (&center, report) in input.reports {
             match report {
@@ -54,12 +73,73 @@ impl History {
                 }
             }
         }
+        self.infer_missed_crosslinks(input);
         if now.get_ms_since(self.start) > ACCOUNTING_PERIOD_MS + HOUR_MS {
             self.start = MissionTime(now.0 - ACCOUNTING_PERIOD_MS);
             self.started_passes.retain(|pass| pass.start >= self.start);
+            self.missed_crosslinks.retain(|pass| pass.start >= self.start);
             self.bookings.retain(|pass, _| pass.start >= self.start);
             self.results.retain(|_, (end, _)| *end >= self.start);
         }
+    }
+
+    fn record_commands(&mut self, input: &PlannerInput<'_>) {
+        let create_record = |command: &OpenCommand| {
+            let key = get_command_key(command);
+            let new_record = CommandRecord { first_seen_at: input.now, phase_count: input.phase_count, final_at: None };
+            let mut record = self.commands.get(&key).copied().unwrap_or(new_record);
+            if command.progress.is_final {
+                record.final_at.get_or_insert(input.now);
+            } else {
+                record.phase_count = count_phases(&command.progress);
+                record.final_at = None;
+            }
+            (key, record)
+        };
+        self.commands = input.commands.iter().map(create_record).collect();
+    }
+
+    /// A crosslink is missed if one of its satellites has a ground pass and has voted on a command, and the other has not.
+    fn infer_missed_crosslinks(&mut self, input: &PlannerInput<'_>) {
+        let now = self.now;
+        let started = self.started_passes.iter().rev().take_while(|pass| pass.start.add_ms(HOUR_MS) > now);
+        let recent = Vec::from_iter(started.filter(|pass| pass.end.add_ms(ANSWER_TIMEOUT_MS) > now).copied());
+        let is_voting = |satellite: NodeId| {
+            let mut reports = input.reports.values().flatten();
+            input.registry.committee.get_index(satellite).is_some()
+                && !reports.any(|report| report.non_voting_satellites.contains(&satellite))
+        };
+        for (crosslink, pass) in itertools::iproduct!(recent.iter().filter(|pass| pass.is_crosslink()), &recent) {
+            let start = crosslink.start.max(pass.start);
+            let is_relay = crosslink.has_node(pass.satellite)
+                && !pass.is_crosslink()
+                && self.get_result(pass) == Some(PassResult::Heard);
+            if !is_relay || start.add_ms(ANSWER_TIMEOUT_MS) > now.min(crosslink.end).min(pass.end) {
+                continue;
+            }
+            let satellite = if crosslink.satellite == pass.satellite { crosslink.peer } else { crosslink.satellite };
+            let earlier = input.commands.iter().filter(|command| command.logged_at.add_ms(ANSWER_TIMEOUT_MS) < start);
+            let lacks_vote = earlier.map(|command| &command.progress).any(|progress| {
+                let (voters, _) = get_current_sweep(progress);
+                let is_first_sweep = progress.has_witness_votes || !progress.is_prepared;
+                is_first_sweep && voters.contains(&pass.satellite) && !voters.contains(&satellite)
+            });
+            if lacks_vote && is_voting(satellite) {
+                self.missed_crosslinks.insert(*crosslink);
+            } else {
+                self.missed_crosslinks.remove(crosslink);
+            }
+        }
+    }
+
+    /// Returns the sweeps that the proof of `command` needs, and when it was first seen with that proof.
+    pub fn get_command_record(&self, command: &OpenCommand) -> (usize, Option<MissionTime>) {
+        let record = self.commands[&get_command_key(command)];
+        (record.phase_count, command.progress.is_final.then(|| record.final_at.unwrap_or(self.now)))
+    }
+
+    pub fn is_command_new(&self, command: &OpenCommand, since: MissionTime) -> bool {
+        self.commands[&get_command_key(command)].first_seen_at > since
     }
 
     fn record_report(&mut self, center: NodeId, report: &LinkReport) {
@@ -68,9 +148,10 @@ impl History {
         let observations = report.passes.iter().rev().take(LinkReport::MAX_PASS_COUNT);
         // A report replaces the results of its period, so that a faulty gateway cannot accumulate invented ones.
         let first_end = observations.clone().map(|pass| pass.end).min().unwrap_or(MissionTime::MAX);
-        self.results.retain(|key, (end, _)| key.1 != center || *end < first_end);
+        let keys = (center, NodeId(0), MissionTime::ZERO)..=(center, NodeId(u16::MAX), MissionTime::MAX);
+        self.results.extract_if(keys, |_, (end, _)| *end >= first_end).for_each(drop);
         for pass in observations.filter(|pass| pass.end <= self.now.add_ms(HOUR_MS)) {
-            self.results.insert((pass.satellite, center, pass.start), (pass.end, pass.result));
+            self.results.insert((center, pass.satellite, pass.start), (pass.end, pass.result));
         }
         for (&satellite, &time) in &report.last_heard_at {
             for node in [satellite, center] {
@@ -98,7 +179,10 @@ impl History {
     }
 
     pub fn get_result(&self, pass: &Pass) -> Option<PassResult> {
-        let keys = (pass.satellite, pass.peer, MissionTime::ZERO)..(pass.satellite, pass.peer, pass.end);
+        if pass.is_crosslink() {
+            return self.missed_crosslinks.contains(pass).then_some(PassResult::Missed);
+        }
+        let keys = (pass.peer, pass.satellite, MissionTime::ZERO)..(pass.peer, pass.satellite, pass.end);
         let (_, &(end, result)) = self.results.range(keys).next_back()?;
         (pass.start < end).then_some(result)
     }

@@ -62,6 +62,8 @@ pub struct PlannerInput<'a> {
     /// The periods in which operators have declared a node unavailable.
     pub outages: &'a [NodePeriod],
     pub commands: &'a [OpenCommand],
+    /// The sweeps that a command logged now needs: 1 with witness votes, and 2 without them or while an endorser is away.
+    pub phase_count: usize,
     /// Never cancelled: passes that an operator has booked, or whose cancellation a station has refused.
     pub pinned: &'a [Pass],
     /// Never booked: passes that an operator has cancelled, or that a station has refused.
@@ -125,7 +127,13 @@ impl Decision {
     /// Returns `plan` after the changes.
     pub fn apply_changes(&self, plan: &ContactPlan, opportunities: &ContactPlan) -> ContactPlan {
         let cancelled = plan.select_passes(self.list_passes(BookingAction::Cancel));
-        let booked = opportunities.select_passes(self.list_passes(BookingAction::Book));
+        let find_contacts = |pass: Pass| {
+            let simultaneous = opportunities.get_contacts_from(pass.start).iter();
+            simultaneous
+                .take_while(move |contact| contact.start == pass.start)
+                .filter(move |contact| Pass::from(*contact) == pass)
+        };
+        let booked = ContactPlan::new(self.list_passes(BookingAction::Book).flat_map(find_contacts).copied());
         plan.subtract_plan(&cancelled).merge_plan(&booked)
     }
 }

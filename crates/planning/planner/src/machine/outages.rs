@@ -44,7 +44,7 @@ impl Step<'_> {
             if self.health.get_node(node).state == NodeState::Down
                 && let Some(probe) = self.find_probe(node)
             {
-                for pass in Vec::from_iter(self.draft.list_conflicts(probe, self.options.rules.slew_ms)) {
+                for pass in self.draft.list_displaced_passes(probe) {
                     self.draft.cancel_pass(pass, BookingReason::Probe);
                 }
                 self.draft.book_pass(probe, BookingReason::Probe);
@@ -82,7 +82,7 @@ impl Step<'_> {
                 && !self.is_urgent(&other)
                 && !self.has_down_node(&other)
         };
-        let is_free = |pass: &Pass| self.draft.list_conflicts(*pass, self.options.rules.slew_ms).all(is_displaceable);
+        let is_free = |pass: &Pass| self.draft.list_displaced_passes(*pass).into_iter().all(is_displaceable);
         let candidates =
             self.list_bookable_passes(due_time.max(period.start)..period.end).filter(is_attempt).filter(is_free);
         // The miss of a silent satellite says nothing about a station, and would keep it down. A pass between two nodes that

@@ -5,7 +5,6 @@ use super::{BookingReason, DAY_MS, HOUR_MS};
 use crate::retiming::match_opportunities;
 use orbital_contact_plan::Pass;
 use orbital_protocol::MissionTime;
-use std::collections::HashSet;
 
 /// The plan is extended once the opportunities reach this far beyond it.
 const MIN_EXTENSION_MS: u64 = 12 * HOUR_MS;
@@ -17,7 +16,7 @@ impl Step<'_> {
     pub fn retime_bookings(&mut self) {
         let (Some(first), Some(last)) = (self.opportunities.first(), self.opportunities.last()) else { return };
         // Opportunities say nothing about a node that they never name, such as one that governance has just added.
-        let nodes: HashSet<_> = self.opportunities.iter().flat_map(|pass| [pass.satellite, pass.peer]).collect();
+        let nodes = self.offered_nodes;
         let overlapping = self.draft.list_overlapping_passes(first.start..last.end);
         let covered = overlapping.filter(|pass| nodes.contains(&pass.satellite) && nodes.contains(&pass.peer));
         let (crosslinks, ground_passes): (Vec<Pass>, Vec<Pass>) =
@@ -40,7 +39,7 @@ impl Step<'_> {
             }
         }
         for pass in shifted {
-            if self.draft.list_conflicts(pass, self.options.rules.slew_ms).next().is_none() {
+            if self.draft.list_displaced_passes(pass).is_empty() {
                 self.draft.book_pass(pass, BookingReason::Prediction);
             }
         }

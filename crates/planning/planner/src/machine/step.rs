@@ -2,15 +2,15 @@
 
 use super::annealing::{Annealer, Objective};
 use super::budget::{Budget, Limits};
-use super::command_cost::{CommandCost, CommandTerms};
+use super::cost_model::SearchPeriod;
 use super::draft::Draft;
 use super::history::History;
-use super::wait_cost::{IdealWaits, WaitCost};
-use super::{BookingReason, DAY_MS, HOUR_MS, PlannerInput, PlannerOptions};
+use super::wait_cost::{IdealWaits, LATE_COST, Terms, WaitCost};
+use super::{BookingReason, DAY_MS, HOUR_MS, OpportunityIndex, PlannerInput, PlannerOptions};
 use crate::Fleet;
 use crate::constraints::{BookingRules, Constraints};
 use crate::retiming::match_opportunities;
-use crate::search::{Exchange, Problem, Schedule};
+use crate::search::{Problem, Schedule};
 use itertools::Itertools;
 use orbital_contact_plan::{Pass, list_two_way_passes};
 use orbital_forecast::{FleetHealth, NodeState};
@@ -20,17 +20,15 @@ use rand::rngs::SmallRng;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// A move scans every pass of the period. A search of a large fleet makes fewer moves per pass, so that the product of
-/// its changeable and its scanned passes counts as at most this.
-const MAX_SEARCH_SIZE: f64 = 5e5;
-/// A booking or cancellation must gain this much. A lower cost changes twice as many passes, and shortens no wait.
-const CHANGE_COST: f64 = 0.3;
+/// A command that is late with more than this probability gets extra passes.
+const MAX_LATE_PROBABILITY: f32 = 0.005;
+/// A search of a large fleet makes fewer moves per pass, so that it takes a fraction of a second. Only a renewal makes more.
+const MAX_MOVE_COUNT: u64 = 60_000;
+const MAX_RENEWAL_MOVE_COUNT: u64 = 3_000_000;
+/// A booking or cancellation must gain this much. Half of it changes 40% more passes, and shortens waits by 1% at most.
+const CHANGE_COST: f64 = 0.8;
 /// [`Objective::crowding_cost`] times the number of satellites.
-const CROWDING_COST: f64 = 2.0;
-/// A search assumes at least this share of missed passes, and more while a command is due: a fleet that has missed
-/// nothing so far can still lose a station at any time.
-const MIN_MISS_PROBABILITY: f64 = 0.005;
-const MIN_MISS_PROBABILITY_BEFORE_DEADLINE: f64 = 0.025;
+const CROWDING_COST: f64 = 4.0;
 
 pub(super) struct Step<'a> {
     pub input: &'a PlannerInput<'a>,
@@ -38,6 +36,7 @@ pub(super) struct Step<'a> {
     pub history: &'a History,
     /// Sorted.
     pub opportunities: &'a [Pass],
+    pub offered_nodes: &'a BTreeSet<NodeId>,
     pub health: FleetHealth,
     pub down_nodes: BTreeSet<NodeId>,
     pub fleet: Fleet,
@@ -70,8 +69,9 @@ impl<'a> Step<'a> {
         input: &'a PlannerInput<'a>,
         options: &'a PlannerOptions,
         history: &'a History,
-        opportunities: &'a [Pass],
+        index: &'a OpportunityIndex,
     ) -> Self {
+        let opportunities = index.passes.as_slice();
         let health = FleetHealth::from_reports(input.now, input.registry, input.plan, input.reports);
         let unreachable_stations = history.list_unreachable_stations();
         let nodes: BTreeSet<NodeId> = health.list_nodes().map(|(node, _)| node).collect();
@@ -89,12 +89,18 @@ impl<'a> Step<'a> {
             options,
             history,
             opportunities,
+            offered_nodes: &index.nodes,
             down_nodes: nodes.iter().copied().filter(is_down).collect(),
-            ideal: IdealWaits::new(budget.compute_pass_interval_ms(), health.satellites.len(), health.quorum.size),
+            ideal: IdealWaits::new(
+                budget.compute_pass_interval_ms(),
+                health.satellites.len(),
+                health.quorum.size,
+                budget.compute_crosslink_share(),
+            ),
             health,
             fleet,
             budget,
-            draft: Draft::new(&passes),
+            draft: Draft::new(&passes, index.antennas.clone(), options.rules.slew_ms),
             pinned: input.pinned.iter().copied().collect(),
             excluded: match_opportunities(input.excluded, opportunities).into_iter().flatten().collect(),
             one_way_passes: passes.into_iter().filter(|pass| two_way_passes.binary_search(pass).is_err()).collect(),
@@ -102,15 +108,22 @@ impl<'a> Step<'a> {
     }
 
     pub fn has_budget(&self) -> bool {
-        self.ideal.pass_interval_ms.is_finite()
+        self.ideal.pass_interval_s.is_finite()
     }
 
     /// Returns the time over which one pass affects waits.
     pub fn get_reach_ms(&self) -> u64 {
-        (self.ideal.on_board_ms as u64).clamp(HOUR_MS, 2 * DAY_MS)
+        ((self.ideal.on_board_s * 1000.0) as u64).clamp(HOUR_MS, 2 * DAY_MS)
     }
 
-    /// Returns the starts of the passes that rebooking may change.
+    /// Returns the starts of the passes that a search for shorter waits may change. Later ones depend on later commands.
+    pub fn get_search_period(&self) -> Range<MissionTime> {
+        let start = self.get_rebooking_period().start;
+        let further_sweep_ms = ((self.input.phase_count - 1) as f32 * self.ideal.proof_s * 1000.0) as u64;
+        start..start.add_ms(self.get_reach_ms() * 11 / 10 + further_sweep_ms.min(self.get_reach_ms() / 2))
+    }
+
+    /// Returns the starts of the passes that an outage or a deadline may change.
     pub fn get_rebooking_period(&self) -> Range<MissionTime> {
         let start = self.input.now.add_ms(self.options.lead_ms);
         start..start.add_ms(2 * self.get_reach_ms())
@@ -146,39 +159,45 @@ impl<'a> Step<'a> {
         let (constraints, bookings) = self.create_constraints(&starts, goal);
         let mut problem = Problem::new(&constraints, &self.fleet);
         problem.remove_pass_limits();
-        let objective = self.create_objective(&problem, &constraints.period, &starts, goal);
-        let mut annealer =
-            Annealer::new(Schedule::new(&problem, &bookings), objective, SmallRng::seed_from_u64(starts.start.0));
-        let [changeable_count, scanned_count] = [&starts, &constraints.period]
-            .map(|period| period.end.get_ms_since(period.start) as f64 / self.ideal.pass_interval_ms);
-        let move_count =
-            (f64::from(self.options.moves_per_pass) * changeable_count.min(MAX_SEARCH_SIZE / scanned_count)) as u64;
+        let period = SearchPeriod { all: constraints.period.clone(), starts: starts.clone() };
+        let schedule = Schedule::new(&problem, &bookings);
+        let objective = self.create_objective(&schedule, &period, goal);
+        let mut annealer = Annealer::new(schedule, objective, SmallRng::seed_from_u64(starts.start.0));
+        let changeable_count = starts.end.get_ms_since(starts.start) as f32 / 1000.0 / self.ideal.pass_interval_s;
+        let move_count = (self.options.moves_per_pass as f32 * changeable_count) as u64;
         let initial_cost = annealer.compute_cost();
         let reason = match goal {
             Goal::Renewal => {
-                annealer.run_moves(10 * move_count, [2.0, 0.05]);
+                annealer.run_moves((10 * move_count).min(MAX_RENEWAL_MOVE_COUNT), [2.0, 0.05]);
                 BookingReason::Renewal
             }
             Goal::Deadlines(_) => {
-                annealer.objective.commands.terms = CommandTerms::MissingVotes;
-                annealer.run_moves(2 * move_count, [1.0, 0.2]);
-                annealer.objective.commands.terms = CommandTerms::None;
-                annealer.run_moves(move_count, [0.2, 0.02]);
+                let waits = &annealer.objective.waits;
+                let is_at_risk = |index| waits.compute_delivery_cost(index) > MAX_LATE_PROBABILITY * LATE_COST;
+                if !(0..waits.model.commands.len()).any(is_at_risk) {
+                    return;
+                }
+                annealer = annealer.replace_terms(Terms::LateVotes);
+                annealer.run_moves((2 * move_count).min(MAX_MOVE_COUNT / 2), [1.0, 0.2]);
+                annealer = annealer.replace_terms(Terms::None);
+                annealer.run_moves(move_count.min(MAX_MOVE_COUNT / 4), [0.2, 0.02]);
                 BookingReason::Deadline
             }
             Goal::Review => {
-                annealer.run_moves(move_count / 2, [0.3, 0.006]);
+                annealer.run_moves((move_count / 8).min(MAX_MOVE_COUNT / 2), [0.4, 0.02]);
                 BookingReason::Rebooking
             }
             Goal::Rebooking | Goal::Rebalancing => {
-                annealer.run_moves(3 * move_count, [0.5, 0.01]);
+                annealer.run_moves((move_count / 2).min(MAX_MOVE_COUNT), [0.6, 0.02]);
                 BookingReason::Rebooking
             }
         };
-        if annealer.compute_cost() >= initial_cost {
+        let is_better = annealer.compute_cost() < initial_cost;
+        let mut passes = annealer.schedule.list_passes();
+        debug_assert!(annealer.has_exact_cost(), "the incremental cost differs from that of the schedule");
+        if !is_better {
             return;
         }
-        let mut passes = annealer.schedule.list_passes();
         passes.retain(|pass| constraints.fixed.binary_search(pass).is_err());
         for &pass in bookings.iter().filter(|pass| passes.binary_search(pass).is_err()) {
             self.draft.cancel_pass(pass, reason);
@@ -213,10 +232,11 @@ impl<'a> Step<'a> {
             .iter()
             .partition(|pass| is_changeable(pass) && (matches!(goal, Goal::Deadlines(_)) || !self.is_urgent(pass)));
         let slew_ms = self.options.rules.slew_ms;
-        let occupied = Draft::new(&fixed);
-        fixed.retain(is_expected);
-        let is_candidate =
-            |pass: &Pass| is_changeable(pass) && occupied.list_conflicts(*pass, slew_ms).next().is_none();
+        let antennas = self.draft.antennas.clone();
+        // The search does not see these passes, and they keep their radios.
+        let unexpected = Vec::from_iter(fixed.extract_if(.., |pass| !is_expected(pass)));
+        let occupied = Draft::new(&unexpected, antennas.clone(), slew_ms);
+        let is_candidate = |pass: &Pass| is_changeable(pass) && !occupied.has_shared_radio(*pass);
         let candidates = self.list_bookable_passes(starts.clone()).filter(is_candidate);
         let opportunities = candidates.merge(bookings.iter().copied()).merge(fixed.iter().copied()).dedup().collect();
         let rules = match goal {
@@ -224,68 +244,23 @@ impl<'a> Step<'a> {
             _ => BookingRules { slew_ms, min_interval_ms: 0, max_interval_ms: u64::MAX },
         };
         let period = first_end..nearby.last().map_or(starts.end, |pass| pass.start.max(starts.end));
-        (Constraints { rules, opportunities, fixed, period, baseline: Default::default() }, bookings)
+        (Constraints { rules, antennas, opportunities, fixed, period, baseline: Default::default() }, bookings)
     }
 
-    fn create_objective(
-        &self,
-        problem: &Problem<'_>,
-        period: &Range<MissionTime>,
-        starts: &Range<MissionTime>,
-        goal: Goal,
-    ) -> Objective {
-        let satellites = self.fleet.get_satellites();
-        let is_working = |satellite: &NodeId| goal == Goal::Renewal || !self.down_nodes.contains(satellite);
-        let is_reliable = |satellite: &NodeId| {
-            self.health.may_vote(*satellite) && !self.health.unreliable_satellites.contains(satellite)
-        };
-        let has_reliable_quorum =
-            satellites.iter().filter(|id| is_working(id) && is_reliable(id)).count() >= self.health.quorum.size;
-        let counts_on_all = goal == Goal::Renewal || !has_reliable_quorum;
-        let is_voter: Vec<bool> = (satellites.iter().enumerate())
-            .map(|(index, id)| self.fleet.is_voter(index) && is_working(id) && (counts_on_all || is_reliable(id)))
-            .collect();
-        let working_indexes = satellites.iter().positions(is_working);
-        let create_exchange = |(order, satellite): (usize, usize)| {
-            let start_ms =
-                problem.duration_ms + ((order + 1) as f64 * self.ideal.pass_interval_ms).min(DAY_MS as f64) as u32;
-            Exchange {
-                satellite: satellite as u16,
-                antenna: 0,
-                start_ms,
-                end_ms: start_ms + 1,
-                crosslink: None,
-                sign: 1,
-            }
-        };
-        let get_announcement_ms = |pass: &Pass| {
-            let time = if self.draft.is_in_force(pass) { self.history.get_booking(pass)?.0 } else { self.input.now };
-            Some(time.0.checked_sub(period.start.0)? as u32)
-        };
-        let commands = if goal == Goal::Renewal { Vec::new() } else { self.create_command_models(period) };
-        let now_ms = self.input.now.get_ms_since(period.start) as u32;
-        let has_deadline = commands.iter().any(|command| command.deadline_ms.is_some());
-        let min_probability = if has_deadline { MIN_MISS_PROBABILITY_BEFORE_DEADLINE } else { MIN_MISS_PROBABILITY };
-        let miss_probability = self.health.miss_probability.max(min_probability);
+    fn create_objective(&self, schedule: &Schedule<'_>, period: &SearchPeriod, goal: Goal) -> Objective {
         let objective = Objective {
             limits: Limits::default(),
-            waits: Some(WaitCost::new(self.ideal, self.health.quorum.size, &is_voter, miss_probability)),
-            commands: CommandCost::new(commands, self.ideal, now_ms, miss_probability),
-            is_voter,
-            announcement_times_ms: problem.passes.iter().map(get_announcement_ms).collect(),
-            continuation: working_indexes.clone().chain(working_indexes).enumerate().map(create_exchange).collect(),
+            waits: WaitCost::new(self.create_cost_model(schedule, period, goal), schedule),
             change_cost: 0.0,
-            crowding_cost: CROWDING_COST / satellites.len() as f64,
+            crowding_cost: CROWDING_COST / self.fleet.get_satellites().len() as f64,
             max_booking_count: usize::MAX,
         };
         match goal {
-            Goal::Renewal => Objective { limits: self.create_renewal_limits(starts), ..objective },
-            Goal::Deadlines(max_booking_count) => {
-                Objective { waits: None, change_cost: 1.0, max_booking_count, ..objective }
-            }
+            Goal::Renewal => Objective { limits: self.create_renewal_limits(&period.starts), ..objective },
+            Goal::Deadlines(max_booking_count) => Objective { change_cost: 1.0, max_booking_count, ..objective },
             Goal::Review | Goal::Rebooking | Goal::Rebalancing => {
-                let change_cost = if goal == Goal::Rebalancing { CHANGE_COST / 8.0 } else { CHANGE_COST };
-                Objective { limits: self.create_rebooking_limits(starts.end), change_cost, ..objective }
+                let change_cost = CHANGE_COST / if goal == Goal::Rebalancing { 8.0 } else { 1.0 };
+                Objective { limits: self.create_rebooking_limits(period.starts.end), change_cost, ..objective }
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::search::Problem;
 use crate::waits::{WaitModel, WaitReport};
 use crate::{DEFAULT_MISS_PROBABILITY, Fleet};
 use anneal::{Chain, Effort};
-use orbital_contact_plan::{ContactPlan, Pass, list_two_way_passes};
+use orbital_contact_plan::{Antennas, ContactPlan, Pass, list_two_way_passes};
 use orbital_protocol::MissionTime;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -116,7 +116,8 @@ pub fn optimize_plan(
     let mut nodes = &baseline.collect_nodes() | &options.fixed.collect_nodes();
     nodes.extend(opportunities.get_contacts().iter().map(|contact| contact.sender).filter(|node| node.is_center()));
     let fleet = Fleet::from_nodes(&nodes, options.has_witness_votes, true);
-    let constraints = create_constraints(&bookable, &baseline_passes, &fleet, options)?;
+    let constraints =
+        create_constraints(&bookable, &baseline_passes, Antennas::new(&bookable, baseline), &fleet, options)?;
     let model = create_wait_model(&fleet, &constraints.period, &baseline_passes, options)?;
     let problem = Problem::new(&constraints, &fleet);
     let mut bookings =
@@ -164,6 +165,7 @@ pub fn optimize_plan(
 fn create_constraints(
     bookable: &ContactPlan,
     baseline: &[Pass],
+    antennas: Antennas,
     fleet: &Fleet,
     options: &OptimizeOptions,
 ) -> Result<Constraints, OptimizeError> {
@@ -176,8 +178,8 @@ fn create_constraints(
     if duration_h > MAX_DURATION_DAYS * 24 {
         return Err(OptimizeError::TooLong { duration_h });
     }
-    let constraints =
-        Constraints { rules: options.rules, opportunities, fixed, period, baseline: group_by_radio(baseline) };
+    let baseline = group_by_radio(baseline, &antennas);
+    let constraints = Constraints { rules: options.rules, antennas, opportunities, fixed, period, baseline };
     constraints.check_bookings(&constraints.fixed).map_err(OptimizeError::FixedPasses)?;
     Ok(constraints)
 }

@@ -15,6 +15,10 @@ const MAX_PROBE_COUNT: usize = 24;
 /// A move takes a pass at most this far. Half of the moves take it half as far.
 const GROUND_RADIUS_MS: u32 = 150 * 60_000;
 const CROSSLINK_RADIUS_MS: u32 = 120 * 60_000;
+/// Two satellites that trade their passes each get one within this time of the other's.
+const TRADE_RADIUS_MS: u32 = 30 * 60_000;
+/// An uplink may start this long before the expected proof, which can come during it.
+const UPLINK_SLACK_MS: u32 = 8 * 60_000;
 
 pub(crate) struct Mover<'a, 'b> {
     pub schedule: &'a mut Schedule<'b>,
@@ -69,8 +73,9 @@ impl Mover<'_, '_> {
     pub fn make_rebooking_move(&mut self, initial_slots: &[Slot]) -> Option<()> {
         // The width of each range is the percentage of its move.
         match self.random.random_range(0..100) {
-            0..30 => self.make_random_move(),
-            30..50 => self.add_exchange().map(drop),
+            0..24 => self.make_random_move(),
+            24..32 => self.replace_exchange(),
+            32..50 => self.add_exchange().map(drop),
             50..65 => {
                 let satellite = self.choose_satellite();
                 self.release_exchange(satellite)?;
@@ -93,6 +98,73 @@ impl Mover<'_, '_> {
                 Some(())
             }
         }
+    }
+
+    /// Books a pass of `target` that can take a proof from `proof_ms`, at once or through another satellite.
+    pub fn add_uplink(&mut self, target: u16, proof_ms: u32) -> Option<()> {
+        let problem = self.schedule.problem;
+        let crosslink_radio = target + problem.satellite_count;
+        let is_crosslink = !problem.get_limits(crosslink_radio).slots.is_empty() && self.random.random();
+        let radio = if is_crosslink { crosslink_radio } else { target };
+        let slots = &problem.get_limits(radio).slots;
+        let later = &slots[slots.partition_point(|slot| slot.start_ms + UPLINK_SLACK_MS < proof_ms)..];
+        let candidate_count = if is_crosslink { 16.0 } else { 4.0 };
+        let slot = *later.get((self.random.random::<f64>().powi(2) * candidate_count) as usize)?;
+        if self.random.random() {
+            self.release_nearest_exchange(target, slot.start_ms)?;
+        }
+        self.schedule.replace_conflicts(slot)?;
+        if is_crosslink && self.random.random_ratio(1, 3) {
+            let peer = slot.get_other_radio(radio) - problem.satellite_count;
+            let passes = get_nearby_slots(
+                self.schedule,
+                peer,
+                proof_ms.midpoint(slot.start_ms),
+                slot.start_ms.abs_diff(proof_ms) / 2 + UPLINK_SLACK_MS,
+            );
+            let pass = *passes.choose(self.random)?;
+            if self.random.random() {
+                self.release_nearest_exchange(peer, pass.start_ms)?;
+            }
+            self.schedule.replace_conflicts(pass)?;
+        }
+        if self.random.random_ratio(1, 3) {
+            self.release_nearby_pass(slot.start_ms)?;
+        }
+        Some(())
+    }
+
+    /// Books a ground pass in place of another satellite's at about the same time.
+    fn replace_exchange(&mut self) -> Option<()> {
+        let slots = &self.schedule.problem.ground_slots;
+        let slot = *slots.get((self.random.random::<f32>().powi(2) * slots.len() as f32) as usize)?;
+        let released = self.release_nearby_pass(slot.start_ms)?;
+        self.schedule.replace_conflicts(slot)?;
+        // The two satellites may trade their times.
+        if self.random.random() {
+            let time_ms = self.release_nearest_exchange(slot.radios[0], slot.start_ms)?;
+            let pass =
+                *get_nearby_slots(self.schedule, released.radios[0], time_ms, TRADE_RADIUS_MS).choose(self.random)?;
+            self.schedule.replace_conflicts(pass)?;
+        }
+        Some(())
+    }
+
+    /// Releases the pass before or after `time_ms` at any station, and returns it.
+    fn release_nearby_pass(&mut self, time_ms: u32) -> Option<Slot> {
+        let problem = self.schedule.problem;
+        let antenna = problem.ground_slots.choose(self.random)?.radios[1];
+        let pass = *self.schedule.get_neighbors(antenna, time_ms)[self.random.random_range(0..2)]?;
+        self.schedule.release_slot(pass).map(|()| pass)
+    }
+
+    /// Releases the pass of `satellite` that starts nearest to `time_ms` but not at it, and returns its start.
+    fn release_nearest_exchange(&mut self, satellite: u16, time_ms: u32) -> Option<u32> {
+        let problem = self.schedule.problem;
+        let bookings = [satellite, satellite + problem.satellite_count].map(|radio| self.schedule.get_bookings(radio));
+        let others = bookings.into_iter().flatten().filter(|slot| slot.start_ms != time_ms && !problem.is_fixed(slot));
+        let slot = *others.min_by_key(|slot| slot.start_ms.abs_diff(time_ms))?;
+        self.schedule.release_slot(slot).map(|()| slot.start_ms)
     }
 
     fn choose_satellite(&mut self) -> u16 {

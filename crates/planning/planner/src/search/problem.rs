@@ -5,7 +5,7 @@ use crate::constraints::Constraints;
 use crate::fleet::{Fleet, TRANSFER_MARGIN_MS};
 use orbital_contact_plan::{Pass, Radio};
 use orbital_protocol::MissionTime;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A pass that ends later is cut off, so that sums of times fit 32 bits.
 const MAX_TIME_MS: u64 = 40 * 86_400_000;
@@ -26,6 +26,8 @@ pub(crate) struct Slot {
 pub(crate) struct RadioLimits {
     /// The passes that the search may book, by start: those that are not fixed and conflict with no fixed pass.
     pub slots: Vec<Slot>,
+    /// The passes that it serves at a time.
+    pub capacity: usize,
     pub pass_count: usize,
     pub min_interval_ms: u32,
     pub max_interval_ms: u32,
@@ -34,12 +36,15 @@ pub(crate) struct RadioLimits {
 pub(crate) struct Problem<'a> {
     pub passes: &'a [Pass],
     pub slots: Vec<Slot>,
-    /// The satellites' ground radios, then their crosslink radios, then the antennas.
+    /// The satellites' ground radios, then their crosslink radios, then the stations.
     pub radios: Vec<RadioLimits>,
+    /// The ground passes that the search may book, by start.
+    pub ground_slots: Vec<Slot>,
     pub satellite_count: u16,
     pub duration_ms: u32,
     fixed_flags: Vec<bool>,
-    slew_ms: u32,
+    pub slew_ms: u32,
+    pub longest_slot_ms: u32,
 }
 
 impl Slot {
@@ -55,18 +60,23 @@ impl Slot {
 
 impl<'a> Problem<'a> {
     pub fn new(constraints: &'a Constraints, fleet: &Fleet) -> Self {
-        let Constraints { rules, opportunities, fixed, period, .. } = constraints;
+        let Constraints { rules, antennas, opportunities, fixed, period, .. } = constraints;
         let satellites = fleet.get_satellites();
         let duration_ms = period.end.get_ms_since(period.start);
         let convert_time = |time: MissionTime| time.get_ms_since(period.start).min(MAX_TIME_MS) as u32;
         let convert_duration = |value_ms: u64| value_ms.min(duration_ms) as u32;
-        let radios: Vec<Radio> = [(satellites, false), (satellites, true), (fleet.get_centers(), false)]
+        let pass_radios = Vec::from_iter(opportunities.iter().map(|pass| antennas.get_radios(pass)));
+        let stations =
+            BTreeSet::from_iter(pass_radios.iter().map(|radios| radios[1]).filter(|radio| radio.node.is_center()));
+        let radios: Vec<Radio> = [false, true]
             .into_iter()
-            .flat_map(|(nodes, is_crosslink)| nodes.iter().map(move |&node| Radio::new(node, is_crosslink)))
+            .flat_map(|is_crosslink| satellites.iter().map(move |&node| Radio::new(node, is_crosslink)))
+            .chain(stations)
             .collect();
         let radio_indexes: BTreeMap<Radio, u16> = radios.iter().copied().zip(0..).collect();
         let create_limits = |&radio: &Radio| RadioLimits {
             slots: Vec::new(),
+            capacity: antennas.get_capacity(radio),
             pass_count: constraints.get_budget(radio).pass_count,
             min_interval_ms: if radio.node.is_satellite() { convert_duration(rules.min_interval_ms) } else { 0 },
             max_interval_ms: convert_duration(constraints.get_budget(radio).max_interval_ms),
@@ -75,19 +85,29 @@ impl<'a> Problem<'a> {
             index,
             start_ms: convert_time(pass.start),
             end_ms: convert_time(pass.end),
-            radios: pass.get_radios().map(|radio| radio_indexes[&radio]),
+            radios: pass_radios[index as usize].map(|radio| radio_indexes[&radio]),
         };
         let mut problem = Self {
             passes: opportunities,
             slots: opportunities.iter().zip(0..).map(create_slot).collect(),
             radios: radios.iter().map(create_limits).collect(),
+            ground_slots: Vec::new(),
             satellite_count: satellites.len() as u16,
             duration_ms: duration_ms as u32,
-            fixed_flags: opportunities.iter().map(|pass| fixed.binary_search(pass).is_ok()).collect(),
+            fixed_flags: vec![false; opportunities.len()],
+            longest_slot_ms: opportunities
+                .iter()
+                .map(|pass| convert_time(pass.end) - convert_time(pass.start))
+                .max()
+                .unwrap_or(0),
             slew_ms: convert_duration(rules.slew_ms),
         };
+        for index in fixed.iter().filter_map(|pass| opportunities.binary_search(pass).ok()) {
+            problem.fixed_flags[index] = true;
+        }
         let fixed_schedule = Schedule::new(&problem, &[]);
         let optional: Vec<Slot> = problem.slots.iter().filter(|slot| fixed_schedule.is_free(slot)).copied().collect();
+        problem.ground_slots = optional.iter().filter(|slot| !problem.is_crosslink(slot)).copied().collect();
         for slot in optional {
             for radio in slot.radios {
                 problem.radios[usize::from(radio)].slots.push(slot);

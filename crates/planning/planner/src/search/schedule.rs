@@ -60,6 +60,24 @@ impl<'a> Schedule<'a> {
         &self.exchanges
     }
 
+    /// Replaces `satellites` by those of the open transaction's passes, and the peers to which they can pass data on.
+    pub fn list_affected_satellites(&self, satellites: &mut Vec<u16>) {
+        let satellite_count = self.problem.satellite_count;
+        satellites.clear();
+        for (slot, _) in &self.changes {
+            if self.problem.is_crosslink(slot) {
+                satellites.extend(slot.radios.map(|radio| radio - satellite_count));
+            } else {
+                let radio = slot.radios[0] + satellite_count;
+                let later = self.get_bookings(radio).iter().filter(|crosslink| crosslink.end_ms > slot.start_ms);
+                satellites.push(slot.radios[0]);
+                satellites.extend(later.map(|crosslink| crosslink.get_other_radio(radio) - satellite_count));
+            }
+        }
+        satellites.sort_unstable();
+        satellites.dedup();
+    }
+
     pub fn list_slots(&self) -> impl Iterator<Item = &Slot> {
         (self.bookings.iter().zip(0..))
             .flat_map(|(slots, radio)| slots.iter().filter(move |slot| slot.radios[0] == radio))
@@ -96,10 +114,32 @@ impl<'a> Schedule<'a> {
 
     /// Returns a booking that keeps `radio` from serving `slot`. A booked slot conflicts with itself.
     pub fn find_conflict(&self, radio: u16, slot: &Slot) -> Option<Slot> {
+        if self.problem.get_limits(radio).capacity > 1 {
+            return self.find_site_conflict(radio, slot);
+        }
         let [previous, next] = self.get_neighbors(radio, slot.start_ms);
         (previous.filter(|previous| self.problem.has_conflict(radio, previous, slot)))
             .or(next.filter(|next| self.problem.has_conflict(radio, slot, next)))
             .copied()
+    }
+
+    /// Does the same for a site with several antennas. The booking is not fixed, unless all at the busy time are.
+    fn find_site_conflict(&self, radio: u16, slot: &Slot) -> Option<Slot> {
+        let Problem { slew_ms, longest_slot_ms, .. } = *self.problem;
+        let bookings = self.get_bookings(radio);
+        let earlier = &bookings[..bookings.partition_point(|other| other.start_ms < slot.end_ms + slew_ms)];
+        let nearby =
+            earlier.iter().rev().take_while(|other| other.start_ms + longest_slot_ms + slew_ms > slot.start_ms);
+        if nearby.clone().any(|other| other.index == slot.index) {
+            return Some(*slot);
+        }
+        // The number of busy antennas is greatest at the start of one of their passes.
+        nearby.clone().find_map(|other| {
+            let time_ms = other.start_ms.max(slot.start_ms);
+            let active = nearby.clone().filter(|other| other.start_ms <= time_ms && time_ms < other.end_ms + slew_ms);
+            let is_busy = active.clone().count() >= self.problem.get_limits(radio).capacity;
+            is_busy.then(|| active.min_by_key(|other| self.problem.is_fixed(other)).copied())?
+        })
     }
 
     pub fn is_free(&self, slot: &Slot) -> bool {

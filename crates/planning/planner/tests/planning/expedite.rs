@@ -178,7 +178,10 @@ fn collect_all_votes_soon_after_plan_has_ended() {
     // The lower bound is attainable only if no two opportunities need the same radio.
     let mut passes: Vec<Pass> = Vec::new();
     for pass in problem.opportunities.list_passes() {
-        if !passes.iter().any(|other| other.has_radio_conflict(&pass, MINUTE_MS)) {
+        if !passes
+            .iter()
+            .any(|other| orbital_contact_plan::Antennas::default().has_shared_radio(other, &pass, MINUTE_MS))
+        {
             passes.push(pass);
         }
     }

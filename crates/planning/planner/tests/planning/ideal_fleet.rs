@@ -1,6 +1,6 @@
 //! Flies the planner's decisions on a fleet with instant transfers, which is far quicker than the simulator.
 
-use orbital_contact_plan::{Contact, ContactPlan, NodePeriod, Pass, Topology};
+use orbital_contact_plan::{Contact, ContactPlan, NodePeriod, Pass, Topology, UplinkOffer};
 use orbital_forecast::LinkReports;
 use orbital_planner::{BookingChange, OpenCommand, Planner, PlannerInput, PlannerOptions};
 use orbital_protocol::{
@@ -20,6 +20,7 @@ pub struct IdealFleet {
     pub opportunities: ContactPlan,
     /// Whether a pass fails if it is booked. The planner cannot see it.
     pub is_failing: Box<dyn Fn(&Pass) -> bool>,
+    pub phase_count: usize,
     pub unreachable_centers: Vec<NodeId>,
     pub outages: Vec<NodePeriod>,
     pub pinned: Vec<Pass>,
@@ -28,6 +29,8 @@ pub struct IdealFleet {
     pub commands: Vec<OpenCommand>,
     /// Every change so far, with the time of its decision.
     pub changes: Vec<(MissionTime, BookingChange)>,
+    /// Those of the last step.
+    pub offers: Vec<UplinkOffer>,
 }
 
 impl IdealFleet {
@@ -44,19 +47,21 @@ impl IdealFleet {
             budget: plan.clone(),
             opportunities: opportunities.clone(),
             is_failing: Box::new(|_| false),
+            phase_count: 1,
             unreachable_centers: Vec::new(),
             outages: Vec::new(),
             pinned: Vec::new(),
             excluded: Vec::new(),
             commands: Vec::new(),
             changes: Vec::new(),
+            offers: Vec::new(),
         }
     }
 
     pub fn run_until(&mut self, end: MissionTime) {
         while self.now < end {
             let commands = self.update_commands();
-            let decision = self.planner.decide_bookings(&PlannerInput {
+            let input = &PlannerInput {
                 now: self.now,
                 registry: &self.registry,
                 plan: &self.plan,
@@ -65,10 +70,15 @@ impl IdealFleet {
                 reports: &self.collect_reports(),
                 outages: &self.outages,
                 commands: &commands,
+                phase_count: self.phase_count,
                 pinned: &self.pinned,
                 excluded: &self.excluded,
                 urgent_bookings: &self.list_urgent_bookings(),
-            });
+            };
+            let decision = self.planner.decide_bookings(input);
+            if self.now.add_ms(STEP_MS) >= end {
+                self.offers = self.planner.list_offers(input);
+            }
             if !decision.changes.is_empty() {
                 self.plan = decision.apply_changes(&self.plan, &self.opportunities);
                 self.changes.extend(decision.changes.into_iter().map(|change| (self.now, change)));
@@ -98,8 +108,13 @@ impl IdealFleet {
     /// Returns when the proof of `command` is at its center and at its target.
     pub fn compute_arrivals(&self, topology: &Topology, command: &OpenCommand) -> [MissionTime; 2] {
         let OpenCommand { center, target, logged_at, .. } = *command;
-        let proof =
-            topology.compute_quorum_time(center, center, logged_at, self.registry.committee.get_quorum_size(), 1);
+        let proof = topology.compute_quorum_time(
+            center,
+            center,
+            logged_at,
+            self.registry.committee.get_quorum_size(),
+            self.phase_count,
+        );
         [proof, proof.and_then(|time| topology.compute_arrival(center, target, time))]
             .map(|time| time.unwrap_or(MissionTime::MAX))
     }
@@ -120,7 +135,10 @@ impl IdealFleet {
     }
 
     fn collect_votes(&self, topology: &Topology, command: &OpenCommand) -> VoteProgress {
-        let mut arrivals = topology.compute_arrivals(command.center, command.logged_at);
+        let quorum_size = self.registry.committee.get_quorum_size();
+        let first_end = topology.compute_quorum_time(command.center, command.center, command.logged_at, quorum_size, 1);
+        let prepared_at = first_end.filter(|time| self.phase_count == 2 && *time <= self.now);
+        let mut arrivals = topology.compute_arrivals(command.center, prepared_at.unwrap_or(command.logged_at));
         arrivals.retain(|&node, &mut time| {
             node.is_satellite()
                 && time <= self.now
@@ -128,10 +146,12 @@ impl IdealFleet {
         });
         let voters = Vec::from_iter(arrivals.into_keys());
         VoteProgress {
-            is_final: voters.len() >= self.registry.committee.get_quorum_size(),
+            is_final: voters.len() >= quorum_size,
+            is_prepared: prepared_at.is_some(),
             prepare_voters: voters.clone(),
+            commit_voters: if prepared_at.is_some() { voters.clone() } else { Vec::new() },
             witness_voters: voters,
-            has_witness_votes: true,
+            has_witness_votes: self.phase_count == 1,
             ..VoteProgress::default()
         }
     }

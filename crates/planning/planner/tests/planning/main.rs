@@ -5,6 +5,8 @@ mod ideal_fleet;
 mod launches;
 mod optimize;
 mod rebooking;
+mod second_leg;
+mod sites;
 
 use orbital_contact_plan::{Contact, ContactPlan, MissionTime, NodeId, Topology};
 use orbital_orbits::{OpportunityOptions, Predictor, WalkerFleet, number_satellites, parse_elements, parse_stations};

@@ -190,7 +190,7 @@ async fn forecast_group(
 ) -> BTreeMap<CommandId, CommandProgress> {
     let compute_group = async {
         let plan = state.get_fleet_plan().await.ok()?;
-        let plan = plan.select_expected_passes(now);
+        let plan = state.client.select_forecast_plan(&plan, &[], reports, now);
         Some(Arc::new(if reports.iter().any(|report| report.expects_forecast()) {
             state.client.forecast_commands(reports, &plan, now).await.ok()?
         } else {

@@ -83,7 +83,8 @@ pub(super) async fn forecast_orders(
         return Err(ApiError::from_invalid_request(format!("orders has more than {MAX_CAMPAIGN_COMMAND_COUNT} items")));
     }
     let orders = Vec::from_iter(&orders);
-    let plan = state.get_fleet_plan().await?.select_expected_passes(state.clock.get_time());
+    let plan = state.get_fleet_plan().await?;
+    let plan = state.client.select_forecast_plan(&plan, &orders, &[], state.clock.get_time());
     let (dictionaries, registry) = state.load_dictionaries(&orders).await;
     for &order in &orders {
         state.client.check_new_order(center, order).await?;
