@@ -1,14 +1,12 @@
-//! The CPU time and the memory of everyday operations while a log grows. It needs Linux and curl.
+//! The CPU time and the memory of everyday operations while a log grows. It needs Linux.
 //!
 //!     ORBITAL_AGE_SIZES=10000,100000 cargo test --release measure_cost_by_command_count -- --ignored --nocapture
 //!
 //! `ORBITAL_TEST_BINARY` names another build of `orbital` to measure.
 
-use super::*;
+use super::{server::Server, *};
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
 
 const REPETITION_COUNT: u32 = 5;
 const TICK_MS: f64 = 10.0;
@@ -38,46 +36,6 @@ fn describe_process(process: &Path) -> String {
 fn measure_directory_bytes(path: &Path) -> u64 {
     let Ok(children) = fs::read_dir(path) else { return fs::metadata(path).map_or(0, |metadata| metadata.len()) };
     children.flatten().map(|child| measure_directory_bytes(&child.path())).sum()
-}
-
-/// It is killed when dropped.
-struct Server {
-    process: Child,
-    url: String,
-    header: String,
-}
-
-impl Server {
-    fn start_server(cluster: &TestCluster) -> Self {
-        let header = format!("Authorization: Bearer {}", get_stdout(cluster.run_orbital("token")).trim());
-        let mut command = create_command(cluster.directory.path(), "serve --listen 127.0.0.1:0");
-        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
-        let banner = BufReader::new(process.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
-        Self { process, url: banner.rsplit(' ').next().unwrap().into(), header }
-    }
-
-    fn fetch_json(&self, path: &str) -> Value {
-        let url = format!("{}{path}", self.url);
-        let output = Command::new("curl").args(["--silent", "--header", &self.header, &url]).output().unwrap();
-        serde_json::from_slice(&output.stdout).unwrap()
-    }
-
-    fn wait_until_read(&self) {
-        wait_until("the server has read the log", || {
-            !self.fetch_json("/v1/commands?limit=1")["unread_logs"].to_string().contains("not finished")
-        });
-    }
-
-    fn get_process_path(&self) -> PathBuf {
-        Path::new("/proc").join(self.process.id().to_string())
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        self.process.kill().unwrap();
-        self.process.wait().unwrap();
-    }
 }
 
 impl TestCluster {

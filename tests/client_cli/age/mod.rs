@@ -1,6 +1,7 @@
 //! Everyday operations on a log with a long past: their answers, and what they cost.
 
 mod benchmark;
+mod server;
 
 use super::{ALL_NODES, TestCluster, create_command, get_stdout};
 use orbital_client::{Client, OrderOptions};

@@ -49,8 +49,8 @@ pub use branch_signatures::SignedBranchBatch;
 pub use channel::Connection;
 pub use client::Client;
 pub use command::{
-    CommandFollower, CommandReport, CommandScope, CommandStage, Explanation, ForecastState, ObstacleText, OrderOptions,
-    UnreadLog,
+    CommandFollower, CommandReport, CommandScope, CommandStage, Explanation, FollowerCheckpoint, ForecastState,
+    ObstacleText, OrderOptions, UnreadLog,
 };
 pub use error::ClientError;
 pub use forecast::CommandProgress;

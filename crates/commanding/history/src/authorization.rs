@@ -18,6 +18,13 @@ pub struct CommandSigner {
     pub key_removed_at: Option<MissionTime>,
 }
 
+impl CommandSigner {
+    /// Brings `key_removed_at` of a stored signer up to date.
+    pub fn update_key_removal(&mut self, registries: &RegistryHistory) {
+        self.key_removed_at = find_key_removal(registries, self.principal, &self.key);
+    }
+}
+
 /// A command as an operator logged it, or as its target copied it into a chain link.
 #[derive(Clone, Copy)]
 pub(crate) struct LoggedCopy<'a> {
@@ -187,11 +194,18 @@ impl FleetKeys<'_> {
             copy.command.verify_signature(self.verifier.get_context(), principal, &candidate.key, signature)
         };
         let Principal { name, key, .. } = candidates.into_iter().find(is_signer)?;
-        let lacks_key = |version: &&RegistryVersion| {
-            version.registry.principals.get(&principal).is_none_or(|listed| listed.key != *key)
-        };
-        let removal = self.registries.get_versions().iter().rev().take_while(lacks_key).last();
-        let key_removed_at = removal.map(|version| version.earliest_time);
+        let key_removed_at = find_key_removal(self.registries, principal, key);
         Some(CommandSigner { principal, name: name.clone(), key: *key, key_removed_at })
     }
+}
+
+fn find_key_removal(
+    registries: &RegistryHistory,
+    principal: PrincipalId,
+    key: &Ed25519PublicKey,
+) -> Option<MissionTime> {
+    let lacks_key = |version: &&RegistryVersion| {
+        version.registry.principals.get(&principal).is_none_or(|listed| listed.key != *key)
+    };
+    registries.get_versions().iter().rev().take_while(lacks_key).last().map(|version| version.earliest_time)
 }

@@ -4,12 +4,12 @@ use crate::{
     CommandCatalog, CommandRefusal, CommandReport, CommandSigner, CommandStage, CommandStatus, StatusEvidence,
 };
 use orbital_protocol::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CampaignSummary {
     pub id: CommandId,
     pub name: String,
@@ -28,7 +28,7 @@ pub struct CampaignSummary {
 }
 
 /// The number of commands by the name of their stage, or by [`CommandStatus::get_label`].
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StageCounts(BTreeMap<String, usize>);
 
 impl FromIterator<CommandStage> for StageCounts {

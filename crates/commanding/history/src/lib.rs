@@ -23,7 +23,7 @@ mod voiding;
 
 pub use authorization::CommandSigner;
 pub use campaigns::{CampaignRefusals, CampaignSummary, StageCounts};
-pub use catalog::{CommandCatalog, Evictions};
+pub use catalog::{CatalogCheckpoint, CommandArchive, CommandCatalog, Evictions};
 pub use proof::*;
 pub use report::{CommandReport, CommandRequest, may_have_lost_tail};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
@@ -36,7 +36,7 @@ pub use voiding::{StateChange, VoidingCause};
 use orbital_protocol::{EntryLocation, EntryStatus, Leaf, RegistryHistory, RootVerifier, VerifiedEntry};
 
 /// An entry whose inclusion and status the caller has verified. The signatures inside it are not verified.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct LoggedEntry {
     pub location: EntryLocation,
     pub status: EntryStatus,

@@ -58,7 +58,7 @@ impl LinkIndex {
         false
     }
 
-    fn list_successors(&self, hash: Hash) -> impl Iterator<Item = EntryLocation> {
+    pub fn list_successors(&self, hash: Hash) -> impl Iterator<Item = EntryLocation> {
         let first_location = EntryLocation { log: LogId { center: NodeId(0), epoch: 0 }, index: 0 };
         let successors = self.0.range((hash, first_location)..).take_while(move |(previous, _)| *previous == hash);
         successors.map(|(_, location)| *location)

@@ -43,6 +43,10 @@ impl PrincipalShares {
         Self { max_share_bytes: Some(max_share_bytes), ..Self::default() }
     }
 
+    pub(crate) fn get_limit(&self) -> Option<usize> {
+        self.max_share_bytes
+    }
+
     /// Adds `entry`, or moves it to another share. `author` first logged the command that it names, if that is known.
     pub(crate) fn assign_entry(&mut self, entry: &LoggedEntry, author: Option<PrincipalId>) {
         if self.max_share_bytes.is_none() {

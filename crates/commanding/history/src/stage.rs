@@ -1,10 +1,11 @@
 //! The stages of a command, and the precedence among its outcomes.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::OutcomeKind;
 use serde::{Deserialize, Serialize};
 
 /// How far a command has come. Only `Reported` says what the satellite did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum CommandStage {
     /// It lacks a valid signature that its class needs.
@@ -42,7 +43,7 @@ impl CommandStage {
 
 impl std::fmt::Display for CommandStage {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(formatter)
+        Serialize::serialize(self, formatter)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The software version of each satellite, from the newest logged point of its outcome chain.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -14,7 +15,7 @@ pub struct SatelliteVersion {
 }
 
 /// Each gateway's newest leaf about each satellite, unverified. A forged one displaces only that gateway's own.
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct SatelliteVersions(BTreeMap<NodeId, BTreeMap<PrincipalId, (ChainPoint, Entry)>>);
 
 impl SatelliteVersions {

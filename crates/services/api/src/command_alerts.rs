@@ -161,7 +161,7 @@ fn select_round_robin<T: Clone, Key: Ord>(items: &[T], get_key: impl Fn(&T) -> K
 }
 
 /// A cancellation or confirmation is watched through the command that it names.
-fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
+pub(crate) fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
     let order = &report.command.order;
     let last_time =
         report.outcomes.iter().map(|outcome| outcome.time).fold(order.get_start_deadline(), MissionTime::max);

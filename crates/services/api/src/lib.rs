@@ -8,6 +8,7 @@ mod blocking;
 mod branch_indexer;
 mod center_alerts;
 mod command_alerts;
+mod command_archive;
 mod connections;
 mod consensus_monitor;
 mod culprit_store;

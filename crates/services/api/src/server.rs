@@ -11,9 +11,6 @@ use orbital_net::PrincipalQuota;
 use std::{collections::BTreeSet, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
 
-/// The memory for the orders of one submitting principal: about 100,000 small ones.
-const MAX_COMMAND_SHARE_BYTES: usize = 256 << 20;
-
 // One principal gets at most half of each.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 1024;
 const MAX_CONCURRENT_HISTORY_COUNT: usize = 8;
@@ -98,8 +95,11 @@ impl Server {
         let client = Client::from_profile(&profile)?;
         let heads = HeadTracker::new(client.clone(), &centers, profile.data_directory.clone());
         let max_forecast_age = clock.convert_to_wall_duration(MAX_FORECAST_AGE).max(MIN_FORECAST_INTERVAL);
+        let (commands, archived_commands) =
+            crate::command_archive::open_follower(&client, &profile.data_directory).await;
         let state = ServerState {
-            commands: client.follow_commands_with_limit(MAX_COMMAND_SHARE_BYTES),
+            commands,
+            archived_commands,
             utc: orbital_config::UtcScale::from_genesis(client.get_session().get_genesis()),
             dictionaries: Default::default(),
             client,
@@ -152,6 +152,7 @@ impl Server {
         tokio::spawn(async move { state.heads.follow_heads().await });
         tokio::spawn(overview::refresh_overview(Arc::clone(&self.state)));
         tokio::spawn(crate::command_alerts::refresh_command_alerts(Arc::clone(&self.state)));
+        tokio::spawn(crate::command_archive::archive_ended_commands(Arc::clone(&self.state)));
         let tls = self.tls.map(|tls| tls.get_inner().into());
         match serve_connections(self.listener, tls, routes::create_router(self.state), Default::default()).await {}
     }

@@ -46,6 +46,7 @@ pub(crate) struct ServerState {
     pub plan: Mutex<Option<(Hash, Arc<FleetPlan>)>>,
     pub command_alerts: Mutex<Option<Arc<CommandAlerts>>>,
     pub commands: CommandFollower,
+    pub archived_commands: Arc<crate::command_archive::ArchivedCommands>,
     pub history_quota: PrincipalQuota,
     pub forecasts: ForecastCache<CommandProgress>,
     pub opportunity_path: OnceLock<PathBuf>,

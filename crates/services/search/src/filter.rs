@@ -112,7 +112,8 @@ impl Row {
     }
 }
 
-fn compute_packet_digest(entry: &Entry) -> Option<Hash> {
+/// Returns the digest that [`Filter::packet_digest`] selects.
+pub fn compute_packet_digest(entry: &Entry) -> Option<Hash> {
     match entry {
         Entry::Telemetry { digest, .. } => Some(*digest),
         Entry::CommandRecord { bytes, .. } => Some(Hash::compute(bytes)),

@@ -9,7 +9,7 @@ mod filter;
 mod index;
 mod start;
 
-pub use filter::{EntryKind, Filter};
+pub use filter::{EntryKind, Filter, compute_packet_digest};
 pub use index::{DEFAULT_BLOCK_SIZE, Order, SearchIndex};
 
 use std::{io, path::PathBuf};

@@ -12,6 +12,6 @@ mod report;
 mod watermark;
 
 pub use explanation::{Explanation, ForecastState, ObstacleText};
-pub use follower::{CommandFollower, CommandScope, UnreadLog};
+pub use follower::{CommandFollower, CommandScope, FollowerCheckpoint, UnreadLog};
 pub use issue::OrderOptions;
 pub use orbital_history::{CommandReport, CommandStage};

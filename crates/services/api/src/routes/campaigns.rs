@@ -47,21 +47,25 @@ struct CampaignCommand {
     order_hex: String,
 }
 
-pub(super) async fn list_campaigns(State(state): SharedState) -> Json<CampaignList> {
+pub(super) async fn list_campaigns(State(state): SharedState) -> ApiResult<Json<CampaignList>> {
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
-    let catalog = state.commands.lock_catalog().await;
+    let mut catalog = state.commands.lock_catalog().await;
     let unread_centers = UnreadLog::list_centers(&unread_logs);
     add_evicted_logs(&mut unread_logs, &catalog);
     let head = state.client.get_session().get_head();
     let now = state.clock.get_time();
-    let campaigns =
-        crate::blocking::run_blocking(move || catalog.list_campaigns(&head.state, &unread_centers, now)).await;
-    Json(CampaignList {
-        total_count: campaigns.len(),
-        items: campaigns.into_iter().rev().take(MAX_LISTED_CAMPAIGN_COUNT).collect(),
-        is_complete: unread_logs.is_empty(),
-        unread_logs,
-    })
+    let merge_campaigns = move || {
+        let campaigns = catalog.list_campaigns(&head.state, &unread_centers, now);
+        let (mut items, total_count) = state.archived_commands.merge_campaigns(campaigns, MAX_LISTED_CAMPAIGN_COUNT)?;
+        let signers = items.iter_mut().flat_map(|campaign| &mut campaign.signers);
+        state
+            .commands
+            .with_keys(&mut catalog, |_, keys| signers.for_each(|signer| signer.update_key_removal(keys.registries)));
+        std::io::Result::Ok((items, total_count))
+    };
+    let result = crate::blocking::run_blocking(merge_campaigns).await;
+    let (items, total_count) = result.map_err(crate::error::ApiError::from_temporary_failure)?;
+    Ok(Json(CampaignList { items, total_count, is_complete: unread_logs.is_empty(), unread_logs }))
 }
 
 #[derive(Deserialize)]
@@ -109,7 +113,7 @@ fn list_open_centers(state: &ServerState) -> Vec<NodeId> {
 /// If the server's catalog may lack entries of the campaign, the validators are asked instead.
 async fn read_reports(state: &ServerState, id: CommandId) -> ApiResult<Vec<CommandReport>> {
     let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(READ_TIMEOUT).await);
-    let catalog = state.commands.lock_catalog().await;
+    let catalog = state.commands.restore_commands(state.commands.lock_catalog().await, vec![id], true).await;
     let mut reports = Vec::new();
     if catalog.get_evictions().is_empty() {
         reports.extend(catalog.get_campaign(id).into_iter().flatten().cloned());

@@ -70,6 +70,7 @@ pub(super) async fn get_command_detail(
 pub(super) async fn read_report(state: &ServerState, id: CommandId) -> ApiResult<CommandReport> {
     let unread_centers = UnreadLog::list_centers(&state.commands.read_logs(READ_TIMEOUT).await);
     let Some(mut report) = find_report(state, id, &unread_centers).await? else {
+        state.archived_commands.check_integrity()?;
         return Err(match unread_centers.first() {
             None => ApiError::from_not_found(format!("no center has logged command {id}")),
             Some(center) => ApiError::from_temporary_failure(format!(
@@ -87,7 +88,7 @@ async fn find_report(
     id: CommandId,
     unread_centers: &[NodeId],
 ) -> Result<Option<CommandReport>, ClientError> {
-    let catalog = state.commands.lock_catalog().await;
+    let catalog = state.commands.restore_commands(state.commands.lock_catalog().await, vec![id], false).await;
     let read_center = if catalog.get_evictions().is_empty() {
         None
     } else {

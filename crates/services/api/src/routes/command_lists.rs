@@ -7,6 +7,7 @@ use super::{
     search::{MAX_PAGE_SIZE, check_limit},
 };
 use crate::{
+    command_archive::{CommandQuery, CommandSummary, Matches, SortKey},
     error::{ApiError, ApiResult},
     position::Position,
     state::ServerState,
@@ -16,10 +17,10 @@ use axum::{
     extract::State,
     response::{IntoResponse, Response},
 };
-use orbital_client::{CommandReport, CommandStage, UnreadLog};
+use orbital_client::{CommandReport, UnreadLog};
 use orbital_history::{CommandCatalog, HistoryQuery};
 use orbital_protocol::*;
-use orbital_search::{EntryKind, Filter, Order};
+use orbital_search::{EntryKind, Order};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -63,122 +64,40 @@ pub(super) struct CommandPage {
     indexed_until: Option<Position>,
 }
 
-/// Orders commands by their first entry, which an approval does not change. Within one center the time is left at 0.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct SortKey {
-    issued_at: MissionTime,
-    location: EntryLocation,
-}
-
-impl SortKey {
-    /// Parses `EPOCH:INDEX` in the list of `center`, and `TIME:CENTER:EPOCH:INDEX` in that of the fleet.
-    fn parse_cursor(text: &str, center: Option<NodeId>) -> Option<Self> {
-        let (time_ms, center, position) = match (center, &Vec::from_iter(text.splitn(3, ':'))[..]) {
-            (Some(center), _) => (0, center, text),
-            (None, [time_ms, center, position]) => (time_ms.parse().ok()?, center.parse().ok()?, *position),
-            _ => return None,
-        };
-        let position = Position::try_from(position.to_owned()).ok()?;
-        Some(Self { issued_at: MissionTime(time_ms), location: position.to_location(center) })
-    }
-
-    fn format_cursor(self, center: Option<NodeId>) -> String {
-        let position = Position::from_location(self.location);
-        match center {
-            Some(_) => position.to_string(),
-            None => format!("{}:{}:{position}", self.issued_at.0, self.location.log.center),
-        }
-    }
-}
-
-/// Validated [`ListParameters`].
-struct PageRequest {
-    center: Option<NodeId>,
-    satellite: Option<NodeId>,
-    /// Lowercase hexadecimal digits.
-    id_prefix: Option<String>,
-    stages: Option<Vec<CommandStage>>,
-    class: Option<CommandClass>,
-    is_terminal: Option<bool>,
-    /// Applies to the entries that issue or approve a command.
-    entry_filter: Filter,
-    cursor: Option<SortKey>,
-    order: Order,
-    limit: usize,
-}
-
-impl PageRequest {
-    fn from_parameters(parameters: ListParameters) -> Result<Self, String> {
-        let ListParameters { center, satellite, class, is_terminal, client, packet_digest, order, .. } = parameters;
-        if parameters.kind.is_some_and(|kind| kind != EntryKind::Command) {
+impl ListParameters {
+    fn into_query(self) -> Result<CommandQuery, String> {
+        let Self { center, satellite, class, is_terminal, client, packet_digest, order, .. } = self;
+        if self.kind.is_some_and(|kind| kind != EntryKind::Command) {
             return Err("kind must be \"command\" in a list of commands; search /entries for other kinds".to_owned());
         }
-        let limit = check_limit(parameters.limit, MAX_PAGE_SIZE)?;
-        let id_prefix = parameters.id_prefix.map(|prefix| prefix.to_ascii_lowercase());
+        let limit = check_limit(self.limit, MAX_PAGE_SIZE)?;
+        let id_prefix = self.id_prefix.map(|prefix| prefix.to_ascii_lowercase());
         if let Some(prefix) = &id_prefix
             && (!(1..=64).contains(&prefix.len()) || !prefix.bytes().all(|digit| digit.is_ascii_hexdigit()))
         {
             return Err("id_prefix must have 1 to 64 hexadecimal digits".to_owned());
         }
-        let stages = parameters.stage.map(|names| names.split(',').map(str::parse).collect()).transpose()?;
+        let stages = self.stage.map(|names| names.split(',').map(str::parse).collect()).transpose()?;
         let parse_cursor = |text: String| {
             SortKey::parse_cursor(&text, center)
                 .ok_or_else(|| format!("cursor {text:?} is not a next_cursor of this list"))
         };
-        let cursor = parameters.cursor.map(parse_cursor).transpose()?;
-        let from_time = parameters.from_ms;
-        let to_time = parameters.to_ms;
-        let entry_filter = Filter { client, from_time, to_time, packet_digest, ..Filter::default() };
-        Ok(Self { center, satellite, id_prefix, stages, class, is_terminal, entry_filter, cursor, order, limit })
-    }
-
-    fn matches_report(
-        &self,
-        catalog: &CommandCatalog,
-        report: &CommandReport,
-        unread_centers: &[NodeId],
-        now: MissionTime,
-    ) -> bool {
-        let (stage, is_terminal) = report.get_stage_given(unread_centers, now);
-        self.satellite.is_none_or(|satellite| satellite == report.command.order.satellite)
-            && self.id_prefix.as_ref().is_none_or(|prefix| report.id.to_string().starts_with(prefix))
-            && self.stages.as_ref().is_none_or(|stages| stages.contains(&stage))
-            && self.class.is_none_or(|class| class == report.get_class_at(now))
-            && self.is_terminal.is_none_or(|expected| expected == is_terminal)
-            && catalog.list_order_leaves(report).any(|leaf| self.entry_filter.matches_leaf(&leaf))
-    }
-
-    /// Returns the reports of the page, the key after which the next page starts, and the number of matches.
-    fn select_page(
-        &self,
-        catalog: &CommandCatalog,
-        condition: Option<&ConditionFilter>,
-        unread_centers: &[NodeId],
-        now: MissionTime,
-    ) -> (Vec<CommandReport>, Option<SortKey>, usize) {
-        let mut matches = Vec::new();
-        let is_selected = |report: &&CommandReport| {
-            self.matches_report(catalog, report, unread_centers, now)
-                && condition.is_none_or(|filter| filter.contains_command(report.id))
-        };
-        for report in catalog.list_reports().filter(is_selected) {
-            let issued_at = if self.center.is_some() { MissionTime::ZERO } else { report.issued_at };
-            let location = catalog.find_first_location(report, self.center);
-            matches.extend(location.map(|location| (SortKey { issued_at, location }, report)));
-        }
-        let total_count = matches.len();
-        let compare_keys = |left: &SortKey, right: &SortKey| {
-            if self.order == Order::Ascending { left.cmp(right) } else { right.cmp(left) }
-        };
-        matches.retain(|(key, _)| self.cursor.is_none_or(|cursor| compare_keys(key, &cursor).is_gt()));
-        matches.sort_unstable_by(|left, right| compare_keys(&left.0, &right.0).then(left.1.id.cmp(&right.1.id)));
-        // A satellite's copy can claim the location of another command. A page keeps such commands together.
-        let last_key = matches.get(self.limit - 1).map(|(key, _)| *key);
-        let item_count =
-            matches.partition_point(|(key, _)| last_key.is_none_or(|last| compare_keys(key, &last).is_le()));
-        let reports = matches[..item_count].iter().map(|(_, report)| (*report).clone()).collect();
-        let cursor_key = if item_count < matches.len() { last_key } else { None };
-        (reports, cursor_key, total_count)
+        let cursor = self.cursor.map(parse_cursor).transpose()?;
+        let period = self.from_ms.unwrap_or(MissionTime::ZERO)..self.to_ms.unwrap_or(MissionTime::MAX);
+        Ok(CommandQuery {
+            center,
+            satellite,
+            id_prefix,
+            stages,
+            class,
+            is_terminal,
+            client,
+            period,
+            packet_digest,
+            cursor,
+            order,
+            limit,
+        })
     }
 }
 
@@ -217,7 +136,7 @@ pub(super) fn add_evicted_logs(unread_logs: &mut Vec<UnreadLog>, catalog: &Comma
 
 async fn read_page(state: &ServerState, caller: Caller, parameters: ListParameters) -> ApiResult<CommandPage> {
     let condition = parameters.condition;
-    let request = PageRequest::from_parameters(parameters).map_err(ApiError::from_invalid_request)?;
+    let request = parameters.into_query().map_err(ApiError::from_invalid_request)?;
     let current_log = request.center.map(|center| state.client.get_session().get_current_log(center)).transpose()?;
     let mut unread_logs = state.commands.read_logs(READ_TIMEOUT).await;
     let unread_centers = UnreadLog::list_centers(&unread_logs);
@@ -235,10 +154,25 @@ async fn read_page(state: &ServerState, caller: Caller, parameters: ListParamete
     });
     let now = state.clock.get_time();
     let center = request.center;
-    let select_page =
-        move || (request.select_page(&catalog, condition.as_ref(), &unread_centers, now), catalog, unread_centers);
-    let ((mut reports, next_key, total_count), catalog, unread_centers) =
-        crate::blocking::run_blocking(select_page).await;
+    let archive = state.archived_commands.clone();
+    let select_page = move || {
+        let mut matches = Matches::default();
+        let is_selected = |report: &&CommandReport| {
+            condition.as_ref().is_none_or(|filter| filter.matches_report(report, &unread_centers))
+        };
+        for report in catalog.list_reports().filter(is_selected) {
+            let summary = CommandSummary::new(&catalog, report, &unread_centers, now);
+            summary.into_iter().for_each(|summary| request.add_command(&mut matches, &summary));
+        }
+        let is_selected = |category: &_| condition.as_ref().is_none_or(|filter| filter.matches_archived(category));
+        let _damaged = archive.add_matches(&request, is_selected, &mut matches);
+        (request.select_page(matches.items), matches.total_count, catalog, unread_centers)
+    };
+    let ((ids, next_key), total_count, catalog, unread_centers) = crate::blocking::run_blocking(select_page).await;
+    let archived_ids = ids.iter().copied().filter(|id| catalog.get_report(*id).is_none()).collect();
+    let catalog = state.commands.restore_commands(catalog, archived_ids, false).await;
+    state.archived_commands.check_integrity()?;
+    let mut reports = Vec::from_iter(ids.iter().filter_map(|id| catalog.get_report(*id).cloned()));
     complete_reports(state, &catalog, &mut reports, &unread_centers, now);
     drop(catalog);
     Ok(CommandPage {

@@ -1,11 +1,11 @@
 //! Selects commands by what an operator can or must do about them, which their stages alone do not tell.
 
 use super::commands::{complete_reports, forecast_reports};
-use crate::state::ServerState;
+use crate::{command_archive::CommandCategory, state::ServerState};
 use orbital_client::{CommandReport, StatusEvidence};
-use orbital_protocol::{CommandId, NodeId};
+use orbital_protocol::{CommandId, MissionTime, NodeId, RootSnapshot};
 use serde::Deserialize;
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 /// The gateways are asked about this many commands. Further ones are judged by their entries alone.
 const MAX_EVIDENCE_COUNT: usize = 256;
@@ -20,30 +20,45 @@ pub(super) enum Condition {
 }
 
 /// The commands that meet a condition.
-pub(super) struct ConditionFilter(BTreeSet<CommandId>);
+pub(super) enum ConditionFilter {
+    Approvable(BTreeSet<CommandId>),
+    /// The gateways exclude a run of `excluded_ids`.
+    RunUnknown {
+        head: Arc<RootSnapshot>,
+        now: MissionTime,
+        excluded_ids: BTreeSet<CommandId>,
+    },
+}
+
+/// Returns whether the entries alone leave the run of a command unknown. Evidence can only exclude a run.
+fn may_have_unknown_run(
+    report: &CommandReport,
+    head: &RootSnapshot,
+    unread_centers: &[NodeId],
+    now: MissionTime,
+) -> bool {
+    let mut report = Cow::Borrowed(report);
+    if report.get_terminal_outcome().is_none() {
+        report.to_mut().set_unread_centers(unread_centers);
+    }
+    report.derive_status(&head.state, &StatusEvidence::default(), now).is_run_unknown
+}
 
 impl ConditionFilter {
     pub async fn from_condition(state: &ServerState, condition: Condition, unread_centers: &[NodeId]) -> Self {
         let catalog = state.commands.lock_catalog().await;
         let now = state.clock.get_time();
-        let root_state = &state.client.get_session().get_head().state;
+        let head = state.client.get_session().get_head();
+        let root_state = &head.state;
         if let Condition::Approvable = condition {
             let refusals = catalog.find_campaign_refusals(root_state, now);
             let is_approvable = |report: &&CommandReport| {
                 report.check_approvability(root_state, now).is_ok() && !refusals.contains_command(report.id)
             };
-            return Self(catalog.list_reports().filter(is_approvable).map(|report| report.id).collect());
+            return Self::Approvable(catalog.list_reports().filter(is_approvable).map(|report| report.id).collect());
         }
-        // Evidence can only exclude a run, so these are all candidates.
-        let is_candidate = |report: &&CommandReport| {
-            let mut report = Cow::Borrowed(*report);
-            if report.get_terminal_outcome().is_none() {
-                report.to_mut().set_unread_centers(unread_centers);
-            }
-            report.derive_status(root_state, &StatusEvidence::default(), now).is_run_unknown
-        };
+        let is_candidate = |report: &&CommandReport| may_have_unknown_run(report, &head, unread_centers, now);
         let mut candidates = Vec::from_iter(catalog.list_reports().filter(is_candidate));
-        let mut ids = BTreeSet::from_iter(candidates.iter().map(|report| report.id));
         candidates.retain(|report| report.expects_forecast() || report.depends_on_gateways(now));
         candidates.sort_by_key(|report| {
             (report.command.order.not_after < now, report.command.order.get_start_deadline(), report.id)
@@ -52,16 +67,27 @@ impl ConditionFilter {
         complete_reports(state, &catalog, &mut reports, unread_centers, now);
         drop(catalog);
         let results = forecast_reports(state, &reports, now).await;
-        for report in &reports {
+        let is_excluded = |report: &&CommandReport| {
             let progress = results.get(&report.id).copied().unwrap_or_default();
-            if !state.client.derive_status(report, &progress, now).is_run_unknown {
-                ids.remove(&report.id);
-            }
+            !state.client.derive_status(report, &progress, now).is_run_unknown
+        };
+        Self::RunUnknown {
+            head,
+            now,
+            excluded_ids: reports.iter().filter(is_excluded).map(|report| report.id).collect(),
         }
-        Self(ids)
     }
 
-    pub fn contains_command(&self, id: CommandId) -> bool {
-        self.0.contains(&id)
+    pub fn matches_report(&self, report: &CommandReport, unread_centers: &[NodeId]) -> bool {
+        match self {
+            Self::Approvable(ids) => ids.contains(&report.id),
+            Self::RunUnknown { head, now, excluded_ids } => {
+                !excluded_ids.contains(&report.id) && may_have_unknown_run(report, head, unread_centers, *now)
+            }
+        }
+    }
+
+    pub fn matches_archived(&self, category: &CommandCategory) -> bool {
+        matches!(self, Self::RunUnknown { .. }) && category.is_run_unknown
     }
 }

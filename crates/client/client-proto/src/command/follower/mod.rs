@@ -1,20 +1,21 @@
 //! Reads the commands of all centers, and afterwards only what has changed.
 
+mod checkpoint;
 mod scope;
 mod skipped_entries;
 
+pub use checkpoint::FollowerCheckpoint;
 pub use scope::CommandScope;
 
 use crate::{Client, ClientError, CommandReport, Job, LoggedPlanChanges};
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::{future::join_all, lock::OwnedMutexGuard};
 use orbital_history::{CommandCatalog, FleetKeys, SatelliteVersion};
 use orbital_protocol::*;
 use parking_lot::Mutex;
 use serde::Serialize;
 use skipped_entries::SkippedEntries;
 use std::collections::BTreeMap;
-use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,6 +65,12 @@ struct LogProgress {
     next_index: u64,
     /// Those below this index were root-final when they were read.
     final_index: u64,
+    /// The hash of the entry before `final_index`, if that was read.
+    last_final_hash: Option<Hash>,
+    /// Whether those two are from a checkpoint that has not been compared with the log.
+    needs_comparison: bool,
+    /// While a read has not reached the end of the log, the time of its last entry and when it got that.
+    backlog: Option<(MissionTime, Duration)>,
     /// The log's root state and whether a fork was known, before the other entries were read. Their status holds until
     /// either changes.
     ruling: Option<(LogState, bool)>,
@@ -101,7 +108,8 @@ impl Client {
 }
 
 impl CommandFollower {
-    fn new(client: &Client, mut catalog: CommandCatalog) -> Self {
+    /// `catalog` must be empty.
+    pub fn new(client: &Client, mut catalog: CommandCatalog) -> Self {
         catalog.raise_watermark(MissionTime::ZERO);
         Self {
             client: client.clone(),
@@ -149,7 +157,12 @@ impl CommandFollower {
                 self.catalog.lock().await.raise_watermark(watermark);
             }
         }
-        self.catalog.lock().await.set_lost_logs(UnreadLog::list_lost_logs(&unread_logs));
+        let mut catalog = self.catalog.lock().await;
+        if catalog.get_archive().is_some_and(|archive| archive.is_damaged()) {
+            let reason = "the stored commands are damaged, and will be read again";
+            return self.logs.lock().keys().map(|log| UnreadLog::new(*log, reason)).collect();
+        }
+        catalog.set_lost_logs(UnreadLog::list_lost_logs(&unread_logs));
         unread_logs
     }
 
@@ -220,15 +233,34 @@ impl CommandFollower {
     }
 
     /// Brings the reports up to date with the entries that have been read. Reads pause until the result is dropped.
-    pub async fn lock_catalog(&self) -> impl Deref<Target = CommandCatalog> + use<> {
-        let client = self.client.clone();
-        let mut catalog = self.catalog.clone().lock_owned().await;
+    pub async fn lock_catalog(&self) -> OwnedMutexGuard<CommandCatalog> {
+        self.restore_commands(self.catalog.clone().lock_owned().await, Vec::new(), false).await
+    }
+
+    /// Calls [`CommandCatalog::restore_commands`] on the result of [`Self::lock_catalog`], and derives their reports.
+    pub async fn restore_commands(
+        &self,
+        mut catalog: OwnedMutexGuard<CommandCatalog>,
+        ids: Vec<CommandId>,
+        needs_campaigns: bool,
+    ) -> OwnedMutexGuard<CommandCatalog> {
+        let follower = self.clone();
         let update_reports = move || {
-            let registries = client.update_registry_history(catalog.list_operations().cloned());
-            catalog.update_reports(FleetKeys { verifier: &client.get_trust().verifier, registries: &registries });
+            catalog.restore_commands(ids, needs_campaigns);
+            follower.with_keys(&mut catalog, CommandCatalog::update_reports);
             catalog
         };
         self.client.run_computation(update_reports).await
+    }
+
+    /// Calls `use_keys` with every key that the operations in `catalog` lead to.
+    pub fn with_keys<T>(
+        &self,
+        catalog: &mut CommandCatalog,
+        use_keys: impl FnOnce(&mut CommandCatalog, FleetKeys<'_>) -> T,
+    ) -> T {
+        let registries = self.client.update_registry_history(catalog.list_operations().cloned());
+        use_keys(catalog, FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries })
     }
 
     /// Returns the software version in the newest statement of `satellite` that has been read.
@@ -239,7 +271,9 @@ impl CommandFollower {
     /// Lists the commands of `center`, or of all centers, oldest first. `unread_logs` is the result of [`Self::read_logs`].
     pub async fn list_reports(&self, center: Option<NodeId>, unread_logs: &[UnreadLog]) -> Vec<CommandReport> {
         let catalog = self.lock_catalog().await;
-        let is_selected = |report: &&CommandReport| catalog.find_first_location(report, center).is_some();
+        let is_selected = |report: &&CommandReport| {
+            self.is_complete(report.id) && catalog.find_first_location(report, center).is_some()
+        };
         let mut reports: Vec<_> = catalog.list_reports().filter(is_selected).cloned().collect();
         for report in &mut reports {
             report.set_unread_centers(&UnreadLog::list_centers(unread_logs));
@@ -252,6 +286,7 @@ impl CommandFollower {
     /// center does not remove its commands.
     async fn read_log(&self, log: LogId) -> Result<(), ClientError> {
         Box::pin(self.skip_old_entries(log)).await?;
+        Box::pin(self.compare_checkpoint(log)).await?;
         let mut start = self.rewind_to_stale_entries(log).await;
         while start.index < u64::MAX {
             let page = self.client.collect_control_entries(start).await?;
@@ -260,9 +295,13 @@ impl CommandFollower {
             let mut logs = self.logs.lock();
             let progress = logs.entry(log).or_default();
             catalog.remove_entries(start..end);
+            let is_full = page.len() >= ledger::MAX_LOCATION_COUNT as usize;
+            progress.backlog =
+                page.last().filter(|_| is_full).map(|(_, last)| (last.entry.leaf.time, self.client.get_time()));
             for (location, proven) in page {
                 if proven.entry.status == EntryStatus::RootFinal && progress.final_index == progress.next_index {
                     progress.final_index = location.index + 1;
+                    progress.last_final_hash = Some(orbital_merkle::hash_leaf(&proven.proof.leaf_bytes));
                 }
                 progress.next_index = location.index + 1;
                 if let (Some(changes), Entry::PlanChange(signed)) = (&self.plan_changes, &proven.entry.leaf.entry) {

@@ -66,6 +66,11 @@ impl CommandFollower {
         self.skipped.lock().has_older_campaigns
     }
 
+    /// Returns false for a command that the catalog has only because an entry of another one names it too.
+    pub(super) fn is_complete(&self, id: CommandId) -> bool {
+        self.scope == CommandScope::All || self.skipped.lock().required_ids.contains(&id)
+    }
+
     pub(super) fn record_commands(&self, entry: &Entry) {
         if self.scope != CommandScope::All {
             self.skipped.lock().required_ids.extend(entry.list_command_ids());

@@ -1,11 +1,17 @@
 //! Groups the entries of all centers by command, and keeps each command's report until its inputs change.
 
+mod archiving;
+
+pub use archiving::{CatalogCheckpoint, CommandArchive};
+
 use crate::pending_operations::list_keyed_satellites;
 use crate::report::{ChainQueries, LogCoverage};
 use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares};
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 #[derive(Default)]
 pub struct CommandCatalog {
@@ -23,6 +29,8 @@ pub struct CommandCatalog {
     rekeyed_satellites: BTreeSet<NodeId>,
     reports: HashMap<CommandId, CommandReport>,
     stale_commands: BTreeSet<CommandId>,
+    /// With an archive, the commands that entries have named since the last [`Self::update_reports`].
+    changed_commands: BTreeSet<CommandId>,
     /// The history under which `reports` were derived.
     registries: Option<RegistryHistory>,
     shares: PrincipalShares,
@@ -40,10 +48,11 @@ pub struct CommandCatalog {
     lost_logs: Vec<LogId>,
     /// For each log but a center's first, the earliest known time of an entry.
     start_times: BTreeMap<LogId, MissionTime>,
+    archive: Option<Arc<dyn CommandArchive>>,
 }
 
 /// The entries of one log that a catalog has evicted.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Evictions {
     pub principals: BTreeSet<PrincipalId>,
     /// The time of the newest entry. None of them names an order that was created later.
@@ -265,6 +274,7 @@ impl CommandCatalog {
 
     /// Derives the reports whose entries or registries have changed since the last call.
     pub fn update_reports(&mut self, keys: FleetKeys<'_>) {
+        self.restore_changed_commands();
         if self.registries.as_ref() != Some(keys.registries) {
             self.registries = Some(keys.registries.clone());
             self.stale_commands.extend(self.locations_by_command.keys().chain(self.branch_orders.keys()));
@@ -403,6 +413,7 @@ impl CommandCatalog {
 
     fn invalidate_report(&mut self, command: CommandId) {
         self.stale_commands.insert(command);
+        self.changed_commands.extend(self.archive.as_ref().map(|_| command));
         let targets = self.targets_by_request.get(&command).into_iter().flatten();
         self.stale_commands.extend(targets.filter(|target| {
             self.locations_by_command.contains_key(target) || self.branch_orders.contains_key(target)
