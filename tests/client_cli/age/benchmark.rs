@@ -93,38 +93,6 @@ impl TestCluster {
             println!("  {name} by then: {}, {disk_mib} MiB on disk", describe_process(&self.find_process(name)));
         }
     }
-
-    /// Logs the operations together, and waits until the root has applied them.
-    fn apply_operations(&self, actions: Vec<GovernanceAction>) {
-        let read_keys =
-            |number| read_secret_keys(&self.get_path(&format!("governance/governor-{number}.key"))).unwrap();
-        self.run_operator(async |client| {
-            let fetch_sequence = async || {
-                client.refresh_head(CENTER).await.unwrap();
-                client.get_session().get_head().state.registry.governance_sequence
-            };
-            let sequence = fetch_sequence().await;
-            let end_sequence = sequence + actions.len() as u64;
-            let create_entry = |(action, drafted_ms)| {
-                let operation = GovernanceOperation::create_queued(sequence, drafted_ms, vec![action]);
-                let mut signed = SignedGovernance::create_unsigned(operation);
-                (1..=2).for_each(|number| signed.add_signature(client.get_session().get_context(), &read_keys(number)));
-                Entry::Governance(Box::new(signed))
-            };
-            let entries = actions.into_iter().zip(sequence..).map(create_entry).collect();
-            client.open_submitter(CENTER).submit_entries(entries).await.unwrap();
-            while fetch_sequence().await < end_sequence {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        });
-    }
-
-    fn read_registry(&self) -> Hashed<Registry> {
-        self.run_operator(async |client| {
-            client.refresh_head(CENTER).await.unwrap();
-            client.get_session().get_head().state.registry.clone()
-        })
-    }
 }
 
 #[test]
@@ -147,17 +115,11 @@ fn measure_cost_by_command_count() {
 fn measure_cost_by_operation_count() {
     let cluster = TestCluster::create_long_lived();
     cluster.restart_processes(ALL_NODES);
-    let create_action = |number: u64| {
-        let seed = Hash::compute(&number.to_le_bytes()).0;
-        let key = SecretKeys::from_seed(seed).get_ed25519_key();
-        let principal = Principal { name: format!("user-{}", number % 10), key, roles: vec![Role::Operator] };
-        GovernanceAction::SetPrincipal { id: PrincipalId(100 + number as u32 % 10), principal }
-    };
     for operation_count in read_sizes("10,1000") {
         while let sequence = cluster.read_registry().governance_sequence
             && sequence < operation_count as u64
         {
-            cluster.apply_operations((sequence..sequence + 10).map(create_action).collect());
+            cluster.apply_operations((sequence..sequence + 10).map(create_rekeying).collect());
         }
         println!("{operation_count} governance operations");
         cluster.measure_operations();
@@ -170,12 +132,8 @@ fn measure_cost_by_epoch_count() {
     let cluster = TestCluster::create_long_lived();
     cluster.restart_processes(ALL_NODES);
     for epoch_count in read_sizes("1,100") {
-        while let registry = cluster.read_registry()
-            && registry.centers[&CENTER].epochs.len() < epoch_count
-        {
-            let validators = ValidatorSet::clone(&registry.centers[&CENTER].epochs[0]);
-            cluster.apply_operations(vec![GovernanceAction::ReplaceValidators { center: CENTER, validators }]);
-            cluster.wait_until_old(0);
+        while cluster.read_registry().centers[&CENTER].epochs.len() < epoch_count {
+            cluster.open_next_epoch();
         }
         println!("{epoch_count} epochs");
         cluster.measure_operations();

@@ -116,6 +116,51 @@ impl TestCluster {
         });
         wait_until("the entries are old", || self.get_time() > end_time);
     }
+
+    /// Logs the operations together, and waits until the root has applied them.
+    fn apply_operations(&self, actions: Vec<GovernanceAction>) {
+        let read_keys =
+            |number| read_secret_keys(&self.get_path(&format!("governance/governor-{number}.key"))).unwrap();
+        self.run_operator(async |client| {
+            let fetch_sequence = async || {
+                client.refresh_head(CENTER).await.unwrap();
+                client.get_session().get_head().state.registry.governance_sequence
+            };
+            let sequence = fetch_sequence().await;
+            let end_sequence = sequence + actions.len() as u64;
+            let create_entry = |(action, drafted_ms)| {
+                let operation = GovernanceOperation::create_queued(sequence, drafted_ms, vec![action]);
+                let mut signed = SignedGovernance::create_unsigned(operation);
+                (1..=2).for_each(|number| signed.add_signature(client.get_session().get_context(), &read_keys(number)));
+                Entry::Governance(Box::new(signed))
+            };
+            let entries = actions.into_iter().zip(sequence..).map(create_entry).collect();
+            client.open_submitter(CENTER).submit_entries(entries).await.unwrap();
+            while fetch_sequence().await < end_sequence {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+
+    fn read_registry(&self) -> Hashed<Registry> {
+        self.run_operator(async |client| {
+            client.refresh_head(CENTER).await.unwrap();
+            client.get_session().get_head().state.registry.clone()
+        })
+    }
+
+    fn open_next_epoch(&self) {
+        let validators = ValidatorSet::clone(&self.read_registry().centers[&CENTER].epochs[0]);
+        self.apply_operations(vec![GovernanceAction::ReplaceValidators { center: CENTER, validators }]);
+        self.wait_until_old(0);
+    }
+}
+
+/// Gives one of ten operators a new key.
+fn create_rekeying(number: u64) -> GovernanceAction {
+    let key = SecretKeys::from_seed(Hash::compute(&number.to_le_bytes()).0).get_ed25519_key();
+    let principal = Principal { name: format!("user-{}", number % 10), key, roles: vec![Role::Operator] };
+    GovernanceAction::SetPrincipal { id: PrincipalId(100 + number as u32 % 10), principal }
 }
 
 fn list_ids(items: &Value) -> Vec<String> {
@@ -161,4 +206,34 @@ fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones
         follower.lock_catalog().await.list_reports().count()
     });
     assert_eq!(read_count, 1);
+}
+
+#[test]
+fn report_a_command_of_a_past_epoch_from_cached_operations_and_without_its_write_ahead_log() {
+    let cluster = TestCluster::create_long_lived();
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    let id = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01");
+    cluster.wait_for_status(&id, |status| status["stage"] == "executed");
+    cluster.apply_operations(vec![GovernanceAction::RevokePrincipal { id: FleetSpec::SECOND_OPERATOR }]);
+    cluster.apply_operations((0..4).map(create_rekeying).collect());
+    (0..2).for_each(|_| cluster.open_next_epoch());
+    let epoch_directory = cluster.get_path("validator-1001-1/data/epoch-0");
+    wait_until("the write-ahead log is removed", || {
+        std::fs::read_dir(epoch_directory.join("wal")).unwrap().count() == 0
+    });
+    cluster.restart_processes("validator");
+
+    let cache_path = cluster.get_path("clients/operator-1/data/client-operations");
+    let read_signers = || {
+        let status = cluster.run_json(&format!("command status {id}"));
+        assert!(status["stage"] == "executed" && status["is_registry_history_complete"] == true, "{status:#}");
+        status["signers"].clone()
+    };
+    let signers = read_signers();
+    assert!(signers[1]["name"] == "operator-2" && signers[1]["key_removed_at_ms"].is_u64(), "{signers:#}");
+    let mut bytes = std::fs::read(&cache_path).unwrap();
+    assert_eq!(read_signers(), signers);
+    bytes[100] ^= 1;
+    std::fs::write(&cache_path, bytes).unwrap();
+    assert_eq!(read_signers(), signers);
 }

@@ -3,7 +3,7 @@
 use crate::{Client, ClientError};
 use futures::future::join_all;
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
-use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Refusal, Request};
+use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Refusal};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -96,17 +96,16 @@ impl Client {
     }
 
     async fn list_logged_operations(&self, log: LogId) -> Result<Vec<SignedGovernance>, ClientError> {
-        let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
         let mut operations = Vec::new();
         let mut locations = BTreeSet::new();
         for skip_count in (0..).step_by(MAX_LOCATION_COUNT as usize) {
-            let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
-            let page = self.limit_request(log.center, OPERATION_PAGE_TIMEOUT, page).await?;
-            if page.has_unproven_entry {
+            let page = self.collect_governance_page(log, skip_count);
+            let (entries, has_unproven_entry) = self.limit_request(log.center, OPERATION_PAGE_TIMEOUT, page).await?;
+            if has_unproven_entry {
                 return Err(Refusal::Unavailable.into());
             }
-            for (_, proven) in page.entries.into_iter().filter(|(location, _)| locations.insert(*location)) {
-                operations.extend(LoggedOperation::from_leaf(&proven.entry.leaf).map(|logged| logged.governance));
+            for entry in entries.into_iter().filter(|entry| locations.insert(entry.location)) {
+                operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|logged| logged.governance));
             }
             // A faulty validator can fill every page with earlier entries, so only distinct ones count.
             if locations.len() < (skip_count + MAX_LOCATION_COUNT) as usize {

@@ -5,8 +5,9 @@ use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, ProvenEntry};
 use futures::StreamExt;
 use futures::future::join_all;
+use orbital_history::LoggedEntry;
 use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, Refusal, Request};
-use orbital_protocol::{EntryStatus, Leaf, LogId};
+use orbital_protocol::{Entry, EntryStatus, Leaf, LogId};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
@@ -18,6 +19,8 @@ const MAX_CONCURRENT_PROOF_COUNT: usize = 32;
 pub(crate) struct Listing {
     /// Each listed entry that has a proof, in log order.
     pub entries: Vec<(EntryLocation, ProvenEntry)>,
+    /// The listed governance entries that the session had verified before. They are not in `entries`.
+    known_entries: Vec<LoggedEntry>,
     /// Whether an honest validator has listed a further entry, which nobody has proven.
     pub has_unproven_entry: bool,
     /// The last of `entries` up to which the list of an honest validator is proven without a gap.
@@ -79,6 +82,23 @@ impl Client {
         self.collect_listing(log, &request, &is_expected, Agreement::Quorum).await
     }
 
+    /// Returns one page of the governance entries of `log`, in log order, and [`Listing::has_unproven_entry`].
+    pub(crate) async fn collect_governance_page(
+        &self,
+        log: LogId,
+        skip_count: u32,
+    ) -> Result<(Vec<LoggedEntry>, bool), ClientError> {
+        let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
+        let listing = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected).await?;
+        let mut entries =
+            Vec::from_iter(listing.entries.into_iter().map(|(_, proven)| LoggedEntry::from(proven.entry)));
+        let mut known = self.get_trust().known_operations.lock();
+        entries.iter().for_each(|entry| known.add_entry(entry));
+        entries.extend(listing.known_entries);
+        entries.sort_by_key(|entry| entry.location);
+        Ok((entries, listing.has_unproven_entry))
+    }
+
     /// Only a quorum can show that there is no entry, so under another `agreement` a list without one does not count.
     async fn collect_listing(
         &self,
@@ -88,20 +108,30 @@ impl Client {
         agreement: Agreement,
     ) -> Result<Listing, ClientError> {
         let entries = &Mutex::new(BTreeMap::new());
+        let known_entries = &Mutex::new(BTreeMap::new());
+        let has_entry = || !entries.lock().is_empty() || !known_entries.lock().is_empty();
         let fetch_list = |channel: Arc<Channel>| async move {
-            let locations = fetch_locations(&channel, log, request).await?;
+            let mut locations = fetch_locations(&channel, log, request).await?;
+            if matches!(request, Request::FindGovernance { .. }) {
+                let (known, mut listed) = (self.get_trust().known_operations.lock(), known_entries.lock());
+                let mut add_entry =
+                    |entry: &LoggedEntry| _ = listed.entry(entry.location).or_insert_with(|| entry.clone());
+                locations.retain(|location| known.get_entry(location).map(&mut add_entry).is_none());
+            }
             let list = self.prove_locations(channel, locations, is_expected, entries).await?;
             match list.first() {
                 // A validator that names an entry and cannot prove its status must not count toward its absence.
-                Some(_) if entries.lock().is_empty() => Err(Refusal::Unavailable.into()),
+                Some(_) if !has_entry() => Err(Refusal::Unavailable.into()),
                 None if agreement != Agreement::Quorum => Err(Refusal::Pending.into()),
                 _ => Ok(list),
             }
         };
         let query =
             Query { spans_epochs: matches!(request, Request::FindCommand { .. }), ..Query::new(log, agreement) };
-        let lists = self.query_with_mirrors(query, fetch_list, || !entries.lock().is_empty()).await?;
+        let lists = self.query_with_mirrors(query, fetch_list, has_entry).await?;
         let entries = std::mem::take(&mut *entries.lock());
+        let mut known_entries = std::mem::take(&mut *known_entries.lock());
+        known_entries.retain(|location, _| !entries.contains_key(location));
         let honest_count = Agreement::OneHonest.get_answer_count(&*self.get_voters(log)?);
         let is_proven = |location: &&EntryLocation| entries.contains_key(*location);
         let mut ends =
@@ -112,6 +142,7 @@ impl Client {
             has_unproven_entry: gap_count >= honest_count,
             proven_end: ends.into_iter().nth_back(honest_count - 1),
             entries: entries.into_iter().collect(),
+            known_entries: known_entries.into_values().collect(),
         })
     }
 

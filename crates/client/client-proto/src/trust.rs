@@ -108,6 +108,7 @@ pub(crate) struct TrustStore {
     pub verifier: RootVerifier,
     /// It may end at an older head.
     pub registry_history: Mutex<Arc<RegistryHistory>>,
+    pub known_operations: Mutex<crate::known_operations::KnownOperations>,
     root: RwLock<VerifiedRoot>,
     /// It is notified of each new head, witnessed anchor and piece of evidence.
     pub change: Event,
@@ -125,6 +126,7 @@ impl TrustStore {
             genesis: genesis.clone(),
             verifier,
             registry_history: Mutex::new(Arc::new(registry_history)),
+            known_operations: Mutex::default(),
             root: RwLock::new(VerifiedRoot {
                 head: Arc::new(genesis.create_snapshot()),
                 witnessed_anchors: Arc::default(),

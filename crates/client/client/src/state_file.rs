@@ -1,7 +1,8 @@
-//! What a client remembers between runs, in one file that holds three checksummed copies.
+//! What a client remembers between runs, in one file that holds three checksummed copies. A second file
+//! caches the governance operations, with one checksum.
 
 use crate::{ClientError, Session};
-use orbital_client_proto::SavedState;
+use orbital_client_proto::{SavedOperations, SavedState};
 use orbital_protocol::{Hash, codec};
 use orbital_storage::durable_file::replace_file;
 use orbital_storage::{StateCopies, StoredState};
@@ -13,6 +14,10 @@ const FILE_NAME: &str = "client-state";
 const FORMAT_VERSION: u8 = 2;
 /// One copy without a checksum or witnessed anchors.
 const UNPROTECTED_VERSION: u8 = 1;
+
+const OPERATIONS_FILE_NAME: &str = "client-operations";
+/// Raise it with each change to the encoding of [`SavedOperations`], or to the result of a replay.
+const OPERATIONS_FORMAT_VERSION: u8 = 1;
 
 enum FileContent {
     Absent,
@@ -49,6 +54,13 @@ fn read_content(path: &Path) -> Result<FileContent, ClientError> {
 fn decode_unprotected_state(bytes: &[u8]) -> Result<SavedState, codec::DecodeError> {
     let (genesis_hash, head, certificates, evidence) = codec::decode_versioned(UNPROTECTED_VERSION, bytes)?;
     Ok(SavedState { genesis_hash, head, certificates, evidence, witnessed_anchors: Vec::new() })
+}
+
+/// Returns `None` if the file is absent, damaged or of another version.
+fn read_operations(directory: &Path) -> Option<SavedOperations> {
+    let bytes = std::fs::read(directory.join(OPERATIONS_FILE_NAME)).ok()?;
+    let (checksum, payload) = bytes.split_first_chunk()?;
+    codec::decode_versioned(OPERATIONS_FORMAT_VERSION, payload).ok().filter(|_| Hash::compute(payload).0 == *checksum)
 }
 
 /// Returns the hash of the genesis that an earlier run has verified.
@@ -103,6 +115,12 @@ impl Session {
     /// the state has another genesis or a later format version.
     pub fn load_state(&self, directory: &Path) -> Result<(), ClientError> {
         let needs_repair = self.merge_file(&directory.join(FILE_NAME))?;
+        // The removal of the state resets a client, and the operations must not outlast that.
+        if directory.join(FILE_NAME).exists() {
+            read_operations(directory).into_iter().for_each(|operations| self.restore_operations(operations));
+        } else {
+            let _absent = std::fs::remove_file(directory.join(OPERATIONS_FILE_NAME));
+        }
         if needs_repair && let Err(error) = self.save_state(directory) {
             tracing::warn!(%error, "cannot repair the client's state");
         }
@@ -119,7 +137,15 @@ impl Session {
         self.merge_file(&path)?;
         let mut copies = StateCopies::default();
         copies.write_state(&codec::encode_versioned(FORMAT_VERSION, &self.collect_state()));
-        replace_file(&path, &copies.copies.concat()).map_err(convert_error)
+        replace_file(&path, &copies.copies.concat()).map_err(convert_error)?;
+        if let Some(operations) = self.take_changed_operations() {
+            let payload = codec::encode_versioned(OPERATIONS_FORMAT_VERSION, &operations);
+            let bytes = [&Hash::compute(&payload).0[..], &payload].concat();
+            if let Err(error) = replace_file(&directory.join(OPERATIONS_FILE_NAME), &bytes) {
+                tracing::warn!(%error, "cannot save the governance operations");
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the file should be written again.

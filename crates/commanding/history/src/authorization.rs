@@ -165,7 +165,7 @@ impl FleetKeys<'_> {
         let later_versions =
             versions.filter(|version| start_time < version.earliest_time && version.earliest_time <= end_time);
         std::iter::once(self.registries.get_registry_at(start_time))
-            .chain(later_versions.map(|version| &version.registry))
+            .chain(later_versions.map(|version| &*version.registry))
             .any(|registry| registry.hazard_table.classify_action(&order.action) == CommandClass::Routine)
     }
 
@@ -188,12 +188,15 @@ impl FleetKeys<'_> {
         signature: &Ed25519Signature,
     ) -> Option<CommandSigner> {
         let registries = self.registries.list_registries_around(copy.logged_at);
-        let mut candidates: Vec<_> = registries.filter_map(|registry| registry.principals.get(&principal)).collect();
-        candidates.dedup_by_key(|candidate| candidate.key);
+        let mut previous_key = None;
+        // An older registry is read only if the newer keys have not signed.
+        let mut candidates = registries
+            .filter_map(|registry| registry.principals.get(&principal))
+            .filter(|candidate| previous_key.replace(candidate.key) != Some(candidate.key));
         let is_signer = |candidate: &&Principal| {
             copy.command.verify_signature(self.verifier.get_context(), principal, &candidate.key, signature)
         };
-        let Principal { name, key, .. } = candidates.into_iter().find(is_signer)?;
+        let Principal { name, key, .. } = candidates.find(is_signer)?;
         let key_removed_at = find_key_removal(self.registries, principal, key);
         Some(CommandSigner { principal, name: name.clone(), key: *key, key_removed_at })
     }

@@ -87,3 +87,27 @@ fn report_each_missing_operation_and_keep_other_keys() {
         assert_keys(&fleet, &history, 999, expected);
     }
 }
+
+#[test]
+fn restore_every_version_from_a_summary_and_replay_only_for_an_old_one() {
+    let fleet = create_fleet();
+    let operations = Vec::from_iter((0..9).map(|sequence| create_rekey(&fleet, sequence, 100 + sequence as u32)));
+    let operations = Vec::from_iter(&operations);
+    let history = reconstruct_history(&fleet, &operations, &operations);
+    let bytes = codec::encode(&history.create_summary(fleet.context.genesis_hash).unwrap());
+    let restore_history =
+        |context: &_| RegistryHistory::from_summary(context, &fleet.genesis, codec::decode(&bytes).unwrap());
+    let restored = restore_history(&fleet.context).unwrap();
+    assert_eq!(restored, history);
+    for (restored_version, version) in restored.get_versions().iter().zip(history.get_versions()) {
+        assert_eq!(*restored_version.registry, *version.registry);
+    }
+
+    // No signature of the stand-in scheme verifies under the standard one, so a replay would find no old key.
+    let scheme = std::sync::Arc::new(StandardScheme::default());
+    let restored = restore_history(&CryptoContext { scheme, ..fleet.context.clone() }).unwrap();
+    assert_eq!(restored.get_registry_at(MissionTime(106)), history.get_registry_at(MissionTime(106)));
+    assert!(restore_history(&CryptoContext { genesis_hash: Hash::default(), ..fleet.context.clone() }).is_none());
+    let incomplete = reconstruct_history(&fleet, &operations, &operations[1..]);
+    assert!(incomplete.create_summary(fleet.context.genesis_hash).is_none());
+}

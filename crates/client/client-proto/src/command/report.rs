@@ -124,30 +124,28 @@ impl Client {
         let mut skip_count = 0;
         while !logs.is_empty() && !is_complete(&entries) {
             let fetch_page = |log: LogId| async move {
-                (log, self.fetch_governance_page(log, skip_count).await.map_or(Vec::new(), |listing| listing.entries))
+                (log, self.fetch_governance_page(log, skip_count).await.unwrap_or_default())
             };
             for (log, page) in join_all(std::mem::take(&mut logs).into_iter().map(fetch_page)).await {
                 logs.extend((page.len() >= MAX_LOCATION_COUNT as usize).then_some(log));
-                entries.extend(page.into_iter().map(|(_, proven)| LoggedEntry::from(proven.entry)));
+                entries.extend(page);
             }
             skip_count = skip_count.saturating_add(MAX_LOCATION_COUNT);
         }
         entries
     }
 
-    async fn fetch_governance_page(&self, log: LogId, skip_count: u32) -> Result<Listing, ClientError> {
-        let is_expected = |_: &EntryLocation, leaf: &Leaf| matches!(leaf.entry, Entry::Governance(_));
-        let page = self.collect_entries(log, Request::FindGovernance { log, skip_count }, is_expected);
-        self.limit_optional_read(log.center, page).await
+    async fn fetch_governance_page(&self, log: LogId, skip_count: u32) -> Result<Vec<LoggedEntry>, ClientError> {
+        Ok(self.limit_optional_read(log.center, self.collect_governance_page(log, skip_count)).await?.0)
     }
 
     /// Reads every governance entry of `log`.
     pub(super) async fn fetch_governance_entries(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
         let mut entries = Vec::new();
         for skip_count in (0..).step_by(MAX_LOCATION_COUNT as usize) {
-            let page = self.fetch_governance_page(log, skip_count).await?.entries;
+            let page = self.fetch_governance_page(log, skip_count).await?;
             let is_last_page = page.len() < MAX_LOCATION_COUNT as usize;
-            entries.extend(page.into_iter().map(|(_, proven)| LoggedEntry::from(proven.entry)));
+            entries.extend(page);
             if is_last_page {
                 break;
             }

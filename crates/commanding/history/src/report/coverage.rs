@@ -100,13 +100,15 @@ fn find_end_bound(
     if let Some(time) = start_times.range(later_logs).map(|(_, time)| *time).min() {
         return Some(time);
     }
-    let is_replaced = |version: &&RegistryVersion| version.registry.get_current_log(log.center) > Some(log);
+    let has_successor = |registry: &Registry| registry.get_current_log(log.center) > Some(log);
+    let is_replaced = |version: &&RegistryVersion| has_successor(&version.registry);
     let closes_log = |version: &&RegistryVersion| {
         let operation = version.operation.as_ref().map(|logged| &logged.governance.operation);
         operation.is_some_and(|operation| operation.actions.contains(&GovernanceAction::CloseEpoch { log }))
     };
     let versions = registries.get_versions();
-    let last_steps = versions.iter().find(is_replaced).into_iter().chain(versions.iter().find(closes_log));
+    let replacement = has_successor(registries.get_head_registry()).then(|| versions.iter().find(is_replaced));
+    let last_steps = replacement.flatten().into_iter().chain(versions.iter().find(closes_log));
     let logged_at = last_steps.map(|version| version.earliest_time).max().filter(|time| *time > MissionTime::ZERO)?;
     Some(logged_at.add_ms(MAX_PENDING_PERIOD_MS))
 }

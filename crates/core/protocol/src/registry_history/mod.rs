@@ -4,6 +4,10 @@
 //! arrives at the registry of a verified head, so the operations may come from any source. No log holds the admissions of
 //! satellites, so in format 4 only the head's version tells which of them vote.
 
+mod summary;
+
+pub use summary::{LazyRegistry, RegistrySummary};
+
 use crate::*;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -27,7 +31,7 @@ impl LoggedOperation {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RegistryVersion {
-    pub registry: Hashed<Registry>,
+    pub registry: LazyRegistry,
     /// When the last of the operations that lead to it was logged. Root blocks have no time, and each node adopts a
     /// registry when it learns of it, so this is a lower bound, by the clock of the center that logged the operation.
     pub earliest_time: MissionTime,
@@ -70,7 +74,7 @@ impl RegistryHistory {
         }
         let mut versions: Vec<_> = replay.steps.iter().map(|step| replay.create_version(step)).collect();
         let earliest_time = versions.iter().map(|version| version.earliest_time).max().unwrap_or_default();
-        versions.push(RegistryVersion { registry: head_registry.clone(), earliest_time, operation: None });
+        versions.push(RegistryVersion { registry: head_registry.clone().into(), earliest_time, operation: None });
         Self::from_versions(versions, false)
     }
 
@@ -129,13 +133,17 @@ impl RegistryHistory {
 
     /// Lists the registries that a node can have had at `time`, newest first.
     pub fn list_registries_until(&self, time: MissionTime) -> impl Iterator<Item = &Hashed<Registry>> {
-        self.versions.iter().rev().filter(move |version| version.earliest_time <= time).map(|version| &version.registry)
+        self.versions
+            .iter()
+            .rev()
+            .filter(move |version| version.earliest_time <= time)
+            .map(|version| &*version.registry)
     }
 
     /// Lists all registries: those until `time`, newest first, and then the later ones, oldest first.
     pub fn list_registries_around(&self, time: MissionTime) -> impl Iterator<Item = &Hashed<Registry>> {
         let later_versions = self.versions.iter().filter(move |version| version.earliest_time > time);
-        self.list_registries_until(time).chain(later_versions.map(|version| &version.registry))
+        self.list_registries_until(time).chain(later_versions.map(|version| &*version.registry))
     }
 
     /// Lists the distinct keys under which validators can have admitted a submission of `client` at `time`, newest first.
@@ -274,7 +282,7 @@ impl Replay<'_> {
 
     fn create_version(&self, step: &ReplayStep) -> RegistryVersion {
         RegistryVersion {
-            registry: step.state.registry.clone(),
+            registry: step.state.registry.clone().into(),
             earliest_time: step.earliest_time,
             operation: step.operation_index.map(|index| self.operations[index].clone()),
         }
