@@ -11,6 +11,8 @@ pub fn initialize_logging() {
 /// Like [`initialize_logging`], through writers that lead to standard error.
 pub fn initialize_logging_with<W: std::io::Write>(create_writer: impl Fn() -> W + Send + Sync + 'static) {
     let filter = EnvFilter::try_from_env("ORBITAL_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    // The index library describes each file that it opens. Its errors also reach the callers, which report them.
+    let filter = filter.add_directive("lsm_tree=off".parse().expect("the directive is valid"));
     let builder =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(create_writer).log_internal_errors(false);
     let _already_initialized = if std::env::var("ORBITAL_LOG_FORMAT").is_ok_and(|format| format == "json") {

@@ -26,10 +26,11 @@ pub(crate) struct DiskStore {
 
 impl DiskStore {
     pub fn open(directory: &Path, is_damaged: Arc<AtomicBool>) -> io::Result<Self> {
-        match fs::create_dir(directory) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => verify_manifest(directory)?,
-            result => result?,
-        }
+        verify_manifest(directory)?;
+        Self::open_tree(directory, is_damaged)
+    }
+
+    fn open_tree(directory: &Path, is_damaged: Arc<AtomicBool>) -> io::Result<Self> {
         let sequence = SequenceNumberCounter::default();
         let tree = Config::new(directory, sequence.clone(), SequenceNumberCounter::default())
             .use_cache(BLOCK_CACHE.clone())
@@ -47,7 +48,8 @@ impl DiskStore {
         if directory.exists() {
             fs::remove_dir_all(directory)?;
         }
-        Self::open(directory, is_damaged)
+        fs::create_dir(directory)?;
+        Self::open_tree(directory, is_damaged)
     }
 }
 
@@ -103,7 +105,7 @@ impl Store for DiskStore {
         writer.is_some()
     }
 
-    fn copy_durable_state(&self) -> Option<MemoryStore> {
+    fn as_memory_store(&self) -> Option<&MemoryStore> {
         None
     }
 }

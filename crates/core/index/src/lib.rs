@@ -33,8 +33,7 @@ trait Store: Send + Sync {
     fn end_batch(&self);
     /// Starts to make the ended batches durable. Returns false while an earlier call's work is under way.
     fn persist_batches(&self) -> bool;
-    /// Returns the store that a restart would find.
-    fn copy_durable_state(&self) -> Option<MemoryStore>;
+    fn as_memory_store(&self) -> Option<&MemoryStore>;
 }
 
 /// Clones share the tables. The default value keeps them in memory.
@@ -52,16 +51,16 @@ impl Default for Index {
 }
 
 impl Index {
-    /// Opens or creates the index in `directory`, whose parent must exist. One that cannot be opened is replaced by an empty
-    /// one. If that fails too, as on a full disk, the tables stay in memory.
+    /// Opens the index in `directory`. One that is absent or cannot be opened starts empty. The first checkpoint creates the
+    /// directory, and the tables stay in memory for as long as that fails, as on a full disk or without a parent directory.
     pub fn open(directory: PathBuf) -> Self {
         let index = Self { directory: Some(Arc::new(directory.clone())), ..Self::default() };
-        match DiskStore::open(&directory, index.is_damaged.clone()) {
-            Ok(store) => *index.store.write() = Box::new(store),
-            Err(error) => {
-                tracing::warn!(directory = %directory.display(), %error, "cannot open an index; rebuilding it");
-                index.clear_tables();
+        match directory.exists().then(|| DiskStore::open(&directory, index.is_damaged.clone())) {
+            Some(Ok(store)) => *index.store.write() = Box::new(store),
+            Some(Err(error)) => {
+                tracing::warn!(directory = %directory.display(), %error, "cannot open an index; rebuilding it")
             }
+            None => {}
         }
         index
     }
@@ -70,9 +69,13 @@ impl Index {
         Self { store: Arc::new(RwLock::new(Box::new(store))), directory: None, is_damaged: Arc::default() }
     }
 
-    /// Returns an independent index with what a restart would find. Returns `None` for an index on disk.
+    /// Returns an independent index with what a restart would find. Returns `None` for an index with a directory.
     pub fn copy_durable_state(&self) -> Option<Self> {
-        self.store.read().copy_durable_state().map(Self::from_store)
+        self.store
+            .read()
+            .as_memory_store()
+            .filter(|_| self.directory.is_none())
+            .map(|store| Self::from_store(store.copy_durable_state()))
     }
 
     /// Each `tag` from 1 to 254 names one table.
@@ -85,10 +88,11 @@ impl Index {
         let mut store = self.store.write();
         *store = Box::new(MemoryStore::default());
         self.is_damaged.store(false, Relaxed);
-        let Some(directory) = &self.directory else { return };
-        match DiskStore::create(directory, self.is_damaged.clone()) {
-            Ok(created) => *store = Box::new(created),
-            Err(error) => tracing::warn!(directory = %directory.display(), %error, "keeping an index in memory"),
+        // What remains after an error either fails to open, or has a checkpoint that fits its tables.
+        if let Some(directory) = self.directory.as_deref().filter(|directory| directory.exists())
+            && let Err(error) = std::fs::remove_dir_all(directory)
+        {
+            tracing::warn!(directory = %directory.display(), %error, "cannot remove an index");
         }
     }
 
@@ -103,7 +107,16 @@ impl Index {
 
     /// Ends the current batch of writes. `version` must change with the encoding or the meaning of `checkpoint` or of a table.
     pub fn create_checkpoint(&self, version: u32, checkpoint: &impl BorshSerialize) {
-        let store = self.store.read();
+        let mut store = self.store.write();
+        if let (Some(directory), Some(memory)) = (&self.directory, store.as_memory_store()) {
+            match DiskStore::create(directory, self.is_damaged.clone()) {
+                Ok(created) => {
+                    memory.copy_rows(&created);
+                    *store = Box::new(created);
+                }
+                Err(error) => tracing::warn!(directory = %directory.display(), %error, "keeping an index in memory"),
+            }
+        }
         store.write_value(CHECKPOINT_KEY.into(), Some(encode_value(&(version, checkpoint))));
         store.end_batch();
     }

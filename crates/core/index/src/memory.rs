@@ -1,4 +1,4 @@
-//! The store of a simulated node, and of a real one whose disk refuses the index.
+//! The store of a simulated node, and of a real one until it has written a checkpoint.
 
 use crate::{Store, Values};
 use parking_lot::Mutex;
@@ -53,13 +53,24 @@ impl Store for MemoryStore {
         true
     }
 
-    fn copy_durable_state(&self) -> Option<Self> {
+    fn as_memory_store(&self) -> Option<&Self> {
+        Some(self)
+    }
+}
+
+impl MemoryStore {
+    pub fn copy_rows(&self, destination: &dyn Store) {
+        self.0.lock().rows.iter().for_each(|(key, value)| destination.write_value(key.clone(), Some(value.clone())));
+    }
+
+    /// Returns the store that a restart would find.
+    pub fn copy_durable_state(&self) -> Self {
         let state = self.0.lock();
         let mut copy = State { rows: state.rows.clone(), ..State::default() };
         for (key, previous) in state.undo_log.iter().rev().cloned() {
             copy.replace_value(key, previous);
         }
-        Some(Self(Arc::new(Mutex::new(copy))))
+        Self(Arc::new(Mutex::new(copy)))
     }
 }
 

@@ -85,7 +85,7 @@ fn give_the_right_answer_or_none_after_a_flipped_bit_in_any_file() {
     let mut detected_count = 0;
     for (bytes, file) in &files {
         for offset in (0..bytes.len()).step_by(23) {
-            fs::remove_dir_all(&path).unwrap();
+            let _cleared = fs::remove_dir_all(&path);
             for (bytes, file) in &files {
                 fs::create_dir_all(file.parent().unwrap()).unwrap();
                 fs::write(file, bytes).unwrap();

@@ -20,7 +20,7 @@ use crate::{
 use anyhow::Context;
 use log_sync::LogSync;
 use orbital_index::Index;
-use orbital_protocol::{LogId, codec};
+use orbital_protocol::{Checkpoint, LogId, codec};
 use orbital_storage::{Directory, EntryLog, LogOptions, LogSyncer, StateStore, StorageError, StoredState};
 use orbital_validator_proto::{EpochState, OpenedLog};
 use parking_lot::Mutex;
@@ -113,13 +113,26 @@ impl Epoch {
         }
         let (state_store, stored) = StateStore::open(&directory, STATE_NAME)?;
         let (head_store, stored_head) = StateStore::open(&directory, MATCHING_HEAD_NAME)?;
-        let state = match stored {
+        let mut state = match stored {
             StoredState::Intact { payload, .. } => Some(EpochState::decode_state(&payload)?),
             StoredState::Empty | StoredState::Corrupt => None,
         };
         let matching_head = decode_stored(MATCHING_HEAD_FORMAT_VERSION, stored_head)?;
         let (log_sync, sync_requests) = LogSync::new(log, &writer, (state_store, state.as_ref()), head_store);
         let syncer = writer.get_syncer();
+        let head = node.get_snapshot();
+        let anchor = head.state.chain.logs.get(&log).map(|log_state| log_state.get_checkpoint(log));
+        // The old head of a past epoch proves nothing more then, and each would cost a verification.
+        if let (Some(state), Some(anchor)) = (&mut state, anchor)
+            && node.is_past_epoch(log)
+            && head.is_newer_than(&state.knowledge.snapshot)
+            && state.knowledge.snapshot.state.chain.logs.get(&log) == head.state.chain.logs.get(&log)
+            && anchor.size <= writer.get_size()
+            && Checkpoint::read(&writer.get_reader(), log, anchor.size) == Ok(anchor)
+        {
+            state.knowledge.matching_record = head.prove_record(log).map(Arc::new);
+            state.knowledge.snapshot = head;
+        }
         let epoch = Arc::new(Self {
             log,
             is_mirror,

@@ -288,7 +288,14 @@ impl CommandFollower {
         Box::pin(self.skip_old_entries(log)).await?;
         Box::pin(self.compare_checkpoint(log)).await?;
         let mut start = self.rewind_to_stale_entries(log).await;
-        while start.index < u64::MAX {
+        // No entry follows a closing one, so a log that was read up to that needs no request.
+        let closed_state = self
+            .client
+            .get_session()
+            .get_root_log(log)
+            .filter(|state| state.status == EpochStatus::Closed && !orbital_history::may_have_lost_tail(state));
+        let end_index = closed_state.map_or(u64::MAX, |state| state.get_size());
+        while start.index < end_index {
             let page = self.client.collect_control_entries(start).await?;
             let end = EntryLocation { log, index: page.last().map_or(u64::MAX, |(last, _)| last.index + 1) };
             let mut catalog = self.catalog.lock().await;
