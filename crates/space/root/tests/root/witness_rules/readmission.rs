@@ -218,3 +218,14 @@ fn keep_every_checkpoint_of_a_forked_log_after_overriding_locks() {
     let child = FORGE.build_block(&longer, 2, Vec::new());
     assert!(!accepts_chain(&intact, &[&child]), "a checkpoint that can be root-final is orphaned");
 }
+
+#[test]
+fn report_an_adopted_unknown_lock_after_refusing_a_resolution() {
+    let dispute = build_dispute(2, &["a"]);
+    let (mut replica, _) = start_readmitted(&[report_blocks(Phase::Prepare, &[&dispute])]);
+    deliver_blocks(&mut replica, &[&build_item(&dispute, 3, Item::Resolution(create_resolution(&["a"]).into()))]);
+    assert_eq!(
+        find_reported_locks(&replica),
+        Some(vec![CheckpointLock::Unknown { block: dispute.get_id(), log: LOG }])
+    );
+}
