@@ -38,14 +38,22 @@ impl AnchorCertificate {
     }
 
     pub fn verify(&self, context: &CryptoContext, validators: &ValidatorSet) -> Result<(), CertificateError> {
-        let keys: Vec<_> = self.signers.select_members(&validators.members)?.iter().map(|keys| &keys.bls).collect();
-        check_quorum(keys.len(), validators.members.len())?;
-        let group = BlsGroup { keys, message: context.compute_message(&self.statement) };
         context
             .scheme
-            .verify_bls_aggregate(&[group], &self.signature)
+            .verify_bls_aggregate(&[self.select_signers(context, validators)?], &self.signature)
             .then_some(())
             .ok_or(CertificateError::InvalidSignature)
+    }
+
+    /// Returns the keys and the message that `signature` must match, if the signers are a quorum of `validators`.
+    pub fn select_signers<'a>(
+        &self,
+        context: &CryptoContext,
+        validators: &'a ValidatorSet,
+    ) -> Result<BlsGroup<'a>, CertificateError> {
+        let keys: Vec<_> = self.signers.select_members(&validators.members)?.iter().map(|keys| &keys.bls).collect();
+        check_quorum(keys.len(), validators.members.len())?;
+        Ok(BlsGroup { keys, message: context.compute_message(&self.statement) })
     }
 }
 

@@ -79,7 +79,10 @@ impl Bitmap {
     }
 
     pub fn list_indexes(&self) -> impl Iterator<Item = usize> + '_ {
-        (0..self.count_bits()).filter(|&index| self.contains_index(index))
+        self.0.iter().enumerate().flat_map(|(byte_index, &byte)| {
+            let remainders = std::iter::successors(Some(byte), |bits| Some(bits & bits.wrapping_sub(1)));
+            remainders.take_while(|bits| *bits != 0).map(move |bits| 8 * byte_index + bits.trailing_zeros() as usize)
+        })
     }
 
     /// Returns the selected members. Fails if the length is wrong or a padding bit is set.

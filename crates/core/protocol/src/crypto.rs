@@ -102,6 +102,10 @@ pub trait SignatureScheme: Send + Sync {
     fn verify_bls(&self, claims: &[BlsClaim]) -> bool;
     /// The caller guarantees that all keys are distinct and passed [`Self::verify_node_keys`].
     fn verify_bls_aggregate(&self, groups: &[BlsGroup<'_>], signature: &BlsSignature) -> bool;
+    /// Returns whether each signature is the aggregate of its own group, as [`Self::verify_bls_aggregate`] would.
+    fn verify_bls_aggregates(&self, batch: &[(BlsGroup<'_>, BlsSignature)]) -> bool {
+        batch.iter().all(|(group, signature)| self.verify_bls_aggregate(std::slice::from_ref(group), signature))
+    }
     /// Returns `None` if `signatures` is empty or one is malformed.
     fn aggregate_bls(&self, signatures: &[BlsSignature]) -> Option<BlsSignature>;
     /// Checks that the keys are well formed and that the proof of possession holds.

@@ -126,13 +126,37 @@ impl StandardScheme {
         Some(verify_pairings(&combined_keys, &add_signatures(&total)?))
     }
 
-    fn verify_bls_groups(&self, groups: &[BlsGroup<'_>], signature: &BlsSignature) -> Option<bool> {
-        let combine_keys = |group: &BlsGroup<'_>| {
-            let keys: Vec<_> = group.keys.iter().map(|key| self.decode_bls_key(key)).collect::<Option<_>>()?;
-            let key = bls::AggregatePublicKey::aggregate(&keys.iter().collect::<Vec<_>>(), false).ok()?;
-            Some((group.message, key.to_public_key()))
+    fn combine_keys(&self, group: &BlsGroup<'_>) -> Option<bls::PublicKey> {
+        let keys: Vec<_> = group.keys.iter().map(|key| self.decode_bls_key(key)).collect::<Option<_>>()?;
+        Some(bls::AggregatePublicKey::aggregate(&keys.iter().collect::<Vec<_>>(), false).ok()?.to_public_key())
+    }
+
+    /// Each signature has a random weight, so that no two errors cancel.
+    fn verify_bls_batch(&self, batch: &[(BlsGroup<'_>, BlsSignature)]) -> Option<bool> {
+        let keys: Vec<_> = batch.iter().map(|(group, _)| self.combine_keys(group)).collect::<Option<_>>()?;
+        let signatures: Vec<_> =
+            batch.iter().map(|(_, signature)| decode_bls_signature(signature)).collect::<Option<_>>()?;
+        let draw_weight = |_| {
+            let mut weight = blst::blst_scalar::default();
+            weight.b[..8].copy_from_slice(&rand::random_range(1..=u64::MAX).to_le_bytes());
+            weight
         };
-        let mut combined_keys: Vec<_> = groups.iter().map(combine_keys).collect::<Option<_>>()?;
+        let result = bls::Signature::verify_multiple_aggregate_signatures(
+            &Vec::from_iter(batch.iter().map(|(group, _)| &group.message.0[..])),
+            SIGNATURE_DOMAIN,
+            &Vec::from_iter(&keys),
+            false,
+            &Vec::from_iter(&signatures),
+            false,
+            &Vec::from_iter(batch.iter().map(draw_weight)),
+            64,
+        );
+        Some(result == BLST_SUCCESS)
+    }
+
+    fn verify_bls_groups(&self, groups: &[BlsGroup<'_>], signature: &BlsSignature) -> Option<bool> {
+        let mut combined_keys: Vec<_> =
+            groups.iter().map(|group| Some((group.message, self.combine_keys(group)?))).collect::<Option<_>>()?;
         // The keys of colluding signers can sum to the point at infinity, which blst rejects. Their valid signatures
         // cancel too, so the group contributes nothing to the pairing. At least one other group must remain.
         combined_keys.retain(|(_, key)| *key != bls::PublicKey::default());
@@ -187,6 +211,10 @@ impl SignatureScheme for StandardScheme {
 
     fn verify_bls_aggregate(&self, groups: &[BlsGroup<'_>], signature: &BlsSignature) -> bool {
         self.verify_bls_groups(groups, signature) == Some(true)
+    }
+
+    fn verify_bls_aggregates(&self, batch: &[(BlsGroup<'_>, BlsSignature)]) -> bool {
+        batch.is_empty() || self.verify_bls_batch(batch) == Some(true)
     }
 
     fn aggregate_bls(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {

@@ -166,6 +166,24 @@ fn accept_aggregate_with_group_whose_keys_cancel() {
     assert!([aggregate, infinity].iter().all(|signature| !scheme.verify_bls_aggregate(&groups[1..], signature)));
 }
 
+/// The sum of two swapped signatures is valid, although neither is.
+#[test]
+fn reject_batch_of_aggregates_with_swapped_signatures() {
+    let scheme = StandardScheme::default();
+    let signers = [1, 2].map(|seed| SecretKeys::from_seed([seed; 32]));
+    let keys = signers.each_ref().map(|signer| signer.get_node_keys().bls);
+    let groups =
+        [b"first", b"other"].map(|text| BlsGroup { keys: keys.iter().collect(), message: Hash::compute(text) });
+    let sign_group = |group: &BlsGroup<'_>| {
+        scheme.aggregate_bls(&signers.each_ref().map(|signer| signer.sign_bls(&group.message))).unwrap()
+    };
+    let [first, second] = groups.each_ref().map(sign_group);
+    let verify_batch = |signatures: [BlsSignature; 2]| {
+        scheme.verify_bls_aggregates(&Vec::from_iter(groups.iter().cloned().zip(signatures)))
+    };
+    assert_eq!([[first, second], [second, first], [first, first]].map(verify_batch), [true, false, false]);
+}
+
 /// Go's `sumdb/note` checks the cofactorless equation, and one failing signature makes it reject the whole note.
 #[test]
 fn reject_note_signature_that_only_zip_215_accepts() {

@@ -320,15 +320,22 @@ impl Relay {
 
     /// Returns the frames that may be sent now.
     pub fn poll_transmits(&mut self, now: MissionTime) -> Vec<Transmit> {
+        // The radio asks about every peer again after each frame.
+        let mut idle_peers = Vec::new();
         let mut transmits = self.radio.poll_transmits(now, |peer| {
+            if idle_peers.contains(&peer) {
+                return None;
+            }
             let messages = std::iter::from_fn(|| self.protocols.poll_message(now, peer));
-            messages.map(|message| message.encode_message()).find(|bytes| {
+            let bytes = messages.map(|message| message.encode_message()).find(|bytes| {
                 let is_within_limit = bytes.len() <= MAX_MESSAGE_SIZE;
                 if !is_within_limit {
                     tracing::error!(%peer, size = bytes.len(), "dropped a message above MAX_MESSAGE_SIZE");
                 }
                 is_within_limit
-            })
+            });
+            idle_peers.extend(bytes.is_none().then_some(peer));
+            bytes
         });
         for transmit in &transmits {
             if let Some(traffic) = self.protocols.traffic.get_mut(&transmit.peer) {

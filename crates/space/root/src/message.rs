@@ -39,4 +39,6 @@ pub enum Message {
     Chunk(StateChunk),
     ChunkRequest(ChunkRequest),
     Denial(Arc<SignedDenial>) = 21,
+    /// Stands for [`Self::Block`] in a direct pass.
+    PackedBlock(Arc<crate::PackedBlock>),
 }

@@ -215,6 +215,7 @@ impl Knowledge {
             }
             Message::Summary(_)
             | Message::Jump(_)
+            | Message::PackedBlock(_)
             | Message::Chunk(_)
             | Message::ChunkRequest(_)
             | Message::Certificate(_) => {}

@@ -96,6 +96,14 @@ impl BlockTree {
         if *hash == self.root.hash { Some(self.get_root()) } else { self.get_node(hash).map(|node| node.as_parent()) }
     }
 
+    pub fn find_parent_by_key(&self, key: BlockKey) -> Option<Parent<'_>> {
+        if key == get_block_key(&self.root.hash) {
+            Some(self.get_root())
+        } else {
+            Some(self.nodes.get(&key)?.as_parent())
+        }
+    }
+
     pub fn list_nodes(&self) -> impl ExactSizeIterator<Item = &Arc<Node>> {
         self.nodes.values()
     }

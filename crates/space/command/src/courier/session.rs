@@ -241,6 +241,9 @@ impl Courier {
 
     /// Returns the next message for `peer`, if there is one that is at least as urgent as `urgency`.
     pub fn poll_message(&mut self, now: MissionTime, peer: NodeId, urgency: Urgency) -> Option<CourierMessage> {
+        if self.is_session_idle(peer, self.sessions.get(&peer)?) {
+            return None;
+        }
         let mut session = self.sessions.remove(&peer)?;
         let message = self.select_message(now, peer, &mut session, urgency);
         self.sessions.insert(peer, session);
@@ -286,6 +289,18 @@ impl Courier {
     /// A satellite may have been retired because its key leaked, so it gets only its own cancellations, reports and proofs.
     pub(super) fn is_retired_peer(&self, peer: NodeId) -> bool {
         self.root.registry.get_node_keys(peer).is_none()
+    }
+
+    /// Returns whether [`Self::select_message`] has no work. A gateway polls every session after each input.
+    fn is_session_idle(&self, peer: NodeId, session: &CourierSession) -> bool {
+        session.queue_revision == Some(self.changes.get_revision())
+            && session.announced_revision == Some(self.images.blobs.get_revision())
+            && !(session.is_inventory_due || session.is_return_due || session.is_head_due)
+            && session.outgoing.is_empty()
+            && session.stale_targets.is_empty()
+            && session.queue.list_items().next().is_none()
+            && session.blob_requests.iter().all(|(_, missing_count)| *missing_count == 0)
+            && !self.is_briefing_manifest_due(peer, session)
     }
 
     fn select_message(

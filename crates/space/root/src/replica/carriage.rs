@@ -3,11 +3,12 @@
 //! Gateways collect all votes and complaints over the WAN, so such a satellite needs only their certificates. It needs a pending
 //! anchor only to complain about a proposer that omits it.
 
-use super::{Replica, send::STALL_TIMEOUT_MS};
-use crate::{MINUTE_MS, item::ItemKey};
+use super::{Replica, Verdict, send::STALL_TIMEOUT_MS};
+use crate::{MINUTE_MS, Message, PackedBlock, item::ItemKey};
 use orbital_protocol::*;
+use std::sync::Arc;
 
-/// An anchor that no block holds after this time goes to every satellite.
+/// An anchor that no block holds after the block interval and this time goes to every satellite.
 const INCLUSION_TIMEOUT_MS: u64 = 10 * MINUTE_MS;
 /// The most voters of a small fleet. To give every satellite all their votes and outcomes takes about 15 kB of a pass.
 const MAX_SMALL_FLEET_SIZE: usize = 64;
@@ -44,11 +45,29 @@ impl Replica {
 
     /// Returns whether a direct pass carries the pending anchors and the endorsement of `log`.
     pub(super) fn has_overdue_anchor(&self, log: LogId) -> bool {
+        let timeout_ms = self.get_block_interval_ms().saturating_add(INCLUSION_TIMEOUT_MS);
         let is_overdue = |(center, start): (Option<NodeId>, MissionTime)| {
-            center == Some(log.center) && self.now.get_ms_since(start) >= INCLUSION_TIMEOUT_MS
+            center == Some(log.center) && self.now.get_ms_since(start) >= timeout_ms
         };
         self.get_proposer().get_location(self.get_proposer_registry()).is_satellite()
             || self.pool.list_waits().chain(self.pool.list_endorsement_waits()).any(is_overdue)
             || self.pool.list_keyed_items().any(|(key, _)| *key == ItemKey::Evidence(log))
+    }
+
+    /// Returns the shortest form of `message` that every node decodes.
+    pub(super) fn pack_message(&self, message: Message) -> Message {
+        let Message::Block(signed) = &message else { return message };
+        let parent = self.tree.get_parent(&signed.block.parent_hash);
+        let parent = parent.filter(|_| self.get_final_state().registry.get_format() >= FleetFormat::V4);
+        let packed = parent.and_then(|parent| PackedBlock::from_block(signed, parent));
+        packed.map_or(message, |packed| Message::PackedBlock(Arc::new(packed)))
+    }
+
+    pub(super) fn unpack_block(&self, packed: &PackedBlock) -> Result<Message, Verdict> {
+        let is_obsolete = packed.height <= self.get_final_height();
+        let parent = self.tree.find_parent_by_key(packed.parent);
+        let parent = parent.ok_or(if is_obsolete { Verdict::Ignored } else { Verdict::Deferred })?;
+        let error = CertificateError::Malformed("an anchor of a packed block does not extend its parent's log");
+        Ok(Message::Block(Arc::new(packed.to_block(parent).ok_or(Verdict::Invalid(error.into()))?)))
     }
 }

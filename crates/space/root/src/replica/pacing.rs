@@ -13,8 +13,8 @@ pub(super) const TOLERANCE_DIVISOR: u64 = 2;
 /// In a large fleet, the least interval is the time that the blocks in flight span, divided by this number. That bounds their
 /// count, and delays an item by at most this fraction of its wait (`journal/pass-bytes.md`).
 const LATENCY_DIVISOR: u64 = 32;
-/// Well below the time in which a satellite expects the block of an overdue item.
-const MAX_LATENCY_INTERVAL_MS: u64 = 3 * crate::MINUTE_MS;
+/// Limits the delay of new items after an outage.
+const MAX_LATENCY_INTERVAL_MS: u64 = 10 * crate::MINUTE_MS;
 
 impl Replica {
     /// Lists the pending items that apply in a child of the tip, whether or not they are due.

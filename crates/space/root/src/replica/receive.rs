@@ -116,7 +116,18 @@ impl Replica {
     ) -> Result<(BlockHeader, RootState), BlockError> {
         block.check_items(parent)?;
         block.verify_base(&self.context, &self.tree, parent, self.get_lock_rule())?;
-        block.execute(&self.context, parent, |certificate| self.pool.is_verified(certificate))
+        let is_batch_valid = self.verify_anchor_batch(block, parent);
+        block.execute(&self.context, parent, |certificate| is_batch_valid || self.pool.is_verified(certificate))
+    }
+
+    /// Returns whether the certificates of all anchors in `block` are valid. Otherwise its execution finds the cause.
+    fn verify_anchor_batch(&self, block: &Block, parent: Parent<'_>) -> bool {
+        let certificates = block.items.iter().filter_map(Item::as_anchor).map(|anchor| &anchor.certificate);
+        let aggregates = certificates.filter(|certificate| !self.pool.is_verified(certificate)).map(|certificate| {
+            let validators = parent.state.registry.get_validators(certificate.statement.checkpoint.log)?;
+            Some((certificate.select_signers(&self.context, validators).ok()?, certificate.signature))
+        });
+        aggregates.collect::<Option<Vec<_>>>().is_some_and(|batch| self.context.scheme.verify_bls_aggregates(&batch))
     }
 
     pub(super) fn receive_heartbeat(&mut self, signed: &Arc<SignedHeartbeat>) -> Outcome {
@@ -153,6 +164,10 @@ impl Replica {
             Message::ChunkRequest(request) => Ok(self.receive_chunk_request(peer, request)),
             Message::Certificate(certificate) => self.receive_certificate(certificate),
             Message::Block(signed) => self.receive_block(signed),
+            Message::PackedBlock(packed) => match self.unpack_block(packed) {
+                Ok(message) => return self.process_message(peer, &message),
+                Err(verdict) => Ok(verdict),
+            },
             Message::Votes(votes) => self.receive_votes(votes),
             Message::Complaints(batch) => self.receive_complaints(batch),
             Message::Reports(reports) => self.receive_reports(reports),

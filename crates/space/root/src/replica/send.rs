@@ -108,7 +108,7 @@ impl Replica {
             None => session.idle_revision = Some(revision),
         }
         session.knowledge = Some(knowledge);
-        message
+        message.map(|message| if is_direct { self.pack_message(message) } else { message })
     }
 
     pub(super) fn handle_session_timeouts(&mut self) {

@@ -2,6 +2,7 @@
 
 mod branch;
 mod deadlines;
+mod direct_passes;
 mod earlier_release;
 mod forge;
 mod governance;
