@@ -12,7 +12,7 @@ use serde::Deserialize;
 use std::collections::BTreeMap;
 use toml::Value;
 
-/// One operator's share of the commands that a gate keeps waiting.
+/// One operator's share of the commands that a gate keeps waiting, besides those of timed sequences.
 const MAX_COMMANDS_PER_SATELLITE: usize = 128;
 
 #[derive(Debug, Default, Deserialize)]
@@ -87,6 +87,7 @@ impl CampaignFile {
             );
         }
         let mut orders = Vec::new();
+        let mut step_numbers = Vec::new();
         let mut steps_by_satellite = BTreeMap::new();
         for (step, number) in self.steps.iter().zip(1..) {
             let add_number = |error| OrderError::InvalidInput(format!("step {number}: {error}"));
@@ -95,13 +96,27 @@ impl CampaignFile {
                 let steps: &mut SatelliteSteps = steps_by_satellite.entry(order.satellite).or_default();
                 steps.append_order(&order, step.independent, context).map_err(add_number)?;
                 orders.push((order, !step.independent));
+                step_numbers.push(number);
             }
             if orders.len() > MAX_CAMPAIGN_COMMAND_COUNT {
                 return Err(add_number(format!("the campaign exceeds {MAX_CAMPAIGN_COMMAND_COUNT} commands").into()));
             }
         }
         let registry = &context.state.registry;
-        if orders.iter().all(|(order, _)| order.can_join_sequence(registry)) {
+        let has_sequences = orders.iter().all(|(order, _)| order.can_join_sequence(registry));
+        let mut counts = BTreeMap::<_, usize>::new();
+        for ((order, _), number) in orders.iter().zip(step_numbers) {
+            let count = counts.entry(order.satellite).or_default();
+            *count += usize::from(!has_sequences || order.execute_at.is_none());
+            if *count > MAX_COMMANDS_PER_SATELLITE {
+                return Err(OrderError::InvalidInput(format!(
+                    "step {number}: satellite {} gets more than {MAX_COMMANDS_PER_SATELLITE} commands; only the timed ones of a \
+                     campaign of routine packets can exceed that, in format 4",
+                    order.satellite
+                )));
+            }
+        }
+        if has_sequences {
             arrange_sequences(&mut orders);
         }
         let (mut orders, follows_previous): (Vec<_>, Vec<_>) = orders.into_iter().unzip();
@@ -225,7 +240,6 @@ fn link_orders(name: &str, orders: &mut [CommandOrder], follows_previous: &[bool
 /// The steps of one satellite so far.
 #[derive(Default)]
 struct SatelliteSteps {
-    command_count: usize,
     /// The earliest time at which the last step can run.
     earliest_time: MissionTime,
     timed_actions: Vec<(MissionTime, CommandAction)>,
@@ -242,10 +256,6 @@ impl SatelliteSteps {
         let satellite = order.satellite;
         let ready_time = if is_independent { MissionTime::ZERO } else { self.earliest_time };
         self.earliest_time = ready_time.max(order.execute_at.unwrap_or(order.not_before));
-        self.command_count += 1;
-        if self.command_count > MAX_COMMANDS_PER_SATELLITE {
-            return Err(format!("satellite {satellite} gets more than {MAX_COMMANDS_PER_SATELLITE} commands").into());
-        }
         if let Some(time) = order.execute_at {
             let timed_action = (time, order.action.clone());
             if self.timed_actions.contains(&timed_action) {

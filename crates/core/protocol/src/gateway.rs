@@ -71,9 +71,15 @@ pub struct OrderSummary {
     /// The size of the order's encoding.
     pub size: u32,
     pub image: Option<BlobId>,
+    /// The order is timed and part of a sequence, so the gate has more space for it.
+    pub is_in_sequence: bool,
 }
 
 impl OrderSummary {
+    pub fn from_command(command: &crate::SignedCommand, registry: &crate::Registry) -> Self {
+        Self { is_in_sequence: command.is_in_timed_sequence(registry), ..Self::new(&command.order, registry) }
+    }
+
     pub fn new(order: &crate::CommandOrder, registry: &crate::Registry) -> Self {
         Self {
             id: order.compute_id(),
@@ -85,21 +91,35 @@ impl OrderSummary {
             not_after: order.not_after,
             size: crate::codec::get_encoded_size(order) as u32,
             image: if let crate::CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None },
+            is_in_sequence: false,
         }
     }
 }
 
-/// An order that does not fit on board, with the planned uplinks between which it is due.
+/// A validator tracks this many commands of one submitting principal. Its later ones are deferred until tracked ones end.
+pub const MAX_OPEN_COMMANDS_PER_AUTHOR: usize = 32_768;
+
+/// An order that may not be on board in time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-#[error(
-    "command {command} cannot be on board in time: satellite {satellite} cannot store all commands of its operator that are \
-     due between the uplinks at {gap_start} and {gap_end}; spread them out, extend their tolerance, or book a pass"
-)]
+#[error("command {command} cannot be on board in time: {limit}")]
 pub struct ExcessOrder {
     pub command: crate::CommandId,
-    pub satellite: NodeId,
-    pub gap_start: MissionTime,
-    pub gap_end: MissionTime,
+    pub limit: ExceededLimit,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum ExceededLimit {
+    /// It has the planned uplinks between which the order is due.
+    #[error(
+        "satellite {satellite} cannot store all commands of its operator that are due between the uplinks at {gap_start} and \
+         {gap_end}; spread them out, extend their tolerance, or book a pass"
+    )]
+    Satellite { satellite: NodeId, gap_start: MissionTime, gap_end: MissionTime },
+    #[error(
+        "center {0} delivers at most {MAX_OPEN_COMMANDS_PER_AUTHOR} open commands of one operator; issue it at another center, or \
+         when earlier ones have ended"
+    )]
+    Center(NodeId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

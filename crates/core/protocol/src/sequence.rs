@@ -6,6 +6,7 @@
 
 use crate::{codec::Statement, derive::*, *};
 use orbital_merkle::{MemoryTree, MerkleError, compute_inclusion_root, compute_root, hash_leaf, prove_inclusion};
+use std::borrow::Borrow;
 
 pub const MAX_SEQUENCE_COMMAND_COUNT: usize = 64;
 
@@ -75,13 +76,8 @@ impl SignedCommand {
         signer: &dyn Signer,
         orders: &[CommandOrder],
     ) -> Vec<Self> {
-        let shares_sequence = |first: &CommandOrder, second: &CommandOrder| {
-            first.satellite == second.satellite
-                && first.can_join_sequence(registry)
-                && second.can_join_sequence(registry)
-        };
         let mut commands = Vec::new();
-        for members in orders.chunk_by(shares_sequence).flat_map(|run| run.chunks(MAX_SEQUENCE_COMMAND_COUNT)) {
+        for members in split_sequences(orders, registry) {
             if let [order] = members {
                 let mut command = Self::create_unsigned(order.clone());
                 command.add_signature(context, principal, signer);
@@ -91,6 +87,11 @@ impl SignedCommand {
             }
         }
         commands
+    }
+
+    /// Returns whether a gate keeps this command within its limits for sequences.
+    pub fn is_in_timed_sequence(&self, registry: &Registry) -> bool {
+        self.sequence.is_some() && self.order.execute_at.is_some() && self.order.can_join_sequence(registry)
     }
 
     /// Returns `None` unless this command is part of a sequence. It verifies no signature.
@@ -122,6 +123,18 @@ impl SignedCommand {
         };
         orders.iter().zip(0..).map(create_member).collect()
     }
+}
+
+/// Splits `orders` into those that [`SignedCommand::sign_orders`] signs together. A part with one order is no sequence.
+pub fn split_sequences<'a, Order: Borrow<CommandOrder>>(
+    orders: &'a [Order],
+    registry: &Registry,
+) -> impl Iterator<Item = &'a [Order]> {
+    let shares_sequence = |first: &Order, second: &Order| {
+        let (first, second) = (first.borrow(), second.borrow());
+        first.satellite == second.satellite && first.can_join_sequence(registry) && second.can_join_sequence(registry)
+    };
+    orders.chunk_by(shares_sequence).flat_map(|run| run.chunks(MAX_SEQUENCE_COMMAND_COUNT))
 }
 
 pub(crate) fn hash_member(order: &CommandOrder) -> Hash {

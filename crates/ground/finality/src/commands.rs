@@ -5,6 +5,7 @@ mod outcomes;
 mod quota;
 
 pub(crate) use checkpoint::TrackerCheckpoint;
+pub use orbital_protocol::gateway::MAX_OPEN_COMMANDS_PER_AUTHOR;
 pub use quota::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES};
 
 use crate::{CommandIndex, Prover, outcome_keys::OutcomeKeys, tables};
@@ -23,10 +24,7 @@ const EXPIRED_DELIVERY_MS: u64 = 2 * 86_400_000;
 /// The clock may be ahead, so this many commands without a terminal outcome are kept after their delivery has ended.
 const MAX_EXPIRED_COUNT: usize = 65_536;
 
-/// A validator tracks this many commands of one submitting principal. Its later ones are deferred until tracked ones end.
-pub const MAX_OPEN_COMMANDS_PER_AUTHOR: usize = 32_768;
-
-/// The same for its cancellations. Validators admit under a third of it (see [`quota`]), so only a faulty principal with a faulty
+/// Like [`MAX_OPEN_COMMANDS_PER_AUTHOR`], for cancellations. Validators admit under a third of it (see [`quota`]), so only a faulty principal with a faulty
 /// validator can have one deferred.
 const MAX_OPEN_CANCELLATIONS_PER_AUTHOR: usize = 262_144;
 

@@ -15,7 +15,7 @@ mod gate;
 
 pub use blob::{Blob, BlobDisk, BlobRecord, CHUNK_BYTES, Chunk, ChunkError, StoredBlobs};
 pub use flight::{Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
-pub use gate::{Gate, GateConfig, GateError, GateInputs, GateLimits, GateState, GateStateV1, GateWrite};
+pub use gate::{Gate, GateChanges, GateConfig, GateError, GateInputs, GateLimits, GateState, GateStateV1, GateWrite};
 
 const HOUR_MS: u64 = 3_600_000;
 

@@ -3,7 +3,7 @@
 use orbital_command::GateLimits;
 use orbital_command::courier::{CARRIAGE_BUDGET_BYTES, Courier, OPERATOR_SHARE_BYTES};
 use orbital_contact_plan::{Contact, ContactPlan};
-use orbital_protocol::gateway::{ExcessOrder, OrderSummary};
+use orbital_protocol::gateway::{ExceededLimit, ExcessOrder, MAX_OPEN_COMMANDS_PER_AUTHOR, OrderSummary};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,9 +37,10 @@ impl Announcements {
         for outcome in courier.list_outcomes(target).filter(|outcome| outcome.kind.is_terminal()) {
             orders.remove(&outcome.command);
         }
-        let held = courier.list_bundles(target).filter_map(|(id, bundle)| Some((*id, bundle.leaf.entry.get_order()?)));
-        let commands = held.filter(|(_, order)| !order.action.is_control());
-        orders.extend(commands.map(|(id, order)| (id, OrderSummary::new(order, registry))));
+        let held =
+            courier.list_bundles(target).filter_map(|(id, bundle)| Some((*id, bundle.leaf.entry.get_command()?)));
+        let commands = held.filter(|(_, command)| !command.order.action.is_control());
+        orders.extend(commands.map(|(id, command)| (id, OrderSummary::from_command(command, registry))));
         orders.into_values().collect()
     }
 }
@@ -54,9 +55,9 @@ pub fn find_excess_order(
     let held = held.iter().filter(|order| !new_ids.contains(&order.id));
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for order in held.chain(new_orders) {
-        groups.entry((order.satellite, order.owner, order.class == CommandClass::Hazardous)).or_default().push(order);
+        groups.entry((order.satellite, order.is_in_sequence, order.owner, order.class)).or_default().push(order);
     }
-    groups.into_iter().find_map(|((satellite, ..), orders)| {
+    groups.into_iter().find_map(|((satellite, is_in_sequence, ..), orders)| {
         let contacts = plan.get_contacts().iter().filter(|contact| contact.receiver == satellite);
         let (uplinks, crosslinks): (Vec<&Contact>, Vec<_>) = contacts.partition(|contact| contact.sender.is_center());
         let mut gaps = BTreeMap::<_, Vec<_>>::new();
@@ -67,16 +68,42 @@ pub fn find_excess_order(
             let (start, end) = gap?;
             let crosslink_count = crosslinks.iter().filter(|contact| (start..end).contains(&contact.start)).count();
             let capacity = OPERATOR_SHARE_BYTES + crosslink_count * CARRIAGE_BUDGET_BYTES;
-            let mut byte_count = 0;
+            let limits = GateLimits::default();
+            let mut free_count =
+                if is_in_sequence { limits.get_max_sequence_count() } else { limits.max_pending_count } / 2;
             // The commands that the gate has accepted take no space in the store.
-            let mut stored = orders.iter().skip(GateLimits::default().max_pending_count / 2);
+            let mut stored = orders.iter().skip_while(|order| {
+                let weight = if is_in_sequence { GateLimits::weigh_sequence_order(order.size as usize) } else { 1 };
+                free_count.checked_sub(weight).inspect(|count| free_count = *count).is_some()
+            });
+            let mut byte_count = 0;
             let excess = stored.find(|order| {
                 byte_count += estimate_bundle_bytes(order);
                 byte_count > capacity && new_ids.contains(&order.id)
             })?;
-            Some(ExcessOrder { command: excess.id, satellite, gap_start: start, gap_end: end })
+            Some(ExcessOrder {
+                command: excess.id,
+                limit: ExceededLimit::Satellite { satellite, gap_start: start, gap_end: end },
+            })
         })
     })
+}
+
+/// Returns the first of `new_orders` that the validators of `center` would defer. `open` are the commands that they have released.
+pub fn find_deferred_order<'a>(
+    center: NodeId,
+    open: impl Iterator<Item = (&'a CommandId, PrincipalId)>,
+    new_orders: &[OrderSummary],
+) -> Option<ExcessOrder> {
+    let new_ids = BTreeSet::from_iter(new_orders.iter().map(|order| order.id));
+    let mut counts = BTreeMap::<_, usize>::new();
+    open.filter(|(id, _)| !new_ids.contains(id)).for_each(|(_, author)| *counts.entry(Some(author)).or_default() += 1);
+    let excess = new_orders.iter().find(|order| {
+        let count = counts.entry(order.owner).or_default();
+        *count += 1;
+        *count > MAX_OPEN_COMMANDS_PER_AUTHOR
+    })?;
+    Some(ExcessOrder { command: excess.id, limit: ExceededLimit::Center(center) })
 }
 
 /// Returns the period between two planned uplinks that holds every start time of `order`, if there is one.
@@ -89,7 +116,7 @@ fn find_gap(uplinks: &[&Contact], order: &OrderSummary) -> Option<(MissionTime, 
 
 /// Adds the signatures, the inclusion proof, and the receipt or root proof.
 fn estimate_bundle_bytes(order: &OrderSummary) -> usize {
-    order.size as usize + if order.class == CommandClass::Hazardous { 2048 } else { 1024 }
+    order.size as usize + if order.class == CommandClass::Hazardous || order.is_in_sequence { 2048 } else { 1024 }
 }
 
 #[cfg(test)]
@@ -118,8 +145,30 @@ mod tests {
             not_after: convert_hours(48),
             size: 3072,
             image: None,
+            is_in_sequence: false,
         };
         numbers.map(create_order).collect()
+    }
+
+    /// The gate takes 4,096 orders, and the store 455.
+    #[test]
+    fn refuse_only_commands_of_sequences_beyond_their_own_capacity() {
+        let plan = ContactPlan::new([0, 6].map(|hour| create_contact(NodeId::FIRST_CENTER, hour)));
+        let mut orders = create_orders(0..5000, 3);
+        orders.iter_mut().for_each(|order| (order.size, order.is_in_sequence) = (256, true));
+        let excess = find_excess_order(&plan, &create_orders(5000..5384, 3), &orders).unwrap();
+        assert_eq!(excess.command, orders[4096 + 455].id);
+    }
+
+    #[test]
+    fn refuse_the_first_order_that_validators_would_defer() {
+        let orders = create_orders(0..MAX_OPEN_COMMANDS_PER_AUTHOR as u32 + 2, 3);
+        let (open, new_orders) = orders.split_at(MAX_OPEN_COMMANDS_PER_AUTHOR - 1);
+        for (author, expected) in [(PrincipalId(1), Some(new_orders[1].id)), (PrincipalId(2), None)] {
+            let excess =
+                find_deferred_order(NodeId::FIRST_CENTER, open.iter().map(|order| (&order.id, author)), new_orders);
+            assert_eq!(excess.map(|excess| excess.command), expected);
+        }
     }
 
     /// The gate takes 128 orders, and the store 256.

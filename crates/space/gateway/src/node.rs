@@ -1,7 +1,7 @@
 //! The gateway as a state machine.
 
 use crate::accounting::{Accounting, list_receipt_messages};
-use crate::capacity::{Announcements, find_excess_order};
+use crate::capacity::{Announcements, find_deferred_order, find_excess_order};
 use crate::confirmations::Confirmations;
 use crate::endorsement_collector::EndorsementCollector;
 use crate::pass_log::PassLog;
@@ -147,7 +147,7 @@ impl GatewayMachine for GatewayNode {
         let log_requests = self.accounting.outbox.take_requests(now, self.relay.get_setup(), root);
         wan_messages.extend(self.accounting.take_wan_messages(&self.relay));
         // The outbox comes first: an outcome that the courier has stored is not received, and so not queued, again.
-        let mut writes = Vec::from_iter(self.accounting.outbox.take_write());
+        let mut writes = self.accounting.outbox.take_writes(root.registry.get_format());
         writes.extend(self.relay.take_vote_state().map(|votes| Write::new(RecordName::Votes, votes)));
         writes.extend(self.sequencer.take_durable_state().map(|state| Write::new(RecordName::Sequencer, state)));
         writes.extend(self.relay.take_courier_writes(now));
@@ -246,7 +246,11 @@ impl GatewayMachine for GatewayNode {
         let targets = std::collections::BTreeSet::from_iter(orders.iter().map(|order| order.satellite));
         let list_open = |target| self.announcements.list_open_orders(now, self.relay.get_courier(), registry, target);
         let held = Vec::from_iter(targets.into_iter().flat_map(list_open));
-        let excess = find_excess_order(self.relay.get_plans().get_current_plan(), &held, orders);
+        let excess = find_excess_order(self.relay.get_plans().get_current_plan(), &held, orders).or_else(|| {
+            let bundles = self.relay.get_courier().list_all_commands();
+            let own_bundles = bundles.filter(|(_, bundle)| bundle.get_checkpoint().log.center == self.get_center());
+            find_deferred_order(self.get_center(), own_bundles.map(|(id, bundle)| (id, bundle.leaf.client)), orders)
+        });
         if let (Some(uploader), None) = (uploader, excess) {
             self.relay.get_courier_mut().retain_images(uploader, orders);
             self.announcements.insert_orders(now, orders);

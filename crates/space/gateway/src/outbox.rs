@@ -16,6 +16,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const FORMAT_VERSION: u8 = 2;
+/// A record of this version holds only the entries that are newer than [`RecordName::OutboxBase`].
+const PARTIAL_FORMAT_VERSION: u8 = 3;
+/// The record is written for each new entry, so beyond this size its entries move to the base.
+const MAX_PARTIAL_BYTES: usize = 64 * 1024;
 /// Identifies a request whose receipt changes nothing.
 const UNTRACKED_ID: u64 = u64::MAX;
 /// Uplinks and reports have separate capacities, so that no satellite can stop an uplink.
@@ -66,11 +70,47 @@ pub struct OutboxRecord(Vec<QueuedEntry>);
 /// The record of format version 1: the center, entry and due time by identifier, and the next identifier.
 type OutboxRecordV1 = (BTreeMap<u64, (NodeId, Arc<Entry>, MissionTime)>, u64);
 
+/// The bytes of this gateway's own entries, and the number of each peer's copies.
+struct Usage {
+    deliveries: ShareUsage,
+    reports: ShareUsage,
+    copy_counts: BTreeMap<Share, usize>,
+}
+
+impl Default for Usage {
+    fn default() -> Self {
+        let [deliveries, reports] =
+            [MAX_DELIVERY_BYTES, MAX_REPORT_BYTES].map(|capacity| ShareUsage::new(capacity, []));
+        Self { deliveries, reports, copy_counts: BTreeMap::new() }
+    }
+}
+
+impl Usage {
+    /// Adds `queued` if `is_present`, and removes it otherwise.
+    fn update_entry(&mut self, queued: &QueuedEntry, is_present: bool) {
+        let usage = match queued.share {
+            Share::Uploader(_) => {
+                let count = self.copy_counts.entry(queued.share).or_default();
+                return *count = if is_present { *count + 1 } else { *count - 1 };
+            }
+            Share::Operator(..) => &mut self.deliveries,
+            Share::Satellite(_) | Share::Superseded => &mut self.reports,
+        };
+        let apply_size = if is_present { ShareUsage::add_size } else { ShareUsage::subtract_size };
+        apply_size(usage, queued.share, codec::get_encoded_size(queued));
+    }
+}
+
 #[derive(Default)]
 pub struct Outbox {
     entries: BTreeMap<u64, QueuedEntry>,
     ids_by_hash: BTreeMap<Hash, u64>,
+    /// The entries that are not [`Progress::GroundFinal`].
+    unlogged_ids: BTreeSet<u64>,
+    usage: Usage,
     next_id: u64,
+    /// The entries below this identifier are in the base record.
+    base_end_id: u64,
     /// The time for which the root has advanced since the start.
     root_progress_ms: u64,
     last_head_time: Option<MissionTime>,
@@ -88,17 +128,20 @@ impl Outbox {
     /// Returns the outbox, and whether it is known to hold every report that is not root-final.
     pub fn from_records(records: &mut Records) -> (Self, bool) {
         let mut outbox = Self::default();
-        if records.get_version(RecordName::Outbox) != Some(FORMAT_VERSION) {
+        let base: Option<OutboxRecord> = records.take_record(RecordName::OutboxBase);
+        let Some(version @ (FORMAT_VERSION | PARTIAL_FORMAT_VERSION)) = records.get_version(RecordName::Outbox) else {
             let (entries, _): OutboxRecordV1 = records.take_record(RecordName::Outbox).unwrap_or_default();
             entries.into_values().for_each(|(center, entry, _)| outbox.queue_entry(center, entry, Share::Superseded));
             return (outbox, false);
-        }
-        let Some(OutboxRecord(entries)) = records.take_versioned_record(RecordName::Outbox, FORMAT_VERSION) else {
-            return (outbox, false);
         };
-        entries.into_iter().for_each(|queued| outbox.queue_entry(queued.center, queued.entry, queued.share));
+        let base = if version == FORMAT_VERSION { Some(OutboxRecord(Vec::new())) } else { base };
+        let parts = [base, records.take_versioned_record(RecordName::Outbox, version)];
+        let is_complete = parts.iter().all(Option::is_some);
+        for queued in parts.into_iter().flatten().flat_map(|record| record.0) {
+            outbox.queue_entry(queued.center, queued.entry, queued.share);
+        }
         outbox.has_additions = false;
-        (outbox, true)
+        (outbox, is_complete)
     }
 
     pub fn get_entry_count(&self) -> usize {
@@ -107,16 +150,15 @@ impl Outbox {
 
     /// Counts the entries that have no receipt.
     pub fn count_unlogged_entries(&self) -> usize {
-        self.entries.values().filter(|queued| !matches!(queued.progress, Progress::GroundFinal { .. })).count()
+        self.unlogged_ids.len()
     }
 
     pub fn get_exhausted_shares(&mut self) -> &BTreeSet<Share> {
         self.exhausted_shares.get_or_insert_with(|| {
-            let own_entries = self.entries.values().filter(|queued| !queued.is_copy());
-            let sizes = own_entries.map(|queued| (queued.share, codec::get_encoded_size(queued)));
-            let (deliveries, reports): (Vec<_>, _) = sizes.partition(|(share, _)| matches!(share, Share::Operator(..)));
-            let usages = [ShareUsage::new(MAX_DELIVERY_BYTES, deliveries), ShareUsage::new(MAX_REPORT_BYTES, reports)];
-            usages.iter().flat_map(ShareUsage::list_exhausted_shares).collect()
+            [&self.usage.deliveries, &self.usage.reports]
+                .into_iter()
+                .flat_map(ShareUsage::list_exhausted_shares)
+                .collect()
         })
     }
 
@@ -127,7 +169,10 @@ impl Outbox {
             return;
         }
         let (final_centers, progress, timeout_count) = Default::default();
-        self.entries.insert(self.next_id, QueuedEntry { center, entry, share, final_centers, progress, timeout_count });
+        let queued = QueuedEntry { center, entry, share, final_centers, progress, timeout_count };
+        self.usage.update_entry(&queued, true);
+        self.entries.insert(self.next_id, queued);
+        self.unlogged_ids.insert(self.next_id);
         self.ids_by_hash.insert(hash, self.next_id);
         self.next_id += 1;
         self.has_additions = true;
@@ -138,7 +183,7 @@ impl Outbox {
     /// Queues the copy of an entry that the gateway `peer` is about to log at `center`.
     pub fn queue_copy(&mut self, peer: NodeId, center: NodeId, delivery: Delivery) {
         let share = get_copy_share(peer);
-        if self.entries.values().filter(|queued| queued.share == share).count() >= MAX_COPY_COUNT {
+        if self.usage.copy_counts.get(&share) >= Some(&MAX_COPY_COUNT) {
             return tracing::debug!(%peer, "dropped the copy of an uplink above the limit of {MAX_COPY_COUNT}");
         }
         self.queue_entry(center, Arc::new(Entry::Delivery(Box::new(delivery))), share);
@@ -176,7 +221,10 @@ impl Outbox {
                 queued.progress = Progress::Due;
                 self.has_due_entries = true;
             }
-            _ => queued.progress = Progress::GroundFinal { center, root_progress_ms: self.root_progress_ms },
+            _ => {
+                queued.progress = Progress::GroundFinal { center, root_progress_ms: self.root_progress_ms };
+                self.unlogged_ids.remove(&id);
+            }
         }
     }
 
@@ -197,6 +245,7 @@ impl Outbox {
         } else if matches!(queued.progress, Progress::GroundFinal { center: receipt_center, .. } if receipt_center == center)
         {
             queued.progress = Progress::Due;
+            self.unlogged_ids.insert(id);
             self.has_due_entries = true;
         }
     }
@@ -207,7 +256,7 @@ impl Outbox {
         self.root_progress_ms += interval_ms.min(MAX_HEAD_INTERVAL_MS);
         // The head may also have opened a log.
         self.has_due_entries = true;
-        for queued in self.entries.values_mut() {
+        for (id, queued) in &mut self.entries {
             match &mut queued.progress {
                 Progress::Due => {}
                 Progress::Submitted { has_epoch_closed: is_affected, .. } => *is_affected |= has_epoch_closed,
@@ -217,6 +266,7 @@ impl Outbox {
                     queued.timeout_count += u32::from(has_timed_out);
                     if has_timed_out || has_epoch_closed {
                         queued.progress = Progress::Due;
+                        self.unlogged_ids.insert(*id);
                     }
                 }
             }
@@ -235,7 +285,8 @@ impl Outbox {
             return requests;
         }
         let mut deadlines = Vec::new();
-        for (&id, queued) in &mut self.entries {
+        for &id in &self.unlogged_ids {
+            let queued = self.entries.get_mut(&id).expect("unlogged_ids names only queued entries");
             if matches!(queued.progress, Progress::Due) {
                 let attempts = if queued.is_copy() { LogAttempts::create_delayed(now) } else { LogAttempts::default() };
                 queued.progress = Progress::Submitted { has_epoch_closed: false, attempts };
@@ -259,20 +310,34 @@ impl Outbox {
         requests
     }
 
-    pub fn take_write(&mut self) -> Option<Write> {
+    /// Returns the writes that are due, in their order. Release a96668e5 reads no base, so format 3 has none.
+    pub fn take_writes(&mut self, format: FleetFormat) -> Vec<Write> {
         let is_due = self.has_additions || (self.has_removals && self.entries.is_empty());
         if !is_due {
-            return None;
+            return Vec::new();
         }
         self.has_additions = false;
         self.has_removals = false;
-        let record = OutboxRecord(self.entries.values().cloned().collect());
-        Some(Write::with_version(RecordName::Outbox, FORMAT_VERSION, record))
+        let copy_entries =
+            |first_id: u64| OutboxRecord(self.entries.range(first_id..).map(|(_, queued)| queued.clone()).collect());
+        let needs_base = self.entries.first_key_value().is_some_and(|(id, _)| *id < self.base_end_id);
+        let record = copy_entries(self.base_end_id);
+        if format < FleetFormat::V4 || codec::get_encoded_size(&record) <= MAX_PARTIAL_BYTES {
+            let version = if needs_base { PARTIAL_FORMAT_VERSION } else { FORMAT_VERSION };
+            return vec![Write::with_version(RecordName::Outbox, version, record)];
+        }
+        self.base_end_id = self.next_id;
+        vec![
+            Write::new(RecordName::OutboxBase, copy_entries(0)),
+            Write::with_version(RecordName::Outbox, PARTIAL_FORMAT_VERSION, OutboxRecord(Vec::new())),
+        ]
     }
 
     fn remove_entry(&mut self, id: u64) {
         if let Some(queued) = self.entries.remove(&id) {
             self.ids_by_hash.remove(&hash_entry(&queued.entry));
+            self.unlogged_ids.remove(&id);
+            self.usage.update_entry(&queued, false);
             self.has_removals = true;
             self.exhausted_shares = None;
         }
@@ -315,11 +380,33 @@ mod tests {
         let open_outbox = |bytes: Vec<u8>| Outbox::from_records(&mut Records([(RecordName::Outbox, bytes)].into()));
         let (mut outbox, is_complete) = open_outbox(version_1);
         assert_eq!(
-            (outbox.take_write().unwrap().value.unwrap().encode_value(), is_complete),
+            (outbox.take_writes(FleetFormat::V4).remove(0).value.unwrap().encode_value(), is_complete),
             (version_2.clone(), false)
         );
         let (outbox, is_complete) = open_outbox(version_2);
         assert!(is_complete && outbox.needs_proof(&create_entry(9, 4), CENTERS[0]));
+    }
+
+    #[test]
+    fn write_little_per_entry_and_restore_all_entries_after_an_interruption_at_any_write() {
+        let mut outbox = Outbox::default();
+        let mut disk = BTreeMap::new();
+        let mut written_bytes = 0;
+        for number in 0..200 {
+            outbox.queue_entry(CENTERS[0], create_entry(number, 4096), Share::Superseded);
+            let writes = outbox.take_writes(FleetFormat::V4);
+            let write_count = writes.len();
+            for (index, write) in writes.into_iter().enumerate() {
+                written_bytes += write.value.as_ref().unwrap().encode_value().len();
+                orbital_relay::apply_writes(&mut disk, [write]);
+                let (restored, is_complete) = Outbox::from_records(&mut Records::from(&disk));
+                let min_count = number as usize + usize::from(index + 1 == write_count);
+                assert!(is_complete && restored.get_entry_count() >= min_count, "entry {number}, write {index}");
+            }
+        }
+        assert!(written_bytes < 200 * MAX_PARTIAL_BYTES, "{written_bytes}");
+        disk.remove(&RecordName::OutboxBase);
+        assert!(!Outbox::from_records(&mut Records::from(&disk)).1);
     }
 
     #[test]

@@ -1,17 +1,23 @@
 //! A node's durable state, as named records that are replaced whole.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Hash, codec};
+use orbital_protocol::{Hash, NodeId, codec};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 const RECORD_FORMAT_VERSION: u8 = 1;
 
+/// The critical records of one poll are written in this order, and so are the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum RecordName {
+    /// Two earlier states of a satellite's gate. [`Self::Votes`] may name one, and then holds only the changes since.
+    EvenGateBase,
+    OddGateBase,
     /// The root replica's state, and on a satellite also the gate's, so that neither can outlive the other.
     Votes,
+    /// The older entries of a large [`Self::Outbox`].
+    OutboxBase,
     /// A gateway's entries that no ledger has confirmed yet.
     Outbox,
     /// A gateway's votes in the sequencer.
@@ -20,6 +26,8 @@ pub enum RecordName {
     PrincipalKeys,
     /// The cancellations that their targets have not signed for.
     Cancellations,
+    /// In format 4, the outcomes of one satellite that a gateway holds.
+    Reports(NodeId),
     /// Outcomes in transit, and on a satellite also bundles.
     Courier,
     /// The changes to the contact plan.
@@ -35,7 +43,17 @@ pub enum RecordName {
 impl RecordName {
     /// A critical record must be durable before any other effect of its poll. Peers can replace the others.
     pub fn is_critical(self) -> bool {
-        matches!(self, Self::Votes | Self::Outbox | Self::Sequencer | Self::PrincipalKeys | Self::Cancellations)
+        matches!(
+            self,
+            Self::EvenGateBase
+                | Self::OddGateBase
+                | Self::Votes
+                | Self::OutboxBase
+                | Self::Outbox
+                | Self::Sequencer
+                | Self::PrincipalKeys
+                | Self::Cancellations
+        )
     }
 }
 
@@ -65,6 +83,12 @@ impl Records {
         let value = codec::decode_versioned(version, self.0.get(&name)?).ok()?;
         self.0.remove(&name);
         Some(value)
+    }
+
+    /// Removes each [`RecordName::Reports`], and returns those that decode. Peers can replace the others.
+    pub fn take_report_records<T: BorshDeserialize>(&mut self) -> Vec<T> {
+        let records = self.0.extract_if(.., |name, _| matches!(name, RecordName::Reports(_)));
+        records.filter_map(|(_, bytes)| codec::decode_versioned(RECORD_FORMAT_VERSION, &bytes).ok()).collect()
     }
 
     pub(crate) fn take_blob_records(&mut self) -> BTreeMap<Hash, Vec<u8>> {

@@ -84,12 +84,14 @@ impl Relay {
             Some(COURIER_RECORD_VERSION) => records.take_versioned_record(RecordName::Courier, COURIER_RECORD_VERSION),
             _ => records.take_record(RecordName::Courier).map(|old: CourierStateV1| old.migrate_state(now)),
         };
+        let mut stored = stored.unwrap_or_default();
+        stored.add_reports(records.take_report_records());
         let blobs = match setup.blob_disk.clone() {
             Some(disk) => StoredBlobs::open_disk(disk),
             None => StoredBlobs::from_records(&records.take_blob_records()),
         };
         let cancellations = records.take_record(RecordName::Cancellations).unwrap_or_default();
-        let courier = Courier::new(now, courier_config, root.clone(), stored.unwrap_or_default(), cancellations, blobs);
+        let courier = Courier::new(now, courier_config, root.clone(), stored, cancellations, blobs);
         let plans = Plans::new(
             now,
             setup.node,
@@ -385,6 +387,13 @@ impl Relay {
                 None => Write { name: RecordName::Blob(name), value: None },
             }));
             writes.extend(self.protocols.plans.take_state().map(|state| Write::new(RecordName::PlanChanges, state)));
+            // Release a96668e5 reads the reports only from the courier's record.
+            if self.setup.node.is_center() && self.root.registry.get_format() >= FleetFormat::V4 {
+                writes.extend(courier.take_report_changes().into_iter().map(|(satellite, reports)| Write {
+                    name: RecordName::Reports(satellite),
+                    value: reports.map(crate::RecordValue::new),
+                }));
+            }
             let state = courier.take_state();
             writes.extend(state.map(|state| Write::with_version(RecordName::Courier, COURIER_RECORD_VERSION, state)));
         }

@@ -13,12 +13,12 @@ mod node;
 mod process;
 mod reporter;
 mod udp_forwarder;
+mod vote_record;
 
 pub use execution_log::{ExecutionLog, ExecutionRecord, read_executions};
 pub use installation::{initialize_counter, is_provisioned, provision_satellite};
-pub use node::{
-    SatelliteEffects, SatelliteMachine, SatelliteNode, VoteRecord, create_provisioning_write, take_vote_record,
-};
+pub use node::{SatelliteEffects, SatelliteMachine, SatelliteNode};
 pub use orbital_command::{Blob, Execution, ExecutionRequest, ExecutionResult, FlightSoftware};
 pub use process::{SatelliteProcess, run_satellite};
 pub use udp_forwarder::UdpForwarder;
+pub use vote_record::{VoteRecord, create_provisioning_write, take_vote_record};

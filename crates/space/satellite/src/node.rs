@@ -1,23 +1,15 @@
 //! The satellite as a state machine.
 
 use crate::reporter::{Reporter, is_rejoining};
-use orbital_command::courier::{self, OutcomeChainState, Source};
-use orbital_command::{
-    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateStateV1, GateWrite,
-};
+use crate::vote_record::VoteRecordWriter;
+use orbital_command::courier::{self, Source};
+use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateWrite};
 use orbital_protocol::*;
 use orbital_relay::{
-    NodeEvent, NodeSetup, Radio, RadioNode, RecordName, Records, Relay, StoredState, Transmit, UnreadableRecord, Write,
+    NodeEvent, NodeSetup, Radio, RadioNode, Records, Relay, StoredState, Transmit, UnreadableRecord, Write,
 };
 use orbital_root::VotingStatus;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-
-/// The format version of [`VoteRecord`].
-const VOTE_RECORD_VERSION: u8 = 2;
-
-/// The votes, the gate's state and the outcome chain are one record, so that none can outlive the others.
-pub type VoteRecord = (StoredState, GateState, Arc<OutcomeChainState>);
 
 /// The driver must make `writes` durable before it sends `transmits` or dispatches `request`. Otherwise a restarted
 /// satellite could sign two conflicting votes, or run a command twice.
@@ -58,24 +50,6 @@ pub trait SatelliteMachine: RadioNode {
     fn handle_execution_result(&mut self, now: MissionTime, command: CommandId, result: ExecutionResult);
 }
 
-/// Returns the only record of a satellite that has never run. A satellite without it must rejoin before it votes.
-pub fn create_provisioning_write(counter: Option<u64>) -> Write {
-    create_vote_write((StoredState::Provisioned, GateState::create_provisioned(counter), Arc::default()))
-}
-
-fn create_vote_write(record: VoteRecord) -> Write {
-    Write::with_version(RecordName::Votes, VOTE_RECORD_VERSION, record)
-}
-
-/// Removes and decodes a satellite's vote record of either format version.
-pub fn take_vote_record(now: MissionTime, records: &mut Records) -> Option<VoteRecord> {
-    if records.get_version(RecordName::Votes)? == VOTE_RECORD_VERSION {
-        return records.take_versioned_record(RecordName::Votes, VOTE_RECORD_VERSION);
-    }
-    let (votes, gate_state): (StoredState, GateStateV1) = records.take_record(RecordName::Votes)?;
-    Some((votes, gate_state.migrate_state(now), Arc::default()))
-}
-
 pub struct SatelliteNode {
     relay: Relay,
     gate: Gate,
@@ -84,9 +58,12 @@ pub struct SatelliteNode {
     past_executions: BTreeMap<CommandId, MissionTime>,
     /// The newest state of the replica, to write again with each state of the gate.
     votes: StoredState,
+    writer: VoteRecordWriter,
     reporter: Reporter,
     /// The inputs with which the gate last ran.
     gate_revision: Option<InputRevision>,
+    /// The gate has refused a bundle under those inputs, and may take it later.
+    has_refused_bundle: bool,
     /// The clock's reading at the start.
     start_time: MissionTime,
     uptime_ms: Option<u64>,
@@ -106,10 +83,11 @@ struct InputRevision {
 
 impl SatelliteNode {
     pub fn new(now: MissionTime, setup: NodeSetup, mut records: Records) -> Self {
-        let (votes, gate_state, chain_state) = take_vote_record(now, &mut records).unwrap_or_default();
         let NodeSetup { node: satellite, entropy, clock_speed, counter, gate_limits, .. } = setup;
+        let boot = BootId::derive(&entropy);
+        let (writer, (votes, gate_state, chain_state)) = VoteRecordWriter::open(now, boot, &mut records);
         let mut relay = Relay::new(now, setup, votes.clone(), &mut records);
-        let config = GateConfig { satellite, boot: BootId::derive(&entropy), clock_speed, limits: gate_limits };
+        let config = GateConfig { satellite, boot, clock_speed, limits: gate_limits };
         let (mut gate, first_write) = Gate::new(now, config, gate_state, counter);
         // The gate still holds the commands from before an earlier start from an old disk, whose lost vote may yet appear.
         if !gate.create_chain_config().is_disk_current || chain_state.has_unproven_old_disk_start() {
@@ -133,8 +111,10 @@ impl SatelliteNode {
             first_write: Some(first_write),
             past_executions: BTreeMap::new(),
             votes,
+            writer,
             reporter,
             gate_revision: None,
+            has_refused_bundle: false,
             start_time: now,
             uptime_ms: None,
             unreadable_records: records.into_unreadable_records(),
@@ -187,8 +167,10 @@ impl SatelliteNode {
         if self.first_write.is_some() || (self.gate_revision == Some(revision) && now < self.gate.get_deadline()) {
             return None;
         }
-        self.gate_revision = Some(revision);
-        self.admit_bundles(revision);
+        let has_new_inputs = self.gate_revision.replace(revision) != Some(revision);
+        if std::mem::take(&mut self.has_refused_bundle) || has_new_inputs {
+            self.admit_bundles(revision);
+        }
         provide_gate_inputs(&self.relay, revision, &self.past_executions, |inputs| self.gate.poll_request(inputs))
     }
 
@@ -209,7 +191,10 @@ impl SatelliteNode {
             let admit_bundle = |inputs: &GateInputs| self.gate.handle_bundle(inputs, &bundle, has_chain_capacity);
             match provide_gate_inputs(&self.relay, revision, &self.past_executions, admit_bundle) {
                 Ok(()) => self.relay.get_courier_mut().record_admission(&bundle),
-                Err(error) => tracing::debug!(%command, %error, "the gate ignored a command"),
+                Err(error) => {
+                    self.has_refused_bundle = true;
+                    tracing::debug!(%command, %error, "the gate ignored a command");
+                }
             }
         }
     }
@@ -295,8 +280,11 @@ impl SatelliteMachine for SatelliteNode {
         let gate_write = self.take_gate_write();
         let is_counter_increment_due = gate_write.as_ref().is_some_and(|write| write.is_counter_increment_due);
         let chain_state = self.relay.get_courier_mut().take_chain_state();
-        let vote_write = gate_write.map(|write| create_vote_write((self.votes.clone(), write.state, chain_state)));
-        let writes = vote_write.into_iter().chain(self.relay.take_courier_writes(now)).collect();
+        let format = self.relay.get_root_state().registry.get_format();
+        let mut writes = gate_write.map_or_else(Vec::new, |write| {
+            self.writer.create_writes(format, &mut self.gate, (self.votes.clone(), write.state, chain_state))
+        });
+        writes.extend(self.relay.take_courier_writes(now));
         let mut events = self.relay.take_events();
         events.extend(outcomes.into_iter().map(NodeEvent::Outcome));
         SatelliteEffects { is_counter_increment_due, writes, transmits, request, events }

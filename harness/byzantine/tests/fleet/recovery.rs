@@ -33,7 +33,10 @@ fn never_repeat_command_after_wipe() {
     let burn = fleet.submit_burn(TARGET);
     fleet.wait_for_outcome(TARGET, burn, Executed);
     // No node remembers the outcome, so only the incarnation protects the command.
-    fleet.disks.values_mut().for_each(|disk| drop(disk.remove(&RecordName::Courier)));
+    fleet
+        .disks
+        .values_mut()
+        .for_each(|disk| disk.retain(|name, _| !matches!(name, RecordName::Courier | RecordName::Reports(_))));
     fleet.disks.remove(&TARGET);
     CENTERS.into_iter().for_each(|center| fleet.stop_node(center));
     (1..=SATELLITE_COUNT).for_each(|number| fleet.start_node(NodeId(number)));

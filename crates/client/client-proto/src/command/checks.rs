@@ -67,10 +67,32 @@ impl Client {
         is_draft: bool,
     ) -> Result<(), ClientError> {
         let registry = &self.get_session().get_head().state.registry;
-        let waits_on_board =
-            |order: &CommandOrder| order.get_start_time() > order.extensions.issued_at.unwrap_or_default();
-        let summaries = orders.iter().filter(|order| !order.action.is_control()).filter_map(|order| {
-            Some(OrderSummary::new(order, registry)).filter(|summary| summary.image.is_some() || waits_on_board(order))
+        let summaries = split_sequences(orders, registry).flat_map(|members| {
+            members.iter().map(|order| {
+                let is_in_sequence = members.len() > 1 && order.execute_at.is_some();
+                (*order, OrderSummary { is_in_sequence, ..OrderSummary::new(order, registry) })
+            })
+        });
+        self.announce_summaries(center, summaries.collect(), is_draft).await
+    }
+
+    /// Like [`Self::announce_orders`], for orders that are signed already.
+    pub async fn announce_commands(&self, center: NodeId, commands: &[&SignedCommand]) -> Result<(), ClientError> {
+        let registry = &self.get_session().get_head().state.registry;
+        let summaries = commands.iter().map(|command| (&command.order, OrderSummary::from_command(command, registry)));
+        self.announce_summaries(center, summaries.collect(), false).await
+    }
+
+    async fn announce_summaries(
+        &self,
+        center: NodeId,
+        summaries: Vec<(&CommandOrder, OrderSummary)>,
+        is_draft: bool,
+    ) -> Result<(), ClientError> {
+        let registry = &self.get_session().get_head().state.registry;
+        let summaries = summaries.into_iter().filter_map(|(order, summary)| {
+            let waits_on_board = order.get_start_time() > order.extensions.issued_at.unwrap_or_default();
+            (!order.action.is_control() && (summary.image.is_some() || waits_on_board)).then_some(summary)
         });
         let orders = Vec::from_iter(summaries);
         if orders.is_empty() || registry.get_format() < FleetFormat::V4 {

@@ -83,11 +83,9 @@ impl SubmissionRequest {
         let submission = &self.signed.submission;
         let check = async {
             check.await?;
-            let new_orders = submission.entries.iter().filter_map(|entry| match entry {
-                Entry::Command(command) if command.signatures.len() <= 1 => Some(&command.order),
-                _ => None,
-            });
-            ApiResult::Ok(client.announce_orders(self.get_center(), &new_orders.collect::<Vec<_>>(), false).await?)
+            let commands = submission.entries.iter().filter_map(Entry::get_command);
+            let new_commands = Vec::from_iter(commands.filter(|command| command.signatures.len() <= 1));
+            ApiResult::Ok(client.announce_commands(self.get_center(), &new_commands).await?)
         };
         let check_time = match self.state.passed_checks.take_check_time(submission) {
             Some(time) => Ok(time),

@@ -52,7 +52,7 @@ pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
 pub use session::{CARRIAGE_BUDGET_BYTES, SessionKind, Urgency};
 pub use shares::{Share, ShareUsage, interleave_shares};
-pub use state::{CourierState, CourierStateV1};
+pub use state::{CourierState, CourierStateV1, SatelliteReports};
 
 use crate::gate::get_command;
 use crate::{Blob, BlobRecord, HOUR_MS, StoredBlobs};
@@ -66,7 +66,7 @@ use image_order::ImageStore;
 use intake::Deferred;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
-use outcome_store::OutcomeStore;
+use outcome_store::{OutcomeStore, StoreId};
 use report_store::ReportStore;
 use routing::Router;
 use session::{CourierSession, PeerState};
@@ -103,7 +103,8 @@ const SATELLITE_LIMITS: Limits = Limits {
 /// What a satellite stores of one operator's commands of one class, besides those that its gate has accepted.
 pub const OPERATOR_SHARE_BYTES: usize = SATELLITE_LIMITS.bundle_bytes / bundles::GROUP_SHARE_DIVISOR;
 const GATEWAY_LIMITS: Limits = Limits {
-    bundle_bytes: 8 << 20,
+    // One operator's half holds about 70,000 commands. Those that are on board are evicted first.
+    bundle_bytes: 256 << 20,
     carried_cancellation_bytes: 32 << 20,
     blob_bytes: 32 * MAX_IMAGE_BYTES as u64,
     has_blob_backups: false,
@@ -388,6 +389,11 @@ impl Courier {
         self.bundles.list_target_entries(target).map(|(command, held)| (command, &held.bundle)).chain(orders)
     }
 
+    /// Lists the commands and confirmations for all targets.
+    pub fn list_all_commands(&self) -> impl Iterator<Item = (&CommandId, &Arc<CommandBundle>)> {
+        self.bundles.list_entries().map(|(command, held)| (command, &held.bundle))
+    }
+
     /// Lists the outcomes that `satellite` has signed under any of its keys.
     pub fn list_outcomes(&self, satellite: NodeId) -> impl Iterator<Item = &Outcome> {
         self.outcomes.list_stores(satellite).flat_map(ReportStore::list_outcomes)
@@ -428,12 +434,36 @@ impl Courier {
         std::mem::take(&mut self.is_dirty).then(|| CourierState {
             bundles: (self.bundles.list_entries().filter(|_| self.config.node.is_satellite()))
                 .filter(|(command, held)| !self.is_cancelled(**command, get_command(&held.bundle)))
+                // The gate's state has these, and the node passes them to the courier at a start.
+                .filter(|(_, held)| !(held.is_in_gate && get_command(&held.bundle).sequence.is_some()))
                 .map(|(_, held)| held.clone())
                 .collect(),
-            reports: self.outcomes.reports.clone(),
+            reports: if self.outcomes.unsaved_satellites.is_some() {
+                BTreeMap::new()
+            } else {
+                self.outcomes.reports.clone()
+            },
             uploads: self.images.blobs.get_uploads().clone(),
             suffix: self.images.blobs.announced_loads.clone().into(),
         })
+    }
+
+    /// Returns the satellites whose reports have changed, with `None` if there are none left. From the first call on,
+    /// [`Self::take_state`] omits the reports, whose size is linear in the fleet's.
+    pub fn take_report_changes(&mut self) -> Vec<(NodeId, Option<SatelliteReports>)> {
+        let reports = &self.outcomes.reports;
+        let satellites = self.outcomes.unsaved_satellites.replace(BTreeSet::new());
+        self.is_dirty |= satellites.is_none();
+        let copy_reports = |satellite: NodeId| {
+            let stores =
+                StoreId::for_all_keys(satellite).into_iter().filter_map(|id| Some((id, reports.get(&id)?.clone())));
+            (satellite, Some(SatelliteReports(stores.collect())).filter(|record| !record.0.is_empty()))
+        };
+        satellites
+            .unwrap_or_else(|| reports.keys().map(|id| id.satellite).collect())
+            .into_iter()
+            .map(copy_reports)
+            .collect()
     }
 
     /// Returns the names of the blob records to write, and with `None` those to delete.
@@ -462,6 +492,13 @@ impl Courier {
     /// See [`PrincipalKeyHistory::resolve_registry`].
     fn resolve_registry(&self, signed: &SignedCommand) -> Cow<'_, Registry> {
         self.key_history.resolve_registry(self.config.verifier.get_context(), &self.root.registry, signed)
+    }
+
+    fn mark_reports_unsaved(&mut self, satellite: NodeId) {
+        match &mut self.outcomes.unsaved_satellites {
+            Some(satellites) => _ = satellites.insert(satellite),
+            None => self.is_dirty = true,
+        }
     }
 
     fn record_bundle_change(&mut self, target: NodeId) {

@@ -5,7 +5,7 @@ use super::predecessors::RequestedOutcomes;
 use super::report::Report;
 use super::report_store::{HeldReport, ReportStore};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 /// Names a [`ReportStore`]. Reports under a replaced key are logged, and change nothing else.
@@ -28,6 +28,8 @@ impl StoreId {
 #[derive(Default)]
 pub struct OutcomeStore {
     pub reports: BTreeMap<StoreId, ReportStore>,
+    /// `None` before the first [`super::Courier::take_report_changes`].
+    pub unsaved_satellites: Option<BTreeSet<NodeId>>,
     pub requested: RequestedOutcomes,
     /// Only a satellite has a chain.
     pub chain: Option<OutcomeChain>,

@@ -91,7 +91,7 @@ impl Courier {
             store.logged_head = Some(received);
             self.events.push_back(Event::ChainHead(received));
         }
-        self.is_dirty = true;
+        self.mark_reports_unsaved(peer);
         self.changes.record_change(peer);
     }
 
@@ -118,8 +118,8 @@ impl Courier {
         let node = self.config.node;
         for id in satellites.into_iter().flat_map(StoreId::for_all_keys) {
             let retention = if node.is_center() || id.satellite == node { Retention::Full } else { Retention::Window };
-            if let Some(store) = self.outcomes.reports.get_mut(&id) {
-                self.is_dirty |= store.trim_reports(now, retention);
+            if self.outcomes.reports.get_mut(&id).is_some_and(|store| store.trim_reports(now, retention)) {
+                self.mark_reports_unsaved(id.satellite);
             }
         }
     }
@@ -138,7 +138,7 @@ impl Courier {
                 self.cancellations.list_by_id(command).map(|held| (held.target, held.tag)).collect(),
             );
         }
-        self.is_dirty = true;
+        self.mark_reports_unsaved(id.satellite);
         self.changes.record_change(id.satellite);
     }
 

@@ -37,6 +37,17 @@ impl ShareUsage {
         Self { capacity, total_size: sizes.values().sum(), sizes }
     }
 
+    pub fn add_size(&mut self, share: Share, size: usize) {
+        *self.sizes.entry(share).or_default() += size;
+        self.total_size += size;
+    }
+
+    /// `share` must have been charged `size`.
+    pub fn subtract_size(&mut self, share: Share, size: usize) {
+        *self.sizes.entry(share).or_default() -= size;
+        self.total_size -= size;
+    }
+
     pub fn has_capacity(&self, share: Share) -> bool {
         self.total_size < self.capacity && !self.is_exhausted(share)
     }

@@ -20,6 +20,17 @@ pub struct CourierState {
     pub(super) suffix: StateSuffix,
 }
 
+/// The reports of one satellite, for a record of their own.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct SatelliteReports(pub(super) BTreeMap<StoreId, ReportStore>);
+
+impl CourierState {
+    /// Adds results of [`super::Courier::take_report_changes`].
+    pub fn add_reports(&mut self, records: Vec<SatelliteReports>) {
+        self.reports.extend(records.into_iter().flat_map(|record| record.0));
+    }
+}
+
 /// Omitted if both lists are empty.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct StateSuffix {

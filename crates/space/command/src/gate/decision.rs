@@ -189,7 +189,9 @@ impl Gate {
 
     /// Returns whether `command` fell due while the gate could start nothing.
     fn is_overdue(&self, command: CommandId) -> bool {
-        self.get_runnable_time(command) < self.clock.get_resume_time()
+        // The first comparison spares most commands of a long sequence the walk over their predecessors.
+        let resume_time = self.clock.get_resume_time();
+        self.state.records[&command].runnable_from < resume_time && self.get_runnable_time(command) < resume_time
     }
 
     /// In a one-way pass no peer can return outcomes.
@@ -209,7 +211,9 @@ impl Gate {
                     && (self.expects_outcomes(inputs) || !self.has_caught_up(inputs, other))
             })
         };
-        order.execute_at.is_none() && !self.is_overdue(command) && self.state.records.iter().any(awaits_peers)
+        order.execute_at.is_none()
+            && !self.is_overdue(command)
+            && self.state.records.list_pending_records().any(awaits_peers)
     }
 
     /// Returns whether a quorum of peers has neither a root head nor a valid cancellation of `command` to deliver.

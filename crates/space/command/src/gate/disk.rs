@@ -82,6 +82,11 @@ impl Gate {
         (is_due || is_forced).then(|| self.create_write(needs_next_value))
     }
 
+    /// Makes [`GateState::extract_changes`] of the later writes relative to `base`, the state of an earlier one.
+    pub fn set_base(&mut self, base: &GateState) {
+        std::sync::Arc::make_mut(&mut self.state.records).set_base(&base.records);
+    }
+
     pub(super) fn create_write(&mut self, needs_next_value: bool) -> GateWrite {
         self.counter = self.counter.map(|counter| counter + u64::from(needs_next_value));
         let completeness_time = match self.unmarked_rejoin {

@@ -14,10 +14,11 @@ mod control;
 mod decision;
 mod disk;
 mod predecessor;
+mod records;
 mod state;
 
 pub use disk::GateWrite;
-pub use state::{GateLimits, GateState, GateStateV1};
+pub use state::{GateChanges, GateLimits, GateState, GateStateV1};
 pub(crate) use state::{get_command, get_order};
 
 use crate::courier::{Briefing, ChainConfig, Tag};
@@ -132,6 +133,9 @@ pub struct Gate {
     last_started: Option<(CommandId, Record)>,
     /// The registry under which all pending commands were last authorized.
     registry_hash: Option<Hash>,
+    /// The root head and the [completeness time](Self::get_completeness_time) under which the accepted commands of sequences that
+    /// are not due were last examined. Only those, a briefing or a failure can end or hold one, and the last two reset this.
+    review_key: Option<((u32, u64), Option<MissionTime>)>,
     /// The claims that have exceeded a limit since the last poll. To verify each further bundle of a flood, at each poll, would
     /// take longer than the link's timeouts.
     refused_claims: BTreeSet<CapacityClaim>,
@@ -160,13 +164,14 @@ impl Gate {
             unmarked_rejoin: UnmarkedRejoin::from_state(&state, counter),
             counter,
             has_changed_records: true,
-            interrupted_command: state.find_started_command(),
+            interrupted_command: state.records.find_started_command(),
             holds: accepted_records.map(|(command, _)| (*command, Hold::Released)).collect(),
             restored_commands: state.list_pending_routine_commands().collect(),
             state,
             poll_time: MissionTime::ZERO,
             last_started: None,
             registry_hash: None,
+            review_key: None,
             refused_claims: BTreeSet::new(),
             new_outcomes: Vec::new(),
         };
@@ -236,6 +241,7 @@ impl Gate {
         } else {
             self.has_ignored_gateway |= peer.is_center();
         }
+        self.review_key = None;
         self.poll_time = MissionTime::ZERO;
     }
 
@@ -290,7 +296,7 @@ impl Gate {
         if order.not_after <= self.state.pruned_until && !is_exempt {
             return Err(GateError::Forgotten(order.not_after));
         }
-        let category = Category::from_order(order, &root.registry);
+        let category = Category::from_command(signed, &root.registry);
         let priority = self.compute_admission_priority(inputs, command, bundle);
         let claim = CapacityClaim::new(bundle, category, priority);
         let needs_capacity = !is_exempt && !self.state.records.contains_key(&command);
@@ -316,7 +322,7 @@ impl Gate {
         // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
         let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
         if needs_capacity
-            && !self.state.reserve_capacity(agreed_time, &record, self.config.limits.add_reserves(priority))
+            && !self.state.reserve_capacity(agreed_time, &record, self.config.limits.add_reserves(category, priority))
         {
             self.refused_claims.insert(claim);
             return Err(GateError::Full);
@@ -357,14 +363,19 @@ impl Gate {
     /// Applies cancellations and confirmations, refuses what can no longer run, and starts the next command that is due.
     pub fn poll_request(&mut self, inputs: &GateInputs) -> Option<ExecutionRequest> {
         self.refused_claims.clear();
-        self.end_void_commands(inputs);
+        let review_key = Some((inputs.head_position, self.get_completeness_time()));
+        let due_horizon = self.clock.get_bounds().latest;
+        self.end_void_commands(inputs, if self.review_key == review_key { due_horizon } else { MissionTime::MAX });
         let mut request = self.interrupted_command.take().map(ExecutionRequest::Recover);
-        let is_idle = self.state.find_started_command().is_none();
+        let is_idle = self.state.records.find_started_command().is_none();
         // An outcome can decide the successors of its command, so repeat until none is added.
         let mut waiting_commands = loop {
             let previous_outcome_count = self.new_outcomes.len();
             let mut waiting_commands = Vec::new();
-            for command in self.state.list_pending_commands() {
+            let is_reviewed = std::mem::replace(&mut self.review_key, review_key) == review_key;
+            for command in
+                self.state.records.list_pending_commands(if is_reviewed { due_horizon } else { MissionTime::MAX })
+            {
                 let Some(bundle) = self.state.get_pending_bundle(&command).cloned() else { continue };
                 let decision = if get_order(&bundle).action.is_control() {
                     self.apply_control_order(inputs, command, &bundle)
@@ -431,14 +442,15 @@ impl Gate {
     }
 
     pub fn list_pending_bundles(&self) -> impl Iterator<Item = &Arc<CommandBundle>> {
-        self.state.records.values().filter_map(Record::get_pending_bundle)
+        self.state.records.list_pending_records().filter_map(|(_, record)| record.get_pending_bundle())
     }
 
     /// Ends the pending commands that the flight software has run already, or that a new registry does not authorize.
     /// Also restores the lost record of a predecessor or a cancelled command that the flight software has run.
-    fn end_void_commands(&mut self, inputs: &GateInputs) {
+    fn end_void_commands(&mut self, inputs: &GateInputs, horizon: MissionTime) {
         let previous_hash = self.registry_hash.replace(inputs.root.registry.get_hash());
-        for (&command, record) in self.state.records.clone().iter() {
+        for command in self.state.records.list_pending_commands(horizon) {
+            let record = self.state.records[&command].clone();
             let Some(bundle) = record.get_pending_bundle() else { continue };
             let is_unauthorized = previous_hash != self.registry_hash && !inputs.is_authorized(inputs.root, bundle);
             if let Some(predecessor) = get_order(bundle).predecessor {
@@ -454,12 +466,12 @@ impl Gate {
                 self.new_outcomes.push(outcome);
             } else if is_unauthorized && record.category == Category::Control {
                 // An outcome would also end the copies of other signers.
-                Arc::make_mut(&mut self.state.records).remove(&command);
+                self.state.set_record(command, None);
             } else if is_unauthorized {
                 self.refuse_command(command, OutcomeKind::Unauthorized);
             } else if previous_hash != self.registry_hash && inputs.root.registry.is_recovery_order(get_order(bundle)) {
                 let runnable_from = compute_runnable_time(bundle, true).min(record.runnable_from);
-                Arc::make_mut(&mut self.state.records).insert(command, Record { runnable_from, ..record.clone() });
+                self.state.set_record(command, Some(Record { runnable_from, ..record }));
             }
         }
     }
@@ -479,9 +491,10 @@ impl Gate {
     fn schedule_poll(&mut self) {
         let now = self.clock.get_time();
         let bounds = self.clock.get_bounds();
-        let mut delays_ms = Vec::new();
-        for record in self.state.records.values() {
-            let Stage::Pending { bundle, accepted_at } = &record.stage else { continue };
+        let next_due_time = self.state.records.find_next_due_time(bounds.latest);
+        let mut delays_ms = Vec::from_iter(next_due_time.map(|time| time.get_ms_since(bounds.latest)));
+        for command in self.state.records.list_pending_commands(bounds.latest) {
+            let Stage::Pending { bundle, accepted_at } = &self.state.records[&command].stage else { continue };
             let order = get_order(bundle);
             let expiry_times = [order.get_start_deadline(), order.not_after].map(|time| time.add_ms(1));
             for time in [get_issue_time(bundle), order.get_start_time()].into_iter().chain(expiry_times) {
@@ -525,10 +538,11 @@ impl Gate {
         if record.get_pending_bundle().is_none() && self.state.get_pending_bundle(&command).is_some() {
             record.runnable_from = self.get_runnable_time(command);
         }
-        if matches!(record.stage, Stage::Finished { .. }) {
+        if let Stage::Finished { kind, .. } = record.stage {
             self.holds.remove(&command);
+            self.review_key = self.review_key.filter(|_| kind.is_success());
         }
-        Arc::make_mut(&mut self.state.records).insert(command, record);
+        self.state.set_record(command, Some(record));
         self.has_changed_records = true;
         self.poll_time = MissionTime::ZERO;
     }

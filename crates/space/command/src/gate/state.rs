@@ -1,14 +1,20 @@
 //! What the gate keeps on disk.
 
 use super::admission::AdmissionPriority;
+use super::records::RecordStore;
 use crate::EXPIRY_GRACE_MS;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The bounds on the records of each class of commands, and of cancellations and confirmations, so that none displaces
-/// another. One operator gets half.
+/// [`GateLimits::max_pending_count`] is this many times larger for the timed commands of sequences.
+const SEQUENCE_LIMIT_FACTOR: usize = 32;
+/// Such a command counts once for each of this many bytes of its order.
+const SEQUENCE_UNIT_BYTES: usize = 512;
+
+/// The bounds on the records of each class of commands, of timed sequences, and of cancellations and confirmations, so that none
+/// displaces another. One operator gets half.
 #[derive(Debug, Clone, Copy)]
 pub struct GateLimits {
     pub max_pending_count: usize,
@@ -22,13 +28,25 @@ impl Default for GateLimits {
 }
 
 impl GateLimits {
+    /// Returns [`Self::max_pending_count`] for the timed commands of sequences.
+    pub fn get_max_sequence_count(self) -> usize {
+        self.max_pending_count * SEQUENCE_LIMIT_FACTOR
+    }
+
+    /// Returns how much an order of `byte_count` bytes counts toward [`Self::get_max_sequence_count`].
+    pub fn weigh_sequence_order(byte_count: usize) -> usize {
+        byte_count.div_ceil(SEQUENCE_UNIT_BYTES)
+    }
+
     /// Commands that wait for days must not keep out one that is due, and no history must keep out a recovery command.
-    pub(super) fn add_reserves(self, priority: AdmissionPriority) -> Self {
+    pub(super) fn add_reserves(self, category: Category, priority: AdmissionPriority) -> Self {
         let is_recovery = priority == AdmissionPriority::Recovery;
         let pending_reserve = self.max_pending_count * priority as usize;
         let record_reserve = self.max_record_count.div_ceil(4) * usize::from(is_recovery);
+        let pending_count =
+            if category == Category::Sequence { self.get_max_sequence_count() } else { self.max_pending_count };
         Self {
-            max_pending_count: self.max_pending_count + pending_reserve,
+            max_pending_count: pending_count + pending_reserve,
             max_record_count: self.max_record_count + record_reserve,
         }
     }
@@ -47,7 +65,30 @@ pub struct GateState {
     /// The value of the monotonic counter while `records` is current. Absent unless `complete_after` is known.
     /// Its highest bit is inverted during a [`super::disk::UnmarkedRejoin`].
     pub(super) counter: Option<u64>,
-    pub(super) records: Arc<BTreeMap<CommandId, Record>>,
+    pub(super) records: Arc<RecordStore>,
+}
+
+/// A [`GateState`] with only the records that differ from those of an earlier one, its base.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct GateChanges {
+    /// It has no records.
+    state: GateState,
+    /// `None` if the record has been pruned.
+    records: Vec<(CommandId, Option<Record>)>,
+}
+
+impl GateChanges {
+    /// Without its `base`, the state lacks records, so it counts as that of an old disk.
+    pub fn into_state(self, base: Option<GateState>) -> GateState {
+        let counter = self.state.counter.filter(|_| base.is_some());
+        let mut records = RecordStore::default();
+        if let Some(base) = base {
+            records = (*base.records).clone();
+            records.set_base(&base.records);
+        }
+        self.records.into_iter().for_each(|(command, record)| records.set_record(command, record));
+        GateState { counter, records: Arc::new(records), ..self.state }
+    }
 }
 
 /// [`GateState`] in a record of format version 1.
@@ -78,6 +119,8 @@ pub(super) enum Category {
     Command(CommandClass),
     /// Learned from a peer, by [`super::Gate::adopt_outcome`].
     Adopted,
+    /// A timed routine command of a sequence.
+    Sequence,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,9 +138,12 @@ pub(super) enum Stage {
 }
 
 impl Category {
-    pub fn from_order(order: &CommandOrder, registry: &Registry) -> Self {
+    pub fn from_command(signed: &SignedCommand, registry: &Registry) -> Self {
+        let order = &signed.order;
         if order.action.is_control() {
             Self::Control
+        } else if signed.is_in_timed_sequence(registry) {
+            Self::Sequence
         } else {
             Self::Command(registry.hazard_table.classify_action(&order.action))
         }
@@ -131,52 +177,29 @@ impl GateState {
         Self { counter, ..Self::default() }
     }
 
-    /// Prunes finished records whose window ended more than [`EXPIRY_GRACE_MS`] before `time`, and returns whether `new`
-    /// fits. A pending command's predecessor stays. Any other success may yet be named as a predecessor, so it stays
-    /// for [`SUCCESS_RETENTION_MS`] unless its space is needed.
-    pub(super) fn reserve_capacity(&mut self, time: MissionTime, new: &Record, limits: GateLimits) -> bool {
-        let pending_bundles = self.records.values().chain([new]).filter_map(Record::get_pending_bundle);
-        let predecessors: BTreeSet<_> = pending_bundles.filter_map(|bundle| get_order(bundle).predecessor).collect();
-        let is_obsolete = |(command, record): &(&CommandId, &Record)| {
-            matches!(record.stage, Stage::Finished { .. })
-                && time > record.not_after.add_ms(EXPIRY_GRACE_MS)
-                && !predecessors.contains(command)
-        };
-        for (command, record) in self.records.clone().iter().filter(is_obsolete) {
-            let is_success = matches!(record.stage, Stage::Finished { kind, .. } if kind.is_success());
-            let has_run = is_success && matches!(record.category, Category::Command(_));
-            if !has_run || time > record.not_after.add_ms(SUCCESS_RETENTION_MS) {
-                self.prune_record(*command);
-            }
-        }
-        for (is_per_operator, divisor) in [(true, 2), (false, 1)] {
-            let charged = self.records.iter().filter(|(_, record)| {
-                record.category == new.category && (!is_per_operator || record.operator == new.operator)
-            });
-            if charged.clone().filter_map(|(_, record)| record.get_pending_bundle()).count()
-                >= limits.max_pending_count / divisor
-            {
-                return false;
-            }
-            if charged.clone().map(|(_, record)| record.count_reserved_records()).sum::<usize>()
-                >= limits.max_record_count / divisor
-            {
-                let oldest = charged.filter(is_obsolete).min_by_key(|(_, record)| record.not_after);
-                let Some((&command, _)) = oldest else { return false };
-                self.prune_record(command);
-            }
-        }
-        true
+    /// Returns the changes since [`super::Gate::set_base`], if that has been called or this state is of [`GateChanges::into_state`].
+    pub fn extract_changes(&self) -> Option<GateChanges> {
+        Some(GateChanges { records: self.records.list_changes()?, ..self.create_empty_changes() })
     }
 
-    fn prune_record(&mut self, command: CommandId) {
-        self.pruned_until = self.pruned_until.max(self.records[&command].not_after);
-        Arc::make_mut(&mut self.records).remove(&command);
+    /// Returns the changes with this state as its own base.
+    pub fn create_empty_changes(&self) -> GateChanges {
+        GateChanges { state: Self { records: Arc::default(), ..*self }, records: Vec::new() }
+    }
+
+    /// See [`RecordStore::reserve_capacity`].
+    pub(super) fn reserve_capacity(&mut self, time: MissionTime, new: &Record, limits: GateLimits) -> bool {
+        Arc::make_mut(&mut self.records).reserve_capacity(time, new, limits, &mut self.pruned_until)
+    }
+
+    pub(super) fn set_record(&mut self, command: CommandId, record: Option<Record>) {
+        Arc::make_mut(&mut self.records).set_record(command, record);
     }
 
     /// After a start from an old disk at `now`, no pending command counts as accepted.
     pub(super) fn revoke_acceptances(&mut self, now: MissionTime) {
-        for record in Arc::make_mut(&mut self.records).values_mut() {
+        for command in self.records.list_pending_commands(MissionTime::MAX) {
+            let mut record = self.records[&command].clone();
             if let Stage::Pending { bundle, accepted_at } = &mut record.stage {
                 *accepted_at = None;
                 // The command is on the disk before its issue, so some clock is wrong and its times bound nothing.
@@ -184,29 +207,14 @@ impl GateState {
                     record.runnable_from = record.runnable_from.min(now);
                 }
             }
+            self.set_record(command, Some(record));
         }
     }
 
-    /// Cancellations and confirmations first, then by execution time, then in ledger order.
-    pub(super) fn list_pending_commands(&self) -> Vec<CommandId> {
-        let records = self.records.iter();
-        let mut pending = Vec::from_iter(records.filter_map(|(id, record)| Some((*id, record.get_pending_bundle()?))));
-        pending.sort_by_key(|(_, bundle)| {
-            let order = get_order(bundle);
-            let due_time = order.execute_at.unwrap_or(bundle.leaf.time);
-            (!order.action.is_control(), due_time, bundle.get_checkpoint().log, bundle.index)
-        });
-        pending.into_iter().map(|(command, _)| command).collect()
-    }
-
     pub(super) fn list_pending_routine_commands(&self) -> impl Iterator<Item = CommandId> {
-        let routine =
-            self.records.iter().filter(|(_, record)| record.category == Category::Command(CommandClass::Routine));
-        routine.filter(|(_, record)| record.get_pending_bundle().is_some()).map(|(command, _)| *command)
-    }
-
-    pub(super) fn find_started_command(&self) -> Option<CommandId> {
-        self.records.iter().find(|(_, record)| record.stage == Stage::Started).map(|(command, _)| *command)
+        let is_routine =
+            |record: &Record| matches!(record.category, Category::Command(CommandClass::Routine) | Category::Sequence);
+        self.records.list_pending_records().filter(move |(_, record)| is_routine(record)).map(|(command, _)| *command)
     }
 
     pub(super) fn is_accepted(&self, command: &CommandId) -> bool {
@@ -223,14 +231,6 @@ impl GateState {
 }
 
 impl Record {
-    /// A pending cancellation entry may yet add a record for each of its targets.
-    fn count_reserved_records(&self) -> usize {
-        match self.get_pending_bundle().map(|bundle| &get_order(bundle).action) {
-            Some(CommandAction::CancelCommands { targets }) => 1 + targets.len(),
-            _ => 1,
-        }
-    }
-
     pub fn get_acceptance_time(&self) -> Option<MissionTime> {
         match self.stage {
             Stage::Pending { accepted_at, .. } => accepted_at,

@@ -1,6 +1,7 @@
 //! The parts of a process driver that satellites and gateways share: files, the modem socket and start-up.
 
 mod blob_directory;
+mod file_directory;
 mod json_log;
 mod modem;
 mod record_directory;

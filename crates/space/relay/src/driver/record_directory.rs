@@ -1,19 +1,24 @@
 //! Records in the files of a data directory.
 //!
-//! A segment of a blob is one file of the [`BlobDirectory`], since it verifies itself. Every other record is a
+//! A segment of a blob is one file of the [`BlobDirectory`], since it verifies itself. The reports of a satellite are one
+//! file with a checksum, `reports/SATELLITE`, since peers can replace them. Every other record is a
 //! [`StateStore`] with three checksummed copies.
 //!
 //! A record of a later format is never overwritten. Its successor, `NAME-1`, `NAME-2` and so on, takes the writes
 //! instead. The last successor is the current record, also for a later release, since only it knows what ran meanwhile.
 
 use super::BlobDirectory;
+use super::file_directory::FileDirectory;
 use crate::{RecordName, RecordValue, Records, UnreadableRecord, Write};
+use orbital_protocol::{Hash, NodeId};
 use orbital_storage::{Directory, StateStore, StorageError, StoredState};
 use std::collections::BTreeMap;
-use std::io;
 use std::time::{Duration, Instant};
 
-const STORE_NAMES: [(RecordName, &str); 9] = [
+const STORE_NAMES: [(RecordName, &str); 12] = [
+    (RecordName::EvenGateBase, "gate-even"),
+    (RecordName::OddGateBase, "gate-odd"),
+    (RecordName::OutboxBase, "outbox-base"),
     (RecordName::Votes, "votes"),
     (RecordName::Outbox, "outbox"),
     (RecordName::Sequencer, "sequencer"),
@@ -32,7 +37,8 @@ pub struct RecordDirectory {
     /// Lacks the records whose copies have an unknown layout.
     stores: BTreeMap<RecordName, StateStore>,
     unknown_layouts: Vec<UnreadableRecord>,
-    blob_directory: BlobDirectory,
+    blob_directory: FileDirectory,
+    report_directory: FileDirectory,
     /// The newest value of each record that is not durable yet.
     queued: BTreeMap<RecordName, Option<RecordValue>>,
     last_scrub: Instant,
@@ -66,12 +72,29 @@ impl RecordDirectory {
                 }
             }
         }
-        let blob_directory = BlobDirectory::new(directory.get_path());
+        let blob_directory = BlobDirectory::new(directory.get_path()).0;
         blob_directory.remove_temporary_files();
+        let report_directory = FileDirectory(directory.get_path().join("reports"));
+        report_directory.remove_temporary_files();
+        records.0.extend(
+            report_directory
+                .list_names()
+                .into_iter()
+                .filter_map(|number| read_reports(&report_directory, NodeId(number))),
+        );
         let queued = BTreeMap::new();
         let last_scrub = Instant::now();
         Ok((
-            Self { directory, stores, unknown_layouts, blob_directory, queued, last_scrub, last_failure: None },
+            Self {
+                directory,
+                stores,
+                unknown_layouts,
+                blob_directory,
+                report_directory,
+                queued,
+                last_scrub,
+                last_failure: None,
+            },
             records,
         ))
     }
@@ -135,15 +158,17 @@ impl RecordDirectory {
     fn flush_records(&mut self, is_selected: impl Fn(RecordName) -> bool) -> Result<(), StorageError> {
         while let Some((&name, value)) = self.queued.iter().find(|(name, _)| is_selected(**name)) {
             let bytes = value.as_ref().map(RecordValue::encode_value);
-            if let RecordName::Blob(digest) = name {
-                let path = self.blob_directory.get_path(digest);
-                self.blob_directory.write_record(digest, bytes).map_err(|source| match source.kind() {
-                    io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StorageError::DiskFull { path },
-                    _ => StorageError::Io { path, source },
-                })?;
-            } else {
-                let store = self.stores.get_mut(&name).expect("an unreadable record has a successor before any write");
-                store.write_state(&bytes.unwrap_or_default())?;
+            match name {
+                RecordName::Blob(digest) => self.blob_directory.write_file(digest, bytes)?,
+                RecordName::Reports(satellite) => {
+                    let add_checksum = |bytes: Vec<u8>| [&Hash::compute(&bytes).0[..], &bytes].concat();
+                    self.report_directory.write_file(satellite, bytes.map(add_checksum))?;
+                }
+                _ => {
+                    let store =
+                        self.stores.get_mut(&name).expect("an unreadable record has a successor before any write");
+                    store.write_state(&bytes.unwrap_or_default())?;
+                }
             }
             self.queued.remove(&name);
         }
@@ -163,8 +188,17 @@ impl RecordDirectory {
     }
 }
 
+fn read_reports(directory: &FileDirectory, satellite: NodeId) -> Option<(RecordName, Vec<u8>)> {
+    let bytes = std::fs::read(directory.get_path(satellite)).unwrap_or_default();
+    let parts = bytes.split_first_chunk().filter(|(checksum, payload)| Hash::compute(payload).0 == **checksum);
+    if parts.is_none() {
+        tracing::warn!(%satellite, "ignored unreadable or damaged reports; peers will resend them");
+    }
+    parts.map(|(_, payload)| (RecordName::Reports(satellite), payload.to_vec()))
+}
+
 fn get_file_stem(name: RecordName) -> &'static str {
-    STORE_NAMES.iter().find(|(known, _)| *known == name).expect("only a blob has no store").1
+    STORE_NAMES.iter().find(|(known, _)| *known == name).expect("a record that is one file is never unreadable").1
 }
 
 fn format_file_name(stem: &str, successor_number: u32) -> String {
