@@ -108,7 +108,7 @@ impl Accounting {
             if let Some(report) = &report {
                 relay.get_courier_mut().insert_requested_report(now, report);
             }
-            let report = report.filter(|report| relay.get_courier().needs_proof(report, center));
+            let report = report.filter(|report| relay.get_courier().needs_proof(report, center, included.leaf.time));
             if report.is_none() && !self.outbox.needs_proof(entry, center) {
                 continue;
             }

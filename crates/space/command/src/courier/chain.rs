@@ -17,6 +17,9 @@ pub const MAX_CHAIN_BYTES: usize = 8 << 20;
 const RECOVERY_RESERVE_BYTES: usize = MAX_CHAIN_BYTES * 3 / 4;
 /// A smaller link is charged this size, which bounds the number of links.
 pub const MIN_LINK_CHARGE_BYTES: usize = 2048;
+/// See [`super::merged_proofs`].
+const BATCH_PROOF_PERIOD_MS: u64 = 24 * HOUR_MS;
+const MAX_UNREQUESTED_BATCH_COUNT: usize = 32;
 const HEARTBEAT_INTERVAL_MS: u64 = 24 * HOUR_MS;
 /// After this time without a proof, a satellite asks through crosslinks even if it meets enough gateways.
 const PROOF_TIMEOUT_MS: u64 = 7 * 24 * HOUR_MS;
@@ -238,6 +241,17 @@ impl OutcomeChain {
 
     pub fn list_unproven_links(&self) -> impl Iterator<Item = &UnprovenLink> {
         self.state.unproven.iter()
+    }
+
+    /// Lists the links whose proofs are due. Those of batches are at the end of their [`BATCH_PROOF_PERIOD_MS`], or for a backlog.
+    pub fn list_requested_links(&self, now: MissionTime) -> impl Iterator<Item = &UnprovenLink> {
+        // The periods of different satellites end at different times.
+        let offset_ms = u64::from(self.satellite.0) * HOUR_MS;
+        let get_period = move |time: MissionTime| time.add_ms(offset_ms).0 / BATCH_PROOF_PERIOD_MS;
+        let is_recent_batch =
+            move |link: &&UnprovenLink| link.report.is_batch() && get_period(link.key.time) == get_period(now);
+        let has_backlog = self.state.unproven.iter().filter(is_recent_batch).count() > MAX_UNREQUESTED_BATCH_COUNT;
+        self.state.unproven.iter().filter(move |link| has_backlog || !is_recent_batch(link))
     }
 
     pub fn get_unproven_link(&self, key: ReportKey) -> Option<&UnprovenLink> {

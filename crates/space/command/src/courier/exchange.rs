@@ -34,7 +34,7 @@ impl Courier {
         let node = self.config.node;
         let mut tags = Vec::new();
         for unproven in
-            self.outcomes.chain.iter().flat_map(|chain| chain.list_unproven_links()).take(MAX_PROOF_REQUEST_COUNT)
+            self.outcomes.chain.iter().flat_map(|chain| chain.list_requested_links(now)).take(MAX_PROOF_REQUEST_COUNT)
         {
             tags.push(unproven.key.tag.to_request_tag());
             tags.extend(unproven.final_centers.iter().map(|center| unproven.key.tag.to_proof_tag(*center)));
@@ -183,8 +183,10 @@ impl Courier {
     pub(super) fn request_logging(&mut self, satellite: NodeId, keys: Vec<ReportKey>) {
         let share = Share::Satellite(satellite);
         let node = self.config.node;
-        let Some(store) = self.outcomes.reports.get(&StoreId::for_last_key(satellite)) else { return };
-        for held in keys.iter().filter_map(|key| store.get_reports().get(key)) {
+        let Some(store) = self.outcomes.reports.get_mut(&StoreId::for_last_key(satellite)) else { return };
+        for key in keys {
+            let Some(held) = store.get_report_mut(key) else { continue };
+            held.is_proof_requested = true;
             let is_proven = held.proofs.len() >= get_required_center_count(&self.root.registry)
                 || held.proofs.iter().any(|proof| proof.get_center() == node);
             if !is_proven

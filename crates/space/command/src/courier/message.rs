@@ -1,6 +1,7 @@
 //! What couriers send each other.
 
 use super::barrier::Barrier;
+use super::merged_proofs::LinkLocation;
 use super::report::{Report, ReportInclusion};
 use crate::Chunk;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -124,6 +125,12 @@ pub enum CourierMessage {
     /// Precedes a satellite's inventory: the other satellites whose data it may hold. That inventory then lists every report that
     /// the satellite would offer, so a gateway can answer it without reading the whole fleet's data.
     Scope(Vec<NodeId>),
+    /// Like [`Self::Proofs`], for links of the recipient. `hashes` are their [merged](orbital_merkle::merge_inclusion_proofs) paths.
+    MergedProofs {
+        record: Arc<RecordProof>,
+        links: Vec<LinkLocation>,
+        hashes: Vec<Hash>,
+    },
 }
 
 /// The messages that can start a command.

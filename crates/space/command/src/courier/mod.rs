@@ -24,6 +24,7 @@ mod image_order;
 mod intake;
 mod inventory;
 mod key_operations;
+mod merged_proofs;
 mod message;
 mod migration;
 mod monitor;
@@ -48,6 +49,7 @@ pub use bundles::Priority;
 pub use cancellation_store::is_cancellation;
 pub use chain::{ChainConfig, OutcomeChainState};
 pub use deferred::Source;
+pub use merged_proofs::LinkLocation;
 pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
 pub use session::{CARRIAGE_BUDGET_BYTES, SessionKind, Urgency};
@@ -339,6 +341,9 @@ impl Courier {
             CourierMessage::ChainHead(head) if is_fresh => self.handle_chain_head(now, peer, head),
             CourierMessage::ChainHead(_) => tracing::debug!(%peer, "ignored a chain head that may be a recording"),
             CourierMessage::Proofs { record, inclusions } => self.handle_proofs(peer, &record, inclusions),
+            CourierMessage::MergedProofs { record, links, hashes } => {
+                self.handle_merged_proofs(peer, &record, &links, &hashes)
+            }
             CourierMessage::Bundles { finality, leaves } => {
                 for leaf in leaves {
                     self.handle_bundle(now, peer, Arc::new(leaf.into_bundle(finality.clone())));

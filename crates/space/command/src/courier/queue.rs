@@ -5,6 +5,7 @@
 
 use super::Tag;
 use super::bundles::Priority;
+use super::merged_proofs::MAX_MERGED_PROOF_COUNT;
 use super::report::{Report, ReportProof};
 use crate::gate::{get_command, get_order};
 use orbital_protocol::*;
@@ -114,6 +115,7 @@ impl Item {
         match self {
             Self::Cancellation { .. } | Self::Bundle { .. } => BUNDLES_PER_ROUND,
             Self::Report { .. } => REPORTS_PER_ROUND,
+            Self::Proof(proof) if proof.is_mergeable => MAX_MERGED_PROOF_COUNT,
             Self::Proof(_) => PROOFS_PER_ROUND,
             Self::KeyOperation { .. } => KEY_OPERATIONS_PER_ROUND,
         }

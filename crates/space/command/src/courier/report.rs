@@ -59,6 +59,10 @@ impl Report {
         }
     }
 
+    pub fn is_batch(&self) -> bool {
+        self.get_link().is_some_and(|link| matches!(link.event, ChainEvent::Outcomes(_)))
+    }
+
     /// Returns the receipt on which the satellite admitted the commands, if the report holds one.
     pub fn get_receipt(&self) -> Option<&Receipt> {
         self.get_link()?.get_receipt()
@@ -88,6 +92,8 @@ pub struct ReportInclusion {
 pub struct ReportProof {
     pub record: Arc<RecordProof>,
     pub inclusion: ReportInclusion,
+    /// The report is a batch, and this node has the proof from a validator.
+    pub is_mergeable: bool,
 }
 
 impl ReportProof {
@@ -100,7 +106,7 @@ impl ReportProof {
             index: included.index,
             path: included.inclusion.clone(),
         };
-        Self { record, inclusion }
+        Self { record, inclusion, is_mergeable: report.is_batch() }
     }
 
     pub fn get_center(&self) -> NodeId {

@@ -42,6 +42,9 @@ pub struct HeldReport {
     /// Each is of another center. A gateway that has lost them logs the report again.
     #[borsh(skip)]
     pub proofs: Vec<Arc<ReportProof>>,
+    /// On a gateway: the signer has asked this node for a proof.
+    #[borsh(skip)]
+    pub is_proof_requested: bool,
 }
 
 /// The count has one byte, so that up to one outcome encodes as the `Option` of release a96668e5.
@@ -67,6 +70,7 @@ impl HeldReport {
             is_settled: false,
             listed_by: BTreeSet::new(),
             proofs: Vec::new(),
+            is_proof_requested: false,
         }
     }
 

@@ -13,6 +13,9 @@ use std::sync::Arc;
 /// A gateway logs at most one head of each satellite in this time.
 const HEAD_LOG_INTERVAL_MS: u64 = HOUR_MS / 2;
 
+/// An entry that is this much newer than its link's arrival counts as logged again; see [`super::merged_proofs`].
+const MIN_RELOGGING_DELAY_MS: u64 = HOUR_MS;
+
 impl Courier {
     /// Verifies and stores a report, and retires the bundle of its outcome.
     pub fn insert_report(&mut self, now: MissionTime, report: Report) -> Result<(), ChainError> {
@@ -22,11 +25,15 @@ impl Courier {
         Ok(())
     }
 
-    /// On a gateway: returns whether [`Self::insert_final_report`] would keep a proof of `report` at `center`.
-    pub fn needs_proof(&self, report: &Report, center: NodeId) -> bool {
+    /// On a gateway: returns whether this node has a use for a proof that `center` has logged `report` at `logged_at`.
+    pub fn needs_proof(&self, report: &Report, center: NodeId, logged_at: MissionTime) -> bool {
         let Some(link) = report.get_link() else { return false };
         match self.outcomes.find_report(report) {
-            Some(held) => self.has_proof_capacity(held, center),
+            Some(held) => {
+                let is_first_entry = logged_at < held.received_at.add_ms(MIN_RELOGGING_DELAY_MS);
+                self.has_proof_capacity(held, center)
+                    && (!report.is_batch() || !is_first_entry || held.is_proof_requested)
+            }
             None => self
                 .outcomes
                 .get_store(link.satellite)
@@ -100,7 +107,7 @@ impl Courier {
             if self.has_exhausted_failures(peer) {
                 return;
             }
-            let proof = ReportProof { record: record.clone(), inclusion };
+            let proof = ReportProof { record: record.clone(), inclusion, is_mergeable: false };
             self.mark_known(peer, proof.get_tag());
             let Some(report) = self.find_unproven_report(&proof) else { continue };
             match proof.verify(&self.config.verifier, report) {

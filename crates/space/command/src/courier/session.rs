@@ -473,7 +473,7 @@ impl Courier {
             Item::Report { .. } => self.send_payload(session, guarded_target, Payload::Reports(reports)),
             Item::KeyOperation { .. } => session.outgoing.push_back(CourierMessage::KeyOperations(operations)),
             Item::Proof(proof) => {
-                session.outgoing.push_back(CourierMessage::Proofs { record: proof.record.clone(), inclusions });
+                session.outgoing.push_back(self.create_proof_message(peer, proof.record.clone(), inclusions));
             }
         }
         if batch[0].rank.is_carriage() {
