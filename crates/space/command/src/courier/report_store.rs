@@ -17,6 +17,8 @@ const CARRIED_WINDOW_SIZE: usize = 64;
 const MAX_SETTLED_COUNT: usize = 2048;
 /// Every satellite can reach [`MAX_SETTLED_COUNT`] through sequences, so each further outcome of a link counts this much.
 const BATCHED_OUTCOME_WEIGHT: usize = 8;
+/// Up to this count, which is that of two outcomes per command of a full gate, a batch stays to show that its commands are on board.
+const MAX_HELD_SETTLED_COUNT: usize = 64 * MAX_SETTLED_COUNT;
 /// Older settled reports are reduced to their summaries.
 const MAX_SETTLED_BYTES: usize = 256 * 1024;
 /// More than an honest satellite's chain holds.
@@ -293,11 +295,16 @@ impl ReportStore {
         removed
     }
 
-    /// Enforces the bounds of `retention`. Returns whether anything was removed.
-    pub fn trim_reports(&mut self, now: MissionTime, retention: Retention) -> bool {
+    /// Enforces the bounds of `retention`. Returns whether anything was removed. `is_held`: the node has a bundle of the command.
+    pub fn trim_reports(
+        &mut self,
+        now: MissionTime,
+        retention: Retention,
+        is_held: impl Fn(CommandId) -> bool,
+    ) -> bool {
         let kept = match retention {
             Retention::Window => self.compute_window(now),
-            Retention::Full => self.reduce_settled_reports(now),
+            Retention::Full => self.reduce_settled_reports(now, is_held),
         };
         !self.remove_reports(|held| !kept.contains(&held.key)).is_empty()
     }
@@ -314,7 +321,7 @@ impl ReportStore {
     }
 
     /// Frees the proofs and the oldest contents of settled reports. Returns the keys that are within the bounds.
-    fn reduce_settled_reports(&mut self, now: MissionTime) -> BTreeSet<ReportKey> {
+    fn reduce_settled_reports(&mut self, now: MissionTime, is_held: impl Fn(CommandId) -> bool) -> BTreeSet<ReportKey> {
         let mut kept = Vec::new();
         let mut settled_count = 0;
         let mut settled_bytes = 0;
@@ -327,7 +334,9 @@ impl ReportStore {
                 if settled_bytes > MAX_SETTLED_BYTES {
                     held.report = None;
                 }
-                settled_count <= MAX_SETTLED_COUNT
+                let has_held_command =
+                    || held.outcomes.len() > 1 && held.outcomes.iter().any(|outcome| is_held(outcome.command));
+                settled_count <= MAX_SETTLED_COUNT || (settled_count <= MAX_HELD_SETTLED_COUNT && has_held_command())
             } else {
                 unsettled_bytes += held.size.max(MIN_LINK_CHARGE_BYTES);
                 unsettled_bytes <= MAX_UNSETTLED_BYTES
