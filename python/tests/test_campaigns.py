@@ -78,6 +78,18 @@ def test_execute_campaign_after_one_approval(deployment, operator):
     )
 
 
+def test_verify_outcomes_of_routine_campaign_that_is_signed_as_a_sequence(operator, tmp_path):
+    steps = [f'[[step]]\npacket = "1010c000000101{index:02x}"\n' for index in range(4)]
+    path = tmp_path / "upload.toml"
+    path.write_text('name = "upload"\nsatellites = [2]\n' + "".join(steps) + 'execute_at = "+40h"\n')
+    last_id = operator.issue_campaign(path)
+    reports = [command.report for command in operator.get_campaign(last_id).commands]
+    assert [report["command"]["sequence"]["index"] for report in reports] == [0, 1, 2, 3]
+    operator.cancel_command(last_id)
+    expected = ["executed"] * 3 + ["cancelled"]
+    wait_until(lambda: [operator.get_command(report["id"]).outcome for report in reports] == expected)
+
+
 def test_refuse_altered_campaign_and_dictionary(deployment, operator, monkeypatch):
     campaign_id = operator.issue_campaign(CAMPAIGN_PATH)
     with deployment.create_client("operator-2") as approver:

@@ -168,3 +168,29 @@ fn refuse_campaign_that_cannot_be_on_board_between_two_uplinks() {
         assert!(error.contains("cannot be on board in time"), "{error}");
     }
 }
+
+#[test]
+fn execute_routine_campaign_as_sequences_without_its_cancelled_command() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let format_step = |index: u8, fields: &str| format!("[[step]]\npacket = \"1010c000000101{index:02x}\"\n{fields}\n");
+    let steps = (0..20).map(|index| format_step(index, "")).chain([format_step(20, "execute_at = \"+190h\"")]);
+    let header = "name = \"upload\"\nsatellites = [1, 2]\nvalid_for = \"200h\"\n";
+    cluster.write_file("upload.toml", format!("{header}{}", String::from_iter(steps)));
+    let campaign = cluster.run_json("campaign issue upload.toml");
+    let get_id = |index: usize| campaign["commands"][index]["id"].as_str().unwrap();
+    get_stdout(cluster.run_client(&format!("command cancel {} --wait", get_id(20))));
+    for index in [19, 40] {
+        let report = cluster.run_json(&format!("command status {} --wait", get_id(index)));
+        assert_eq!(
+            (&report["stage"], &report["command"]["sequence"]["command_count"]),
+            (&json!("executed"), &json!(21))
+        );
+    }
+    let status = cluster.run_json(&format!("campaign status {}", get_id(41)));
+    assert_eq!((&status["stage_counts"]["executed"], &status["stage_counts"]["cancelled"]), (&json!(40), &json!(1)));
+    get_stdout(cluster.run_client(&format!("get {} --proof proof.json", status["commands"][5]["location"]["index"])));
+    assert_contains_all(
+        &get_stdout(cluster.run_orbital("verify proof.json --genesis cluster/genesis.json")),
+        &[get_id(5)],
+    );
+}

@@ -260,3 +260,20 @@ fn refuse_time_under_title_that_states_another_time_system() {
     assert!(parse_table("Time system: GPS").unwrap_err().to_string().contains("differs from UTC"));
     parse_table("Time zone: America/Denver").unwrap();
 }
+
+#[test]
+fn order_routine_campaign_by_satellite_and_allow_it_many_timed_commands() {
+    let fixture = Fixture::new();
+    let steps =
+        (1..=200).map(|minute| format!("[[step]]\npacket = \"1010c00000010100\"\nexecute_at = \"+{minute}min\"\n"));
+    let text = format!("name = \"upload\"\nsatellites = [2, 4]\n{}", String::from_iter(steps));
+    let orders = fixture.draft_orders(&text).unwrap();
+    verify_campaign(orders[399].compute_id(), &Vec::from_iter(&orders)).unwrap();
+    let sequences =
+        split_sequences(&orders, &fixture.state.registry).map(|members| (members[0].satellite.0, members.len()));
+    assert_eq!(Vec::from_iter(sequences), [(2, 64), (2, 64), (2, 64), (2, 8), (4, 64), (4, 64), (4, 64), (4, 8)]);
+    assert_eq!([orders[200].predecessor, orders[201].predecessor], [None, Some(orders[200].compute_id())]);
+    let with_burn = format!("{text}[[step]]\npacket = \"1100c0000001c000\"\n");
+    let message = fixture.draft_orders(&with_burn).unwrap_err().to_string();
+    assert!(message.contains("step 129: satellite 2 gets more than 128"), "{message}");
+}

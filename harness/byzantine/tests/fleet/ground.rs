@@ -54,6 +54,23 @@ impl Ground {
         TestFleet::create_bundle(view, index, CommandFinality::GroundFinal(receipt))
     }
 
+    /// Commits `commands` as one submission to the first center, and releases them with one receipt.
+    pub fn release_commands(&mut self, now: MissionTime, commands: Vec<SignedCommand>) {
+        let log = TestFleet::LOG;
+        let view = self.logs.get_mut(&log.center).unwrap();
+        let previous_size = view.get_size();
+        for command in commands {
+            view.append_leaf(TestFleet::create_leaf(now, Entry::Command(Box::new(command))));
+        }
+        self.messages.push((log, ToGateway::Anchor(self.keys.sign_anchor(view, log, previous_size, 1..=5))));
+        let receipt = self.keys.sign_receipt(Checkpoint::read(view, log, view.get_size()).unwrap(), 1..=5);
+        let create_bundle =
+            |index| TestFleet::create_bundle(view, index, CommandFinality::GroundFinal(receipt.clone()));
+        for bundle in Vec::from_iter((previous_size..view.get_size()).map(create_bundle)) {
+            self.release_bundle(bundle);
+        }
+    }
+
     pub fn release_bundle(&mut self, bundle: CommandBundle) {
         let log = bundle.get_checkpoint().log;
         if self.released.insert((log.center, bundle.index)) {

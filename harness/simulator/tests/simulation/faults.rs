@@ -216,8 +216,9 @@ fn keep_promises_in_default_mode_on_random_seeds() {
 
 #[test]
 fn keep_promises_on_random_seeds_with_uploads() {
-    assert_seeds_pass(8_000_000..8_000_003);
-    assert_seeds_pass(10_000_000..10_000_003);
+    for first_seed in [8_000_000, 9_000_000, 10_000_000] {
+        assert_seeds_pass(first_seed..first_seed + 2);
+    }
 }
 
 #[test]

@@ -262,3 +262,39 @@ fn take_no_time_from_orphaned_replacement_of_satellite_key() {
     proof.unanchored_operations[0].logged_at = MissionTime(1);
     assert_eq!(ledger.verify_json(&proof.to_json()), Err(HistoryError::UnexpectedOperation));
 }
+
+#[test]
+fn report_and_prove_each_command_of_a_batch_by_its_own_outcome() {
+    let (mut ledger, _) = start_ledger();
+    let orders =
+        [1, 2, 3, 4].map(|nonce| orbital_fixtures::TestFleet::create_order(SATELLITE, HOUSEKEEPING_APID, nonce));
+    let signer = ledger.fleet.create_signer(KeyOwner::Principal(OPERATOR));
+    for command in
+        SignedCommand::sign_orders(&ledger.fleet.context, &ledger.head.state.registry, OPERATOR, &*signer, &orders)
+    {
+        ledger.log_entry(HOME, Entry::Command(Box::new(command)));
+    }
+    let outcomes = Vec::from_iter(orders.iter().zip([Executed, Missed, Executed, Executed]).map(|(order, kind)| {
+        ledger.now = ledger.now.add_ms(60_000);
+        ledger.create_outcome(order, kind)
+    }));
+    ledger.log_link(ChainEvent::Outcomes(OutcomeBatch::new(&outcomes, &[]).unwrap()));
+    ledger.log_chain_head();
+    for (order, outcome) in orders.iter().zip(&outcomes) {
+        let report = ledger.create_report(order);
+        assert_eq!(
+            (&report.outcomes[..], list_names(&report.signers)),
+            (std::slice::from_ref(outcome), vec!["operator-1"])
+        );
+    }
+    for (first, last, expected) in [(0, 3, &[0, 2, 3][..]), (1, 2, &[2]), (1, 1, &[]), (3, 3, &[3])] {
+        let summary = ledger.summarize_history(outcomes[first].time, Some(outcomes[last].time));
+        let expected = Vec::from_iter(expected.iter().map(|index| outcomes[*index].command));
+        assert_eq!(
+            (summary.is_complete, list_ids(&summary)),
+            (true, expected),
+            "{first} to {last}: {:?}",
+            summary.gaps
+        );
+    }
+}
