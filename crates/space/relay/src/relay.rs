@@ -79,6 +79,7 @@ impl Relay {
             plan: setup.plan.clone(),
             plan_id,
             stored_key_history: stored_key_history.clone(),
+            gateway_bundle_bytes: courier::GATEWAY_BUNDLE_BYTES,
         };
         let stored = match records.get_version(RecordName::Courier) {
             Some(COURIER_RECORD_VERSION) => records.take_versioned_record(RecordName::Courier, COURIER_RECORD_VERSION),

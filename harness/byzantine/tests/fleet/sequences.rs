@@ -47,14 +47,14 @@ fn execute_1000_commands_of_one_pass_once_across_a_restart_and_keep_the_vote_rec
 }
 
 #[test]
-fn end_the_successors_of_a_cancelled_command_before_their_times() {
+fn end_the_successors_of_a_cancelled_command_and_execute_the_others() {
     let mut fleet = VirtualFleet::start();
-    let orders = issue_upload(&mut fleet, 20, HOUR_MS);
+    let orders = issue_upload(&mut fleet, 20, 600_000);
     fleet.wait_for_outcome(TARGET, orders[19].compute_id(), Accepted);
     fleet.submit_order(&orders[10].create_cancellation([0; 16]));
-    fleet.run_for(2 * HOUR_MS);
+    fleet.wait_for_outcome(TARGET, orders[19].compute_id(), PredecessorFailed);
     let outcomes = [9, 10, 19].map(|index| fleet.ground.list_outcomes(TARGET, orders[index].compute_id()));
-    assert_eq!(outcomes, [vec![Accepted], vec![Accepted, Cancelled], vec![Accepted, PredecessorFailed]]);
+    assert_eq!(outcomes, [[Accepted, Executed], [Accepted, Cancelled], [Accepted, PredecessorFailed]]);
 }
 
 #[test]

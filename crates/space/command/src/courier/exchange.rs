@@ -186,7 +186,7 @@ impl Courier {
         let Some(store) = self.outcomes.reports.get_mut(&StoreId::for_last_key(satellite)) else { return };
         for key in keys {
             let Some(held) = store.get_report_mut(key) else { continue };
-            held.is_proof_requested = true;
+            held.is_proof_requested = held.report.as_ref().is_some_and(|report| report.is_batch());
             let is_proven = held.proofs.len() >= get_required_center_count(&self.root.registry)
                 || held.proofs.iter().any(|proof| proof.get_center() == node);
             if !is_proven

@@ -104,9 +104,10 @@ const SATELLITE_LIMITS: Limits = Limits {
 };
 /// What a satellite stores of one operator's commands of one class, besides those that its gate has accepted.
 pub const OPERATOR_SHARE_BYTES: usize = SATELLITE_LIMITS.bundle_bytes / bundles::GROUP_SHARE_DIVISOR;
+/// One operator's half holds about 70,000 commands. Those that are on board are evicted first.
+pub const GATEWAY_BUNDLE_BYTES: usize = 256 << 20;
 const GATEWAY_LIMITS: Limits = Limits {
-    // One operator's half holds about 70,000 commands. Those that are on board are evicted first.
-    bundle_bytes: 256 << 20,
+    bundle_bytes: GATEWAY_BUNDLE_BYTES,
     carried_cancellation_bytes: 32 << 20,
     blob_bytes: 32 * MAX_IMAGE_BYTES as u64,
     has_blob_backups: false,
@@ -120,6 +121,8 @@ pub struct CourierConfig {
     pub plan_id: BlobId,
     /// The result of [`Courier::get_key_history`] before this start, or else the keys of genesis.
     pub stored_key_history: PrincipalKeyHistory,
+    /// The size of a gateway's store of bundles: [`GATEWAY_BUNDLE_BYTES`], unless a test must fill it.
+    pub gateway_bundle_bytes: usize,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -205,7 +208,11 @@ impl Courier {
         blobs: StoredBlobs,
     ) -> Self {
         let is_gateway = config.node.is_center();
-        let limits = if is_gateway { GATEWAY_LIMITS } else { SATELLITE_LIMITS };
+        let limits = if is_gateway {
+            Limits { bundle_bytes: config.gateway_bundle_bytes, ..GATEWAY_LIMITS }
+        } else {
+            SATELLITE_LIMITS
+        };
         let mut key_history = config.stored_key_history.clone();
         key_history.add_registry(&root.registry);
         let mut courier = Self {

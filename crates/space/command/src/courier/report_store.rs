@@ -44,7 +44,7 @@ pub struct HeldReport {
     /// Each is of another center. A gateway that has lost them logs the report again.
     #[borsh(skip)]
     pub proofs: Vec<Arc<ReportProof>>,
-    /// On a gateway: the signer has asked this node for a proof.
+    /// On a gateway: the report is a batch, and its signer has asked this node for a proof.
     #[borsh(skip)]
     pub is_proof_requested: bool,
 }

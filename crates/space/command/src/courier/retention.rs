@@ -108,7 +108,7 @@ impl Courier {
         for (StoreId { satellite, .. }, mut store) in
             self.outcomes.reports.extract_if(.., is_outdated).collect::<Vec<_>>()
         {
-            self.mark_reports_unsaved(satellite);
+            self.outcomes.unsaved_satellites.iter_mut().for_each(|satellites| _ = satellites.insert(satellite));
             for held in store.remove_reports(|_| true) {
                 match held.report.as_ref().map(|report| report.to_entry().verify_satellite_signature(verifier)) {
                     Some(Err(error)) => tracing::warn!(%satellite, %error, "dropped a stored report"),

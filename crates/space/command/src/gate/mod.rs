@@ -134,7 +134,7 @@ pub struct Gate {
     /// The registry under which all pending commands were last authorized.
     registry_hash: Option<Hash>,
     /// The root head and the [completeness time](Self::get_completeness_time) under which the accepted commands of sequences that
-    /// are not due were last examined. Only those, a briefing or a failure can end or hold one, and the last two reset this.
+    /// are not due were last examined. Only those or a briefing, which resets this, can end or hold such a command.
     review_key: Option<((u32, u64), Option<MissionTime>)>,
     /// The claims that have exceeded a limit since the last poll. To verify each further bundle of a flood, at each poll, would
     /// take longer than the link's timeouts.
@@ -364,18 +364,16 @@ impl Gate {
     pub fn poll_request(&mut self, inputs: &GateInputs) -> Option<ExecutionRequest> {
         self.refused_claims.clear();
         let review_key = Some((inputs.head_position, self.get_completeness_time()));
-        let due_horizon = self.clock.get_bounds().latest;
-        self.end_void_commands(inputs, if self.review_key == review_key { due_horizon } else { MissionTime::MAX });
+        let is_reviewed = std::mem::replace(&mut self.review_key, review_key) == review_key;
+        let horizon = if is_reviewed { self.clock.get_bounds().latest } else { MissionTime::MAX };
+        self.end_void_commands(inputs, horizon);
         let mut request = self.interrupted_command.take().map(ExecutionRequest::Recover);
         let is_idle = self.state.records.find_started_command().is_none();
         // An outcome can decide the successors of its command, so repeat until none is added.
         let mut waiting_commands = loop {
             let previous_outcome_count = self.new_outcomes.len();
             let mut waiting_commands = Vec::new();
-            let is_reviewed = std::mem::replace(&mut self.review_key, review_key) == review_key;
-            for command in
-                self.state.records.list_pending_commands(if is_reviewed { due_horizon } else { MissionTime::MAX })
-            {
+            for command in self.state.records.list_pending_commands(horizon) {
                 let Some(bundle) = self.state.get_pending_bundle(&command).cloned() else { continue };
                 let decision = if get_order(&bundle).action.is_control() {
                     self.apply_control_order(inputs, command, &bundle)
@@ -538,9 +536,8 @@ impl Gate {
         if record.get_pending_bundle().is_none() && self.state.get_pending_bundle(&command).is_some() {
             record.runnable_from = self.get_runnable_time(command);
         }
-        if let Stage::Finished { kind, .. } = record.stage {
+        if matches!(record.stage, Stage::Finished { .. }) {
             self.holds.remove(&command);
-            self.review_key = self.review_key.filter(|_| kind.is_success());
         }
         self.state.set_record(command, Some(record));
         self.has_changed_records = true;

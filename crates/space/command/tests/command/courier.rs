@@ -36,6 +36,7 @@ fn create_config(ledger: &Ledger, node: NodeId, plan: ContactPlan) -> CourierCon
     let verifier = ledger.keys.create_verifier();
     verifier.verify_snapshot(&ledger.head).unwrap();
     CourierConfig {
+        gateway_bundle_bytes: 8 << 20,
         node,
         verifier,
         plan: Arc::new(plan),
