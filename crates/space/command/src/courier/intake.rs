@@ -158,6 +158,7 @@ impl Courier {
         let target = held.get_order().satellite;
         self.outcomes.requested.is_request_due |=
             held.get_order().predecessor.is_some() || self.lacks_active_log(&held);
+        self.sequence_tags.insert_command(now, held.tag, get_command(&held.bundle));
         self.bundles.insert_bundle(command, held.clone());
         if !self.enforce_store_limits(now, target, (command, held.copy_tag)) {
             return Err(BundleError::QuotaExceeded);

@@ -4,7 +4,7 @@
 //! is no carrier it waits for that satellite's inventory, and lists only which of those items it has.
 
 use super::session::CourierSession;
-use super::{Courier, CourierMessage, SessionKind, Tag};
+use super::{Courier, CourierMessage, SequenceMask, SessionKind, Tag};
 use crate::HOUR_MS;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -40,10 +40,14 @@ impl Courier {
             tags.extend(self.list_tags(now, peer, &BTreeSet::from([peer]), false));
             tags.extend(self.list_common_tags(now, peer, &others, session));
         }
+        let masks = self.sequence_tags.extract_masks(&mut tags);
         tags.truncate(session.kind.get_max_tag_count());
-        session
-            .outgoing
-            .push_back(CourierMessage::Inventory { tags, is_starting: !self.outcomes.has_returned_outcomes });
+        let is_starting = !self.outcomes.has_returned_outcomes;
+        session.outgoing.push_back(if masks.is_empty() {
+            CourierMessage::Inventory { tags, is_starting }
+        } else {
+            CourierMessage::SequenceInventory { tags, masks, is_starting }
+        });
     }
 
     pub(super) fn handle_scope(&mut self, peer: NodeId, satellites: Vec<NodeId>) {
@@ -52,7 +56,14 @@ impl Courier {
         }
     }
 
-    pub(super) fn handle_inventory(&mut self, now: MissionTime, peer: NodeId, mut tags: Vec<Tag>, is_starting: bool) {
+    pub(super) fn handle_inventory(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        mut tags: Vec<Tag>,
+        masks: &[SequenceMask],
+        is_starting: bool,
+    ) {
         let Some(session) = self.sessions.get_mut(&peer) else { return };
         // Without this limit, a peer could make this node send everything again and again.
         let is_early = |time: MissionTime| now.0.abs_diff(time.0) < INVENTORY_INTERVAL_MS / 2;
@@ -60,6 +71,8 @@ impl Courier {
             return;
         }
         tags.truncate(session.kind.get_max_tag_count());
+        let masks = masks.iter().take(session.kind.get_max_tag_count());
+        tags.extend(masks.flat_map(|mask| self.sequence_tags.list_member_tags(*mask)));
         self.peers.entry(peer).or_default().passes.record_answer(now);
         session.inventory = tags.into_iter().collect();
         if session.peer_inventory_time.replace(now).is_some() {

@@ -3,6 +3,7 @@
 use super::barrier::Barrier;
 use super::merged_proofs::LinkLocation;
 use super::report::{Report, ReportInclusion};
+use super::sequence_tags::SequenceMask;
 use crate::Chunk;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{codec::hash_value, *};
@@ -130,6 +131,12 @@ pub enum CourierMessage {
         record: Arc<RecordProof>,
         links: Vec<LinkLocation>,
         hashes: Vec<Hash>,
+    },
+    /// Like [`Self::Inventory`], with the tags of sequences in `masks`.
+    SequenceInventory {
+        tags: Vec<Tag>,
+        masks: Vec<SequenceMask>,
+        is_starting: bool,
     },
 }
 

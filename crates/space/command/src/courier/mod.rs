@@ -37,6 +37,7 @@ mod reports;
 mod retention;
 mod routing;
 mod send_order;
+mod sequence_tags;
 mod session;
 mod shares;
 mod signing;
@@ -52,6 +53,7 @@ pub use deferred::Source;
 pub use merged_proofs::LinkLocation;
 pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
+pub use sequence_tags::SequenceMask;
 pub use session::{CARRIAGE_BUDGET_BYTES, SessionKind, Urgency};
 pub use shares::{Share, ShareUsage, interleave_shares};
 pub use state::{CourierState, CourierStateV1, SatelliteReports};
@@ -71,6 +73,7 @@ use orbital_protocol::*;
 use outcome_store::{OutcomeStore, StoreId};
 use report_store::ReportStore;
 use routing::Router;
+use sequence_tags::SequenceTags;
 use session::{CourierSession, PeerState};
 use stalls::Stalls;
 use std::borrow::Cow;
@@ -89,6 +92,8 @@ const REQUEST_WINDOW_SIZE: usize = 32;
 /// The bounds on what a node stores.
 struct Limits {
     bundle_bytes: usize,
+    /// Beyond it, an inventory lists the commands of a sequence one by one.
+    sequence_count: usize,
     /// Per operator, for all other satellites together.
     carried_cancellation_bytes: usize,
     blob_bytes: u64,
@@ -98,6 +103,7 @@ struct Limits {
 
 const SATELLITE_LIMITS: Limits = Limits {
     bundle_bytes: 2 << 20,
+    sequence_count: 512,
     carried_cancellation_bytes: 1 << 20,
     blob_bytes: 2 * MAX_IMAGE_BYTES as u64,
     has_blob_backups: true,
@@ -108,6 +114,7 @@ pub const OPERATOR_SHARE_BYTES: usize = SATELLITE_LIMITS.bundle_bytes / bundles:
 pub const GATEWAY_BUNDLE_BYTES: usize = 256 << 20;
 const GATEWAY_LIMITS: Limits = Limits {
     bundle_bytes: GATEWAY_BUNDLE_BYTES,
+    sequence_count: 16_384,
     carried_cancellation_bytes: 32 << 20,
     blob_bytes: 32 * MAX_IMAGE_BYTES as u64,
     has_blob_backups: false,
@@ -177,6 +184,7 @@ pub struct Courier {
     is_reauthorization_due: bool,
     cancellations: CancellationStore,
     bundles: BundleStore,
+    sequence_tags: SequenceTags,
     outcomes: OutcomeStore,
     images: ImageStore,
     deferred: Deferred,
@@ -221,6 +229,7 @@ impl Courier {
             is_reauthorization_due: false,
             cancellations: CancellationStore::new(config.node, limits.carried_cancellation_bytes),
             bundles: BundleStore::new(config.node, limits.bundle_bytes),
+            sequence_tags: SequenceTags::new(limits.sequence_count),
             outcomes: OutcomeStore { reports: stored.reports, has_returned_outcomes: is_gateway, ..Default::default() },
             images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads, stored.suffix.announced_loads)),
             deferred: Deferred::default(),
@@ -338,7 +347,10 @@ impl Courier {
     /// `is_fresh`: the message cannot be a recording from before this node's start.
     pub fn handle_message(&mut self, now: MissionTime, peer: NodeId, message: CourierMessage, is_fresh: bool) {
         match message {
-            CourierMessage::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, is_starting),
+            CourierMessage::Inventory { tags, is_starting } => self.handle_inventory(now, peer, tags, &[], is_starting),
+            CourierMessage::SequenceInventory { tags, masks, is_starting } => {
+                self.handle_inventory(now, peer, tags, &masks, is_starting)
+            }
             CourierMessage::Scope(satellites) => self.handle_scope(peer, satellites),
             CourierMessage::BlobRequests(requests) => self.handle_blob_requests(now, peer, requests),
             CourierMessage::ReturnedOutcomes(outcomes) => {

@@ -28,6 +28,7 @@ impl Courier {
         self.clamp_bundle_times(now);
         self.report_expiries(now);
         self.drop_expired_bundles(now);
+        self.sequence_tags.remove_expired_sequences(now);
         self.request_dropped_bundles(has_stepped_back);
         self.remove_ended_stalls(now);
         self.maintain_reports(now);
