@@ -304,6 +304,10 @@ impl CommandBundle {
         self.finality.get_checkpoint()
     }
 
+    pub fn to_included_leaf(&self) -> IncludedLeaf {
+        IncludedLeaf { leaf: self.leaf.clone(), index: self.index, inclusion: self.inclusion.clone() }
+    }
+
     pub fn get_receipt(&self) -> Option<&Receipt> {
         if let CommandFinality::GroundFinal(receipt) = &self.finality { Some(receipt) } else { None }
     }

@@ -56,6 +56,17 @@ impl OutcomeBatch {
         Self::from_encoded(encoded).ok().filter(|batch| fits && batch.list_outcomes() == outcomes)
     }
 
+    /// Returns the batch with `rows` of [`Self::get_encoded_rows`], whose copies are `leaves` under `receipt`.
+    pub fn from_encoded_rows(rows: Vec<u8>, receipt: Receipt, leaves: &[IncludedLeaf]) -> Option<Self> {
+        let packed = PackedCommands::pack_leaves(receipt.checkpoint.size, leaves)?;
+        Self::from_encoded(EncodedBatch { copies: Some((receipt, packed)), rows }).ok()
+    }
+
+    /// Returns all of the batch but its copies.
+    pub fn get_encoded_rows(&self) -> &[u8] {
+        &self.0.encoded.rows
+    }
+
     pub fn list_outcomes(&self) -> &[Outcome] {
         &self.0.outcomes
     }

@@ -47,10 +47,6 @@ fn log_commands(fleet: &TestFleet, commands: Vec<SignedCommand>) -> Vec<CommandB
     indexes.into_iter().map(|index| TestFleet::create_bundle(&log, index, finality.clone())).collect()
 }
 
-fn strip_finality(bundle: &CommandBundle) -> IncludedLeaf {
-    IncludedLeaf { leaf: bundle.leaf.clone(), index: bundle.index, inclusion: bundle.inclusion.clone() }
-}
-
 fn create_outcome(bundle: &CommandBundle, kind: OutcomeKind) -> Outcome {
     let order = &bundle.get_command().unwrap().order;
     Outcome {
@@ -119,7 +115,7 @@ fn restore_any_part_of_a_packed_sequence() {
         let bundles =
             log_commands(&fleet, sign_orders(&fleet, &fleet.genesis.registry, &create_orders(random, command_count)));
         let part = bundles.iter().skip(1).filter(|_| random.random_ratio(3, 4));
-        let leaves = Vec::from_iter(bundles.first().into_iter().chain(part).map(strip_finality));
+        let leaves = Vec::from_iter(bundles.first().into_iter().chain(part).map(CommandBundle::to_included_leaf));
         let tree_size = bundles[0].get_checkpoint().size;
         let packed = PackedCommands::pack_leaves(tree_size, &leaves).unwrap();
         assert_eq!(packed.unpack_leaves(tree_size), Ok(leaves), "seed {seed}");
@@ -133,7 +129,7 @@ fn pack_no_commands_of_different_sequences() {
     let [first, mut second] = [0, 1].map(|_| sign_orders(&fleet, &fleet.genesis.registry, &create_orders(random, 2)));
     second[1].signatures = first[0].signatures.clone();
     let bundles = log_commands(&fleet, vec![first[0].clone(), second[1].clone()]);
-    let leaves = Vec::from_iter(bundles.iter().map(strip_finality));
+    let leaves = Vec::from_iter(bundles.iter().map(CommandBundle::to_included_leaf));
     assert_eq!(PackedCommands::pack_leaves(bundles[0].get_checkpoint().size, &leaves), None);
 }
 

@@ -4,7 +4,7 @@ use super::bundles::{HeldBundle, MAX_BUNDLE_BYTES, Priority};
 use super::cancellation_store::is_cancellation;
 use super::deferred::DeferredQueue;
 use super::retention::is_past_grace;
-use super::{BundleError, Courier, Event, Source, Tag};
+use super::{BundleError, Courier, Event, SessionKind, Source, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -101,7 +101,14 @@ impl Courier {
                 let signed = get_command(&bundle);
                 let command = signed.order.compute_id();
                 if let Some(held) = self.find_equivalent_copy(command, signed) {
+                    let is_own_member = signed.sequence.is_some() && signed.order.satellite == self.config.node;
+                    let received_tag = (is_own_member && Arc::ptr_eq(&held.bundle, &bundle)).then_some(held.tag);
                     self.mark_known(peer, self.bundles.get_exchange_tag(command, held));
+                    if let Some(session) =
+                        self.sessions.get_mut(&peer).filter(|session| session.kind == SessionKind::TwoWayPass)
+                    {
+                        session.received_commands.extend(received_tag);
+                    }
                 }
                 match self.cancellations.find_equivalent(signed) {
                     Some(held) if !held.is_proven => {

@@ -1,5 +1,6 @@
 //! What couriers send each other.
 
+use super::abridged_links::AbridgedLink;
 use super::barrier::Barrier;
 use super::merged_proofs::LinkLocation;
 use super::report::{Report, ReportInclusion};
@@ -138,6 +139,7 @@ pub enum CourierMessage {
         masks: Vec<SequenceMask>,
         is_starting: bool,
     },
+    AbridgedLink(Box<AbridgedLink>),
 }
 
 /// The messages that can start a command.
@@ -177,12 +179,7 @@ impl Payload {
     pub(super) fn from_bundles<'a>(bundles: impl IntoIterator<Item = &'a CommandBundle>) -> Option<Self> {
         let mut bundles = bundles.into_iter().peekable();
         let finality = bundles.peek()?.finality.clone();
-        let strip_finality = |bundle: &CommandBundle| IncludedLeaf {
-            leaf: bundle.leaf.clone(),
-            index: bundle.index,
-            inclusion: bundle.inclusion.clone(),
-        };
-        let leaves = Vec::from_iter(bundles.map(strip_finality));
+        let leaves = Vec::from_iter(bundles.map(CommandBundle::to_included_leaf));
         Some(match PackedCommands::pack_leaves(finality.get_checkpoint().size, &leaves) {
             Some(commands) => Self::Sequence { finality, commands },
             None => Self::Bundles { finality, leaves },

@@ -5,6 +5,7 @@
 //! Nothing for a satellite overtakes a cancellation for it; see [`Barrier`]. An outcome retires its bundle, so a command stops travelling soon after its target has it. A satellite offers
 //! each link of its outcome chain until gateways have proven to it that the link is root-final.
 
+mod abridged_links;
 mod backoff;
 mod barrier;
 mod blobs;
@@ -44,6 +45,7 @@ mod signing;
 mod stalls;
 mod state;
 
+pub use abridged_links::AbridgedLink;
 pub use barrier::Barrier;
 pub use briefing::{Briefing, BriefingVersion, CommandList};
 pub use bundles::Priority;
@@ -357,6 +359,7 @@ impl Courier {
                 self.outcomes.has_returned_outcomes |= self.handle_reports(now, peer, outcomes) && is_fresh;
             }
             CourierMessage::Reports(reports) => drop(self.handle_reports(now, peer, reports)),
+            CourierMessage::AbridgedLink(abridged) => self.handle_abridged_link(now, peer, *abridged),
             CourierMessage::ChainHead(head) if is_fresh => self.handle_chain_head(now, peer, head),
             CourierMessage::ChainHead(_) => tracing::debug!(%peer, "ignored a chain head that may be a recording"),
             CourierMessage::Proofs { record, inclusions } => self.handle_proofs(peer, &record, inclusions),

@@ -72,6 +72,8 @@ pub struct CourierSession {
     pub(super) inventory: BTreeSet<Tag>,
     /// What the peer has listed, sent or been sent.
     pub(super) known: BTreeSet<Tag>,
+    /// The commands of sequences for this satellite that it has first got from the peer, since its last inventory.
+    pub(super) received_commands: BTreeSet<Tag>,
     /// The peer's requests. A count decreases with each chunk sent.
     blob_requests: Vec<(BlobId, u32)>,
     /// Each blob of the last [`CourierMessage::BlobRequests`], and whether its count was 0.
@@ -316,6 +318,7 @@ impl Courier {
         if session.is_inventory_due && (session.peer_inventory_time.is_some() || !self.is_direct_uplink(session)) {
             session.is_inventory_due = false;
             session.inventory_time = now;
+            session.received_commands.clear();
             // The peer forgets the displaced images at each inventory.
             session.announced_blobs.retain(|(_, has_zero_count)| !has_zero_count);
             session.announced_revision = None;
@@ -449,7 +452,11 @@ impl Courier {
                     continue;
                 }
                 Item::Report { report, lifetime_ms } => {
-                    reports.push(ForwardedReport::new((**report).clone(), *lifetime_ms));
+                    let forwarded = ForwardedReport::new((**report).clone(), *lifetime_ms);
+                    match self.abridge_link(peer, session, &forwarded) {
+                        Some(abridged) => session.outgoing.push_back(CourierMessage::AbridgedLink(Box::new(abridged))),
+                        None => reports.push(forwarded),
+                    }
                     Tag::from_report(report)
                 }
                 Item::KeyOperation { tag, signed } => {
@@ -470,6 +477,7 @@ impl Courier {
                 session.outgoing.extend(CourierMessage::from_bundles(bundles));
             }
             Item::Bundle { .. } => self.send_payload(session, guarded_target, Payload::from_bundles(bundles)?),
+            Item::Report { .. } if reports.is_empty() => {}
             Item::Report { .. } => self.send_payload(session, guarded_target, Payload::Reports(reports)),
             Item::KeyOperation { .. } => session.outgoing.push_back(CourierMessage::KeyOperations(operations)),
             Item::Proof(proof) => {
