@@ -5,9 +5,11 @@ use super::{BookingReason, HOUR_MS};
 use orbital_contact_plan::Pass;
 use orbital_forecast::NodeState;
 use orbital_protocol::{MissionTime, NodeId};
+use std::collections::BTreeMap;
 
 const MAX_STATION_PROBE_INTERVAL_MS: u64 = HOUR_MS;
 const MAX_SATELLITE_PROBE_INTERVAL_MS: u64 = 6 * HOUR_MS;
+const SITE_PROBE_INTERVAL_MS: u64 = HOUR_MS / 2;
 const MAX_CHANCE_MISS_COUNT: usize = 3;
 
 impl Step<'_> {
@@ -15,10 +17,18 @@ impl Step<'_> {
         self.input.outages.iter().any(|outage| outage.affects_pass(pass))
     }
 
-    /// Returns whether a node of `pass` is down, and has not been heard since the pass started.
+    fn find_down_site(&self, pass: &Pass) -> Option<u16> {
+        if self.down_sites.is_empty() {
+            return None;
+        }
+        let index = self.input.opportunities.get_sites().find_site_index(pass)?;
+        self.down_sites.get(&index)?.is_none_or(|heard_at| heard_at < pass.start).then_some(index)
+    }
+
+    /// Returns whether a node or the site of `pass` is down, and has not been heard since the pass started.
     pub fn has_down_node(&self, pass: &Pass) -> bool {
         let is_down = |node| self.down_nodes.contains(&node) && !self.history.is_heard_after(node, pass.start);
-        is_down(pass.satellite) || is_down(pass.peer)
+        is_down(pass.satellite) || is_down(pass.peer) || self.find_down_site(pass).is_some()
     }
 
     pub fn cancel_declared_outages(&mut self) {
@@ -36,7 +46,19 @@ impl Step<'_> {
         let is_lost = |pass: &Pass| {
             self.has_down_node(pass) && self.is_cancellable(pass) && self.opportunities.binary_search(pass).is_ok()
         };
-        for pass in Vec::from_iter(self.draft.list_passes(period).filter(is_lost)) {
+        let mut lost = Vec::from_iter(self.draft.list_passes(period.clone()).filter(is_lost));
+        // The first pass of a working satellite in each interval stays, as the probe of a site.
+        let mut probes = BTreeMap::new();
+        let first_start = MissionTime(period.start.0 / SITE_PROBE_INTERVAL_MS * SITE_PROBE_INTERVAL_MS);
+        for pass in
+            self.draft.list_passes(first_start..period.end).filter(|pass| !self.down_nodes.contains(&pass.satellite))
+        {
+            if let Some(site) = self.find_down_site(&pass) {
+                probes.entry((site, pass.start.0 / SITE_PROBE_INTERVAL_MS)).or_insert(pass);
+            }
+        }
+        lost.retain(|pass| !probes.values().any(|probe| probe == pass));
+        for pass in lost {
             self.draft.cancel_pass(pass, BookingReason::Outage);
         }
         // An unreachable station needs no probe: its gateway answers once it has returned.

@@ -17,7 +17,7 @@ use orbital_forecast::{FleetHealth, NodeState};
 use orbital_protocol::{MissionTime, NodeId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A command that is late with more than this probability gets extra passes.
@@ -39,6 +39,8 @@ pub(super) struct Step<'a> {
     pub offered_nodes: &'a BTreeSet<NodeId>,
     pub health: FleetHealth,
     pub down_nodes: BTreeSet<NodeId>,
+    /// The sites that are down although their center is not, by index, each with the time at which it last heard a satellite.
+    pub down_sites: BTreeMap<u16, Option<MissionTime>>,
     pub fleet: Fleet,
     pub budget: Budget,
     pub ideal: IdealWaits,
@@ -79,6 +81,13 @@ impl<'a> Step<'a> {
             NodeState::Unreachable => unreachable_stations.contains(node),
             state => state.is_down(),
         };
+        let down_nodes: BTreeSet<NodeId> = nodes.iter().copied().filter(is_down).collect();
+        let sites = input.opportunities.get_sites();
+        let site_states = (0..).zip(sites.list_sites()).zip(health.assess_sites(input.now, sites));
+        let down_sites = site_states
+            .filter(|((_, site), health)| health.state.is_down() && !down_nodes.contains(&site.center))
+            .map(|((index, _), health)| (index, health.last_heard_at))
+            .collect();
         let mut fleet = Fleet::from_nodes(&nodes, true, true);
         fleet.set_voters(&input.registry.committee);
         let budget = Budget::new(input.budget, opportunities, options.rules.max_interval_ms);
@@ -90,7 +99,8 @@ impl<'a> Step<'a> {
             history,
             opportunities,
             offered_nodes: &index.nodes,
-            down_nodes: nodes.iter().copied().filter(is_down).collect(),
+            down_nodes,
+            down_sites,
             ideal: IdealWaits::new(
                 budget.compute_pass_interval_ms(),
                 health.satellites.len(),

@@ -46,13 +46,18 @@ fn optimize_plan_within_antennas_of_each_site() {
 }
 
 #[test]
-fn rebook_within_antennas_of_each_site() {
+fn move_passes_from_silent_site_to_antennas_of_the_other() {
     let opportunities = create_opportunities();
     let baseline = create_baseline(&opportunities, &Default::default(), 1);
     let mut fleet =
         IdealFleet::new(&baseline, &opportunities, PlannerOptions { moves_per_pass: 60, ..Default::default() });
-    fleet.is_failing = Box::new(|pass| (pass.start.0 / MINUTE_MS).is_multiple_of(7));
-    fleet.run_until(MissionTime(3 * HOUR_MS));
+    fleet.is_failing = Box::new(|pass| get_site_index(pass) == 0 && pass.start.0 > HOUR_MS);
+    fleet.run_until(MissionTime(4 * HOUR_MS));
+    let count_passes = |plan: &ContactPlan, site_index: u16| {
+        let passes = plan.list_passes().into_iter().filter(|pass| (3..6).contains(&(pass.start.0 / HOUR_MS)));
+        passes.filter(|pass| get_site_index(pass) == site_index).count()
+    };
     assert_eq!(count_used_antennas(&fleet.plan), 2);
-    assert!(!fleet.changes.is_empty() && fleet.plan.list_passes().len() >= baseline.list_passes().len());
+    assert!((1..=6).contains(&count_passes(&fleet.plan, 0)), "{} passes", count_passes(&fleet.plan, 0));
+    assert!(count_passes(&fleet.plan, 1) > count_passes(&baseline, 1));
 }

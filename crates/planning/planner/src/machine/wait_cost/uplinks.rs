@@ -73,8 +73,12 @@ impl LinkModel {
             if !(pass.can_relay(crosslink) || includes_carriers && announced_ms + PLAN_TRANSFER_MS < pass.end_ms) {
                 continue;
             }
-            let risks = [satellite, peer].map(|node| self.compute_announcement_risk(schedule, node, crosslink));
-            if let [Some(own_risk), Some(peer_risk)] = risks {
+            // The peer's crosslinks are left out, so that a move affects only the neighbors of its satellites.
+            let peer_passes = schedule.get_bookings(peer).iter().filter(|pass| pass.can_relay(pass));
+            let peer_uplinks = peer_passes.map(|pass| create_uplink(pass, pass, get_failure_probability(pass)));
+            if let Some(own_risk) = self.compute_announcement_risk(satellite, uplinks.iter().copied(), crosslink)
+                && let Some(peer_risk) = self.compute_announcement_risk(peer, peer_uplinks, crosslink)
+            {
                 let risk = get_failure_probability(pass) + get_failure_probability(crosslink) + own_risk + peer_risk;
                 uplinks.push(create_uplink(pass, crosslink, risk));
             }
@@ -89,18 +93,24 @@ impl LinkModel {
         });
     }
 
-    /// Returns the probability that `satellite` does not learn of `crosslink` in time, or `None` if it cannot learn of it.
-    fn compute_announcement_risk(&self, schedule: &Schedule<'_>, satellite: u16, crosslink: &Slot) -> Option<f32> {
+    /// Returns the probability that none of its `uplinks` tells `satellite` of `crosslink` in time, or `None` if none can.
+    fn compute_announcement_risk(
+        &self,
+        satellite: u16,
+        uplinks: impl Iterator<Item = Uplink>,
+        crosslink: &Slot,
+    ) -> Option<f32> {
         let Some(announced_ms) = self.announcement_times_ms[crosslink.index as usize] else { return Some(0.0) };
-        let carries_change = |[start_ms, end_ms]: [u32; 2]| {
-            start_ms.max(announced_ms) + PLAN_TRANSFER_MS <= end_ms.min(crosslink.start_ms)
+        let [announced_s, start_s, transfer_s] =
+            [announced_ms, crosslink.start_ms, PLAN_TRANSFER_MS].map(convert_to_seconds);
+        let carries_change = |[arrival_s, cutoff_s]: [f32; 2]| {
+            announced_s + transfer_s <= cutoff_s && arrival_s.max(announced_s) + transfer_s <= start_s
         };
-        if carries_change(self.last_exchanges_ms[usize::from(satellite)]) {
+        if carries_change(self.last_exchanges_ms[usize::from(satellite)].map(convert_to_seconds)) {
             return Some(0.0);
         }
-        let passes = schedule.get_bookings(satellite).iter();
-        let informing = passes.filter(|pass| carries_change([pass.start_ms, pass.end_ms.saturating_sub(MARGIN_MS)]));
-        informing.map(|pass| self.failure_probabilities[pass.index as usize]).reduce(|left, right| left * right)
+        let informing = uplinks.filter(|uplink| carries_change([uplink.start_s, uplink.cutoff_s]));
+        informing.map(|uplink| uplink.failure_probability).reduce(|left, right| left * right)
     }
 
     /// Returns the first ground pass that a later search could book for `satellite`, once it has missed `uplink`.
