@@ -36,10 +36,10 @@ pub enum Violation {
     LongInterval { radio: Radio, interval_ms: u64, limit_ms: u64 },
 }
 
-/// Checks that no pass of `added` needs a radio while `plan`, which includes `added`, points all its antennas at other nodes.
+/// Checks that no pass of `added` needs a radio while `plan`, which includes `added`, points it at another node.
 pub fn check_added_passes(plan: &ContactPlan, added: &ContactPlan) -> Result<(), Violation> {
-    // The plan in force names no sites, so a center has as many antennas as it has used at once.
-    let antennas = &Antennas::new(&ContactPlan::default(), &plan.subtract_plan(added));
+    // The plan in force names no sites, so each center counts as one antenna.
+    let antennas = &Antennas::default();
     let passes = plan.list_passes();
     for pass in added.list_passes() {
         let others = passes.iter().copied().filter(|other| other.get_nodes() != pass.get_nodes());
