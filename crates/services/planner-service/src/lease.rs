@@ -66,9 +66,15 @@ impl HeartbeatTask {
 
     async fn renew_lease(&mut self, lease_ms: u64) -> anyhow::Result<()> {
         let Some(report) = self.state.lock().report.clone() else { return Ok(()) };
+        let read_start = self.ledger.clock.get_time();
         let plan = self.ledger.read_plan().await?;
         let now = self.ledger.clock.get_time();
-        let status = NoticeSummary::from_changes(&plan.changes, now).service;
+        let [earlier_status, status] =
+            [read_start, now].map(|time| NoticeSummary::from_changes(&plan.changes, time).service);
+        // A lease that has expired during the read, as in a pause of this process, may have been renewed or claimed since.
+        if earlier_status.state == ServiceState::Active && status.state != ServiceState::Active {
+            return Ok(());
+        }
         let own_claim = self.claimed_term.map(|term| (term, self.instance.clone()));
         let own_term = if status.newest_claim == own_claim { self.claimed_term } else { None };
         // A claim counts only from the next poll on, by which time a simultaneous claim is visible.
