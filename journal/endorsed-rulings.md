@@ -85,10 +85,12 @@ The model check gives the adversary every endorser's keys for safety, and requir
 | Check | Result |
 |---|---|
 | All 1,392 trees of 3 blocks that close a disputed log below an endorsed checkpoint | No violation in 1.8 million states and 1.4 million resumptions |
-| `random_forks.rs`, 400 new seeds of 4 to 7 satellites | 172 rulings. 24 tails stayed undecided, all among the 100 seeds without an honest endorser |
+| 500 sampled trees of 3 blocks with two logs, closings, a rejoin and a committee change | No violation in 560,000 states |
+| `random_forks.rs`, 1,400 new seeds of 4 to 7 satellites | 628 rulings. 116 tails stayed undecided, all among the 350 seeds without an honest endorser |
 | The same, 150 new seeds of 31 satellites, 10 of them faulty | 73 rulings. 19 tails stayed undecided, all among the 37 seeds without an honest endorser |
 
 Naming the largest checkpoint instead of the latest survived the three-block tree meant for it: a satellite that cosigns the rival has commit-voted in that view, so the
 closing needs a fourth block to extend. The checks assume an endorser's chain; the simulator runs the real one.
+The other long model checks, among them that of readmission, have not been run with endorsers.
 
 `endorsed_forks.rs` in `harness/byzantine` runs 21 whole satellites against 10 Byzantine ones. `mutants/root-endorsed-*.patch` are the wrong rules.
