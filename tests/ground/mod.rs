@@ -1,7 +1,6 @@
 //! One center under faults, through real sockets and the real client.
 
 mod archive_groups;
-mod archive_layouts;
 mod archive_outages;
 mod archives;
 mod audit;

@@ -30,7 +30,6 @@ mod mounts;
 pub mod object_stores;
 mod revocation_store;
 pub mod shards;
-pub mod shared_archive;
 mod state_store;
 pub mod wal;
 
