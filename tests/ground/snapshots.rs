@@ -9,8 +9,7 @@ use orbital_net::ledger::{Refusal, Request};
 use orbital_protocol::*;
 use orbital_storage::object_stores::open_object_store;
 use orbital_validator::{get_log_directory, get_mirror_directory};
-use serde_json::Value;
-use std::fs;
+use std::{ffi::OsStr, fs};
 
 const SNAPSHOT_MESSAGE: &str = "started the log from a snapshot";
 
@@ -41,8 +40,13 @@ fn set_archive(center: &TestCenter, id: ProcessId, location: &str) {
     ValidatorConfig::update_file(&center.cluster.get_config_path(id), |config| config.archive = Some(archive)).unwrap();
 }
 
-fn assert_intact(report: Result<Value, String>, min_size: u64) {
-    let report = report.unwrap();
+/// Waits until `source`, whose log may not be synced yet, reaches the anchor.
+async fn assert_intact(center: &TestCenter, source: &dyn AsRef<OsStr>, archive: &str, min_size: u64) {
+    let audit_copy = async || {
+        let report = audit_source(center, &[source, &"--archive", &archive]).unwrap();
+        (report["finding"]["cause"]["kind"] != "missing").then_some(report)
+    };
+    let report = wait_for_value("the copy reaches the anchor", audit_copy).await;
     assert!(report["finding"].is_null() && report["root_final_count"].as_u64() >= Some(min_size), "{report}");
 }
 
@@ -62,9 +66,15 @@ async fn lose_nothing_when_every_disk_is_replaced_under_load() {
         replace_disk(&mut group, number, true).await;
         assert!(has_logged(&group.center, get_process_id(number), SNAPSHOT_MESSAGE), "validator {number}");
         assert!(is_incomplete(&group.center, number).await);
-        let mut connection = group.center.connect_client(FleetSpec::AUDITOR, number).await;
-        let result = connection.send_request(Request::GetEntry { log: LOG, index: 0, leaf_hash: None }).await;
-        assert!(matches!(result, Err(Refusal::StorageFailure(_))), "{result:?}");
+        let refuses_old_entry = async || {
+            let mut connection = group.center.connect_client(FleetSpec::AUDITOR, number).await;
+            match connection.send_request(Request::GetEntry { log: LOG, index: 0, leaf_hash: None }).await {
+                Err(Refusal::StorageFailure(_)) => true,
+                Err(Refusal::NotReady) => false,
+                result => panic!("expected a retryable refusal, got {result:?}"),
+            }
+        };
+        wait_until("the validator answers", refuses_old_entry).await;
     }
 
     // Each receipt and the anchor now need both of them.
@@ -97,10 +107,7 @@ async fn lose_nothing_when_every_disk_is_replaced_under_load() {
         };
         wait_until("the validator has indexed the control entries", find_governance).await;
         let location = &group.locations[usize::from(number) - 1];
-        assert_intact(
-            audit_source(&group.center, &[&get_data_path(&group.center, number), &"--archive", location]),
-            group.size,
-        );
+        assert_intact(&group.center, &get_data_path(&group.center, number), location, group.size).await;
     }
     check_all_validators(&group.center, load).await;
 }
@@ -123,6 +130,6 @@ async fn start_a_mirror_from_a_snapshot_and_fetch_the_entries_of_a_revoked_key()
     let has_head = async || objects.read_object("mirror-1001/epoch-0/head", None).unwrap().is_some();
     wait_until("the mirror has archived the head", has_head).await;
     let mirror_location = format!("{location}/mirror-1001");
-    assert_intact(audit_source(center, &[&mirror_location]), group.size);
-    assert_intact(audit_source(center, &[&mirror_path, &"--archive", &mirror_location]), group.size);
+    assert_intact(center, &mirror_location, &mirror_location, group.size).await;
+    assert_intact(center, &mirror_path, &mirror_location, group.size).await;
 }

@@ -18,6 +18,8 @@ pub struct Sharder {
     archive: LogArchive,
     progress: ShardProgress,
     unstored_step_count: u32,
+    /// Whether an earlier process has begun this pass of [`Self::scrub_shard`], which then continues at the first shard.
+    is_pass_resumed: bool,
     /// Whether a shard was lost in this pass of [`Self::scrub_shard`], and in the one before it.
     has_pass_losses: [bool; 2],
 }
@@ -26,7 +28,15 @@ impl Sharder {
     /// Returns `None` unless `archive` is a member of a group. The log must have it [attached](LogReader::attach_archive).
     pub fn open(reader: LogReader, archive: LogArchive) -> Result<Option<Self>, StorageError> {
         let Some(progress) = archive.claim_shard_index()? else { return Ok(None) };
-        Ok(Some(Self { reader, archive, progress, unstored_step_count: 0, has_pass_losses: [false; 2] }))
+        let is_pass_resumed = progress.scrubbed_count > 0;
+        Ok(Some(Self {
+            reader,
+            archive,
+            progress,
+            unstored_step_count: 0,
+            is_pass_resumed,
+            has_pass_losses: [false; 2],
+        }))
     }
 
     /// The archive has a verified shard of the record bytes below this offset.
@@ -73,6 +83,9 @@ impl Sharder {
             self.reader.require_prefix().map_or(0, |()| self.reader.get_record_stream_length() / PART_BYTES);
         if part_number >= self.progress.sharded_count.min(stored_count) {
             self.progress.scrubbed_count = 0;
+            if std::mem::take(&mut self.is_pass_resumed) {
+                return Ok(ArchiveProgress::Unfinished);
+            }
             self.has_pass_losses = [false, self.has_pass_losses[0]];
             self.store_progress()?;
             return Ok(ArchiveProgress::Finished);
