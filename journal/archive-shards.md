@@ -11,6 +11,28 @@ of which no single validator, credential or center can destroy or alter an entry
 - The code is systematic, and each of 16 rows is a code word. So a proof reads one block, and three after a loss.
 - Parts are uploaded in full first, and become shards when they are released. The newest 11 hours, which a fork or a restore may need, keep their format and code, and an old archive converts by the same steps.
 
+## Against shared write-once objects
+
+The alternative keeps one content-addressed copy per center, and a list of block hashes per validator. Commit b63fe625 has it, with the benchmark `measure_archive_layouts`:
+48 MiB of digests in batches of 256, SeaweedFS on loopback, one run of a test build (`opt-level = 1`) on a machine at six times its capacity. Counts are exact, and times only comparable.
+
+| | Full copies | Shared objects | Shards |
+|---|---|---|---|
+| Copies in three centers | 21 | **3.01** | 7.02 |
+| Conversion of a part, per validator: CPU ms | | 13, and a rehash of 87 | 114 with the rehash |
+| The same: requests; KiB read; written | | 4; 8,192; 587 | 28; 6,863; 1,370 |
+| Scrub of a part: CPU ms; KiB read | only probed | 15; 4,098 | 7; 1,391 |
+| Proof of an archived entry: requests; KiB read | 1 | 2; 75 | 2; 98 |
+| The same: p50; p99, ms, in turns | 1.6; 8.3 | 3.1; 11.4 | 3.2; 12.1 |
+| After the loss of one location | other validators serve | **no validator of the center serves** | 3 requests, 159 KiB, 2.0 instead of 1.5 CPU ms |
+| Repair of a part | 4 MiB from a peer | 4 MiB over the WAN, and impossible without one (not measured) | 10.5 MiB within the center, 155 CPU ms |
+| Credentials that must be lost to destroy a center's copy | 7 | **1**, unless the server forbids it | 5, or 3 while two archives lag |
+
+Shared objects need 43% of the bytes, and cost the same CPU and latency. They lose on the requirement: in a directory, or under a bucket's administrator, nothing makes an object write-once,
+and a fleet without a WAN has no second copy. They would win for a fleet with a WAN, Object Lock and one trusted administrator per center. Shards give 196 TB per center and year.
+
+## Details
+
 | Rejected option | Why |
 |---|---|
 | Fetch shards from the peers' processes | An audit or a restore would need running validators |

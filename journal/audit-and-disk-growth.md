@@ -10,6 +10,14 @@ subtrees, while the others prepare the next window. The check of a data director
 `--progress` stores the state before the last root-final record that has passed. Later records are read again, since a fork can replace them. The stored tree needs no trust
 beyond the file's owner: the next anchor must extend it. The file names its copy, because a pass over one copy says nothing about another.
 
+**Gain.** `measure_audits` of commit b63fe625, on a data directory of 7.7 million entries, with 32 cores at six times their capacity. The earlier audit is a release build, and the new one a test build.
+
+| Audit | Wall, s | CPU, s |
+|---|---|---|
+| One thread | 29.1, 28.5, 27.3 | 8.5 to 9.2 |
+| Parallel | 6.4, 7.7, 7.7 | 12.6 to 13.0 |
+| With `--progress`, after 1% more entries | 0.27 | 0.22 |
+
 | Rejected option | Why |
 |---|---|
 | Start threads at the store's own snapshots | An archive has none, and the audit must not trust them |

@@ -15,6 +15,17 @@ would, and must arrive at exactly the snapshot's state.
 
 The last rule makes a hasty replacement of all disks safe. The third disk gets only four offers, and fetches the whole log before it votes.
 
+**Gain.** `measure_time_until_a_new_disk_votes` of commit b63fe625: seven processes with an archive group in directories, segments of 1 MiB, a light load, a test build, and a machine at six times
+its capacity. The runs with and without a snapshot alternate.
+
+| Archived entries | Votes, without a snapshot, s | With one | Has every entry |
+|---|---|---|---|
+| 1.1 million | 4.8, 5.3, 4.3, 4.3 | 1.7, 3.6, 1.6, 1.8 | 8.5 to 9.5 |
+| 10.9 million | 21.9, 27.2, 34.7 | 1.6, 2.0 | 49, 54 |
+
+A third run at the larger size met a build at a higher priority. It voted after more than 4 s, and lacked old entries at the benchmark's timeout of 90 s.
+The whole log arrives half as fast as without a snapshot, since the fetch is sequential and compares the archive.
+
 | Rejected option | Why |
 |---|---|
 | Three matching offers | Enough for the state, but two liars and one holder make no record safe |
