@@ -4,6 +4,9 @@ use crate::{codec::Statement, derive::*, extension::EXTENSION_MARKER, *};
 use borsh::io;
 use std::fmt;
 
+/// See [`Committee::is_large`].
+pub const MAX_SMALL_COMMITTEE_SIZE: usize = 64;
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Satellite {
@@ -158,6 +161,12 @@ impl Committee {
             candidates: Vec::new(),
             excess_fault_count: 0,
         }
+    }
+
+    /// Returns whether the fleet saves bytes and work at some cost in waits. With up to 64 voters, it takes about 15 kB of a
+    /// pass to give every satellite all votes and outcomes.
+    pub fn is_large(&self) -> bool {
+        self.members.len() > MAX_SMALL_COMMITTEE_SIZE
     }
 
     /// Returns more than two thirds of the members, and enough for two quorums to share an honest one.

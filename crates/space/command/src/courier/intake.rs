@@ -85,7 +85,9 @@ impl Courier {
             self.reset_peer_knowledge(&held);
         }
         self.events.extend(bundle.get_receipt().cloned().map(Event::Receipt));
-        self.store_bundle(now, command, held)
+        self.store_bundle(now, command, held.clone())?;
+        self.suppress_echo(source, self.bundles.get_exchange_tag(command, &held));
+        Ok(())
     }
 
     pub(super) fn handle_bundle(&mut self, now: MissionTime, peer: NodeId, bundle: Arc<CommandBundle>) {

@@ -44,6 +44,7 @@ mod shares;
 mod signing;
 mod stalls;
 mod state;
+mod wan;
 
 pub use abridged_links::AbridgedLink;
 pub use barrier::Barrier;
@@ -205,6 +206,8 @@ pub struct Courier {
     is_dirty: bool,
     exhausted_shares: BTreeSet<Share>,
     last_maintenance: MissionTime,
+    /// The WAN peer whose turn for an inventory was last.
+    last_refreshed_gateway: NodeId,
 }
 
 impl Courier {
@@ -248,6 +251,7 @@ impl Courier {
             is_dirty: false,
             exhausted_shares: BTreeSet::new(),
             last_maintenance: now,
+            last_refreshed_gateway: config.node,
             config,
         };
         courier.verify_reports();

@@ -4,7 +4,7 @@ use super::cancellation_store::Authority;
 use super::outcome_store::StoreId;
 use super::report::{Report, ReportInclusion, ReportProof, get_required_center_count};
 use super::report_store::{Claim, HeldReport, Retention};
-use super::{Courier, Event, FORWARDING_PERIOD_MS, ForwardedReport, Share};
+use super::{Courier, Event, FORWARDING_PERIOD_MS, ForwardedReport, Share, Source};
 use crate::HOUR_MS;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -180,6 +180,7 @@ impl Courier {
         self.events.extend(report.get_receipt().cloned().map(Event::Receipt));
         let is_heartbeat = report.get_link().is_some_and(|link| matches!(link.event, ChainEvent::Heartbeat { .. }));
         self.events.push_back(Event::Report { report, peer, share, is_key_replaced: id.is_key_replaced });
+        self.suppress_echo(peer.map_or(Source::Local, Source::Peer), held.key.tag);
         self.store_report(now, id, held);
         if is_heartbeat && self.config.node.is_center() {
             let keys = self.outcomes.reports[&id].list_requested_keys(now).collect();

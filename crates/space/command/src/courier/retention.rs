@@ -41,8 +41,7 @@ impl Courier {
         self.update_needed_blobs(now);
         self.images.blind_cursors.retain(|(_, id), _| self.images.blobs.get_blob(*id).is_some());
         self.images.unsent_chunk_counts.retain(|&(target, image), _| self.bundles.has_load(target, image));
-        self.sessions.values_mut().for_each(|session| session.refresh_knowledge(now));
-        self.changes.record_reset();
+        self.refresh_sessions(now);
     }
 
     pub fn get_deadline(&self) -> MissionTime {

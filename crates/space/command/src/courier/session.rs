@@ -105,7 +105,7 @@ pub struct CourierSession {
 
 impl CourierSession {
     /// Lets a session that lasts for days recover what the peer has dropped or refused, and request new proofs.
-    pub fn refresh_knowledge(&mut self, now: MissionTime) {
+    pub fn refresh_knowledge(&mut self, now: MissionTime, is_wan_inventory_due: bool) {
         self.routes = None;
         self.barriers.clear();
         self.announced_revision = None;
@@ -113,7 +113,10 @@ impl CourierSession {
         self.carriage_budget = CARRIAGE_BUDGET_BYTES;
         self.cancellation_reserve = CANCELLATION_RESERVE_BYTES;
         match self.kind {
-            SessionKind::Wan => (self.is_inventory_due, self.announced_blobs) = (true, Vec::new()),
+            SessionKind::Wan => {
+                self.is_inventory_due |= is_wan_inventory_due;
+                self.announced_blobs.clear();
+            }
             SessionKind::TwoWayPass => {
                 self.is_inventory_due |= now.0.abs_diff(self.inventory_time.0) >= INVENTORY_INTERVAL_MS
             }

@@ -4,19 +4,17 @@
 //! anchor only to complain about a proposer that omits it.
 
 use super::{Replica, Verdict, send::STALL_TIMEOUT_MS};
-use crate::{MINUTE_MS, Message, PackedBlock, item::ItemKey};
+use crate::{Item, MINUTE_MS, Message, PackedBlock, SessionKind, item::ItemKey};
 use orbital_protocol::*;
 use std::sync::Arc;
 
 /// An anchor that no block holds after the block interval and this time goes to every satellite.
 const INCLUSION_TIMEOUT_MS: u64 = 10 * MINUTE_MS;
-/// The most voters of a small fleet. To give every satellite all their votes and outcomes takes about 15 kB of a pass.
-const MAX_SMALL_FLEET_SIZE: usize = 64;
 
 impl Replica {
-    /// Returns whether the fleet saves bytes of each pass at some cost in waits.
+    /// See [`Committee::is_large`].
     pub fn is_fleet_large(&self) -> bool {
-        self.get_committee().members.len() > MAX_SMALL_FLEET_SIZE
+        self.get_committee().is_large()
     }
 
     /// On a gateway: sets whether the open pass with `peer` is *direct*, which means that `peer` is no carrier.
@@ -52,6 +50,17 @@ impl Replica {
         self.get_proposer().get_location(self.get_proposer_registry()).is_satellite()
             || self.pool.list_waits().chain(self.pool.list_endorsement_waits()).any(is_overdue)
             || self.pool.list_keyed_items().any(|(key, _)| *key == ItemKey::Evidence(log))
+    }
+
+    /// Validators send an anchor to every gateway, and the gateway of their center repeats it. In a large fleet no other echoes it,
+    /// until a summary shows that a gateway lacks it.
+    pub(super) fn suppress_echo(&mut self, item: Item) {
+        let is_foreign = item.as_anchor().is_some_and(|anchor| anchor.get_checkpoint().log.center != self.config.node);
+        if is_foreign && self.is_fleet_large() {
+            let message = Message::Item(item);
+            let sessions = self.sessions.values_mut().filter(|session| session.kind == Some(SessionKind::Wan));
+            sessions.filter_map(|session| session.knowledge.as_mut()).for_each(|peer| peer.record_message(&message));
+        }
     }
 
     /// Returns the shortest form of `message` that every node decodes.

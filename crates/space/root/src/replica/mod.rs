@@ -271,7 +271,8 @@ impl Replica {
         match &verdict {
             Verdict::Invalid(error) => tracing::warn!(node = %self.config.node, %error, "rejected a root item"),
             Verdict::Deferred => self.defer_item(item),
-            Verdict::Accepted | Verdict::Ignored => {}
+            Verdict::Accepted => self.suppress_echo(item),
+            Verdict::Ignored => {}
         }
         self.advance_state();
         verdict == Verdict::Accepted

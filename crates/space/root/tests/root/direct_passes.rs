@@ -80,6 +80,32 @@ fn accept_no_other_block_from_a_damaged_packed_one() {
     }
 }
 
+#[test]
+fn echo_an_anchor_of_another_center_only_after_a_summary_without_it() {
+    let forge = Forge::new(&FleetSpec::new(65, 3));
+    for (center_index, expected_count) in [(1, 1), (2, 0)] {
+        let mut gateway = start_gateway(&forge, &[]);
+        gateway.open_session(MissionTime::ZERO, PEER, SessionKind::Wan);
+        gateway.submit_item(MissionTime::ZERO, forge.create_anchor(get_log(center_index), 0, 8));
+        let count_anchors = |gateway: &mut Replica| {
+            let messages = std::iter::from_fn(|| gateway.poll_message(MissionTime::ZERO, PEER));
+            messages.filter(|message| matches!(message, Message::Item(_))).count()
+        };
+        assert_eq!(count_anchors(&mut gateway), expected_count);
+        gateway.handle_message(MissionTime(MINUTE_MS), PEER, Message::Summary(Arc::default()));
+        assert_eq!(count_anchors(&mut gateway), 1);
+    }
+}
+
+#[test]
+fn anchor_less_often_only_in_a_large_fleet_with_many_centers() {
+    let get_interval_minutes = |(satellite_count, center_count)| {
+        create_fleet_spec(satellite_count, center_count, &Default::default(), true).parameters.anchor_interval_ms
+            / MINUTE_MS
+    };
+    assert_eq!([(31, 42), (65, 24), (65, 42)].map(get_interval_minutes), [20, 20, 60]);
+}
+
 /// Prints the time in which a satellite of 648 verifies and votes, with real signatures, for passes of several sizes.
 #[test]
 #[ignore = "a benchmark"]
