@@ -21,9 +21,9 @@ its capacity. The runs with and without a snapshot alternate.
 | Archived entries | Votes, without a snapshot, s | With one | Has every entry |
 |---|---|---|---|
 | 1.1 million | 4.8, 5.3, 4.3, 4.3 | 1.7, 3.6, 1.6, 1.8 | 8.5 to 9.5 |
-| 10.9 million | 21.9, 27.2, 34.7 | 1.6, 2.0 | 49, 54 |
+| 10.9 million | 21.9, 27.2, 34.7 | 1.6, 2.0, over 4 | 49, 54, over 90 |
 
-A third run at the larger size met a build at a higher priority. It voted after more than 4 s, and lacked old entries at the benchmark's timeout of 90 s.
+The third run at the larger size met a build at a higher priority, and ended at the timeout of 90 s.
 The whole log arrives half as fast as without a snapshot, since the fetch is sequential and compares the archive.
 
 | Rejected option | Why |
