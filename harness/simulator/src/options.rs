@@ -95,7 +95,7 @@ impl SimulationOptions {
         });
     }
 
-    /// Overrides a field of [`Parameters`] or [`Tuning`], `finality` or `entries_per_s`, from `KEY=VALUE`.
+    /// Overrides a field of [`Parameters`] or [`Tuning`], `finality`, `endorsement_threshold` or `entries_per_s`, from `KEY=VALUE`.
     pub fn apply_setting(&mut self, setting: &str) -> anyhow::Result<()> {
         let (key, text) = setting.split_once('=').with_context(|| format!("setting `{setting}` is not KEY=VALUE"))?;
         let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
@@ -103,6 +103,9 @@ impl SimulationOptions {
         if key == "finality" {
             let finality = text.parse()?;
             self.add_fleet_change(move |spec| spec.finality = finality);
+        } else if key == "endorsement_threshold" {
+            let threshold = text.parse().with_context(describe_error)?;
+            self.add_fleet_change(move |spec| spec.endorsement_threshold = Some(threshold));
         } else if key == "entries_per_s" {
             self.entries_per_s = text.parse::<u32>().with_context(describe_error)?.into();
         } else if let Some(tuning) = replace_field(&self.tuning, key, &value) {
@@ -110,7 +113,7 @@ impl SimulationOptions {
         } else {
             replace_field(&Parameters::default(), key, &value)
                 .with_context(|| {
-                    format!("{key} is not a protocol parameter, a tuning value, finality or entries_per_s")
+                    format!("{key} is not a protocol parameter, a tuning value, finality, endorsement_threshold or entries_per_s")
                 })?
                 .with_context(describe_error)?;
             let key = key.to_owned();

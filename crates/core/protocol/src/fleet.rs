@@ -34,6 +34,9 @@ pub struct FleetSpec {
     pub proposers: Vec<NodeId>,
     pub parameters: Parameters,
     pub finality: FinalityMode,
+    /// How many endorsers must sign. `None` means all. One less hides the outage of a center, but fewer hacked centers
+    /// can then leave a fork contested, so choose it only if outages are long and common (`journal/endorsing-centers.md`).
+    pub endorsement_threshold: Option<u8>,
     pub format: FleetFormat,
     pub mission_start_unix_ms: u64,
 }
@@ -67,6 +70,7 @@ impl FleetSpec {
             proposers: (1..=satellite_count).map(NodeId).collect(),
             parameters: Parameters::default(),
             finality: FinalityMode::default(),
+            endorsement_threshold: None,
             format: FleetFormat::NEWEST,
             mission_start_unix_ms: 0,
         }
@@ -133,7 +137,8 @@ impl FleetSpec {
             parameters: self.parameters.clone(),
         };
         if registry.committee.has_endorsers() {
-            let endorsers = Endorsers::select_for_genesis(&registry);
+            let mut endorsers = Endorsers::select_for_genesis(&registry);
+            endorsers.threshold = self.endorsement_threshold.unwrap_or(endorsers.threshold);
             registry.committee = Hashed::new(Committee { endorsers, ..Committee::clone(&registry.committee) });
         }
         Ok(Genesis {

@@ -87,6 +87,14 @@ fn resume_endorsing_after_lost_disks_once_the_root_has_passed_the_lost_chains() 
 }
 
 #[test]
+fn refuse_threshold_that_is_no_majority_of_the_endorsers() {
+    let mut options = SimulationOptions::default();
+    options.apply_setting("endorsement_threshold=1").unwrap();
+    let error = orbital_simulator::run_scenario(&create_scenario(&[], Vec::new()), &options).unwrap_err();
+    assert!(error.to_string().starts_with("threshold is 1, expected more than half of endorser_count 3"), "{error}");
+}
+
+#[test]
 fn switch_to_endorsers_and_back() {
     let burn_hours = [1.0, 4.0, 7.0, 10.0];
     let mut simulation = start_simulation(FinalityMode::TwoPhase, &burn_hours, Vec::new());
