@@ -2,7 +2,7 @@
 
 use super::disruption::{Disruption, Operation};
 use super::families::SeedFamily;
-use super::{FAULT_END, HOUR_MS, RandomRun, choose};
+use super::{HOUR_MS, RandomRun, choose};
 use crate::{EndorserBehavior, Simulation};
 use anyhow::ensure;
 use orbital_protocol::*;
@@ -74,7 +74,7 @@ impl RandomRun {
                 let slow = EndorserBehavior::Slow { delay_ms: choose(random, &[1_500, 10_000, 600_000]) };
                 let behavior = choose(random, &[EndorserBehavior::Absent, slow, EndorserBehavior::Lying]);
                 let start = self.choose_time(random);
-                let end = start.add_ms(random.random_range(1..8 * HOUR_MS)).min(FAULT_END).max(start);
+                let end = start.add_ms(random.random_range(1..8 * HOUR_MS)).min(self.fault_end).max(start);
                 let steps = [(start, behavior), (end, EndorserBehavior::Honest)];
                 self.disruptions.extend(steps.map(|(time, behavior)| (time, Disruption::Endorser(center, behavior))));
             }

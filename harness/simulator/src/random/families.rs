@@ -9,6 +9,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 const FAMILY_SEED_COUNT: u64 = 1_000_000;
+const FIRST_FORK_SEED: u64 = 100 * FAMILY_SEED_COUNT;
 const OLD_DISK_PERIOD_MS: u64 = 30_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,11 +19,13 @@ pub(super) enum SeedFamily {
     Cancellations,
     CenterChanges,
     Launches,
+    Forks,
 }
 
 impl SeedFamily {
     pub fn from_seed(seed: u64) -> Self {
         match seed / FAMILY_SEED_COUNT % 8 {
+            _ if seed >= FIRST_FORK_SEED => Self::Forks,
             0 => Self::General,
             1 | 5 => Self::Reads,
             2 | 6 => Self::Cancellations,
@@ -32,7 +35,7 @@ impl SeedFamily {
     }
 }
 
-/// The eight families repeat, and every second repetition also has uploads.
+/// Below [`FIRST_FORK_SEED`] the eight families repeat, and every second repetition also has uploads.
 pub(super) fn has_uploads(seed: u64) -> bool {
     seed / FAMILY_SEED_COUNT / 8 % 2 == 1
 }
@@ -61,7 +64,7 @@ impl RandomRun {
 
     pub(super) fn draw_family(&mut self, random: &mut ChaCha8Rng, generator: &GeneratorOptions) {
         match self.family {
-            SeedFamily::General => {}
+            SeedFamily::General | SeedFamily::Forks => {}
             SeedFamily::Launches => self.draw_launches(random, generator),
             SeedFamily::Reads => {
                 self.add_read_audits(random);

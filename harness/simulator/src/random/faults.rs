@@ -82,7 +82,7 @@ impl RandomRun {
     pub(super) fn choose_time(&self, random: &mut ChaCha8Rng) -> MissionTime {
         match random.random() {
             true => choose(random, &self.scenario.commands).submit_time.add_ms(random.random_range(0..10)),
-            false => MissionTime(random.random_range(0..FAULT_END.0)),
+            false => MissionTime(random.random_range(0..self.fault_end.0)),
         }
     }
 

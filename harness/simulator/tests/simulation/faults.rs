@@ -206,7 +206,7 @@ fn keep_promises_on_random_seeds() {
 
 #[test]
 fn keep_promises_with_faulty_endorsers_on_random_seeds() {
-    assert_seeds_pass_in_mode(10_000..10_012, FinalityMode::Endorsed);
+    assert_seeds_pass_in_mode((10_000..10_004).chain(100_000_000..100_000_016), FinalityMode::Endorsed);
 }
 
 #[test]
