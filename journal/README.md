@@ -48,6 +48,7 @@ were not measured with it.
 | | [fast-path-review](fast-path-review.md) | An independent reading of the fast path and of relaxed checks: five defects |
 | | [witness-votes](witness-votes.md) | Cosigned checkpoints instead of the fast path, and how the root still rules on forks |
 | | [endorsed-rulings](endorsed-rulings.md) | Witness votes prove only endorsed checkpoints, so one honest center lets the root rule on every fork |
+| | [endorsing-centers](endorsing-centers.md) | Gateways collect the shares while the anchor is pending, so an absent endorser costs only the second phase |
 | | [tail-rulings](tail-rulings.md) | Denials that list checkpoints, so that only an undecidable tail stays undecided |
 | | [root-review](root-review.md) | A second reading: a closed log that could grow, and one-way passes that never caught up |
 | | [pass-limit](pass-limit.md) | Why single passes exceeded 200 kB, and what may still exceed it |
