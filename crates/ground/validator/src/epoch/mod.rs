@@ -83,6 +83,8 @@ pub(crate) struct Epoch {
     pub directory: Directory,
     /// The number of orphaned branches on the disk. It is locked while the active one is scrubbed or set aside.
     pub orphaned_branch_count: Mutex<usize>,
+    /// Only the finality stage writes it.
+    pub index: Index,
     pub syncer: LogSyncer,
     pub log_sync: LogSync,
     /// When the commit of the write-ahead log that is under way began.
@@ -136,6 +138,7 @@ impl Epoch {
         let epoch = Arc::new(Self {
             log,
             is_mirror,
+            index: Index::open(directory.get_path().join(INDEX_DIRECTORY_NAME)),
             directory,
             orphaned_branch_count: Mutex::new(writer.get_orphaned_branches().len()),
             syncer: syncer.clone(),
@@ -148,7 +151,7 @@ impl Epoch {
         let opened = OpenedLog::verify_log(&node.verifier, log, writer, state, matching_head).with_context(|| {
             format!("the root head in {} is not from this genesis", epoch.directory.get_path().display())
         })?;
-        let opened = opened.with_index(Index::open(epoch.directory.get_path().join(INDEX_DIRECTORY_NAME)));
+        let opened = opened.with_index(epoch.index.clone());
         if !node.is_past_epoch(log) {
             *epoch.threads.lock() = vec![
                 log_sync::spawn_worker(node, &epoch, sync_requests)?,

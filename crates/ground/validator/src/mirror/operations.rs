@@ -1,12 +1,16 @@
 //! The governance entries of every log that this validator stores. Each archive needs them for its authors' keys.
 
 use crate::{epoch::decode_stored, node::Node};
-use orbital_protocol::{Leaf, LogId, LoggedOperation, PrincipalId, codec};
-use orbital_storage::{Directory, LogReader, StateStore, StorageError};
+use orbital_finality::CommandIndex;
+use orbital_protocol::{Entry, Leaf, LogId, LogView, LoggedOperation, PrincipalId, codec};
+use orbital_storage::{Directory, LogReader, StateStore};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
-const MAX_LEAF_COUNT_PER_SCAN: usize = 256;
+/// Per log. The index lists the verified operations first, and the others by turns of their authors.
+const MAX_SCANNED_COUNT: usize = 32_768;
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(500);
 /// Any operator can log invalid operations. Beyond its share, an audit may need `--keys-from` for its valid ones.
 const MAX_BYTES_PER_CLIENT: usize = 1 << 20;
 const MIN_OPERATION_BYTES: usize = 256;
@@ -18,8 +22,14 @@ pub(crate) struct KnownOperations {
     /// Unverified. It only grows.
     operations: Mutex<Vec<LoggedOperation>>,
     bytes_by_client: Mutex<BTreeMap<PrincipalId, usize>>,
-    /// The next index to scan, by log and by the number of branches that the log had set aside.
-    cursors: Mutex<BTreeMap<(LogId, usize), u64>>,
+    scan: Mutex<ScanProgress>,
+}
+
+#[derive(Default)]
+struct ScanProgress {
+    started_at: Option<Instant>,
+    /// The entries that were read, by log and by the number of branches that the log had set aside.
+    indexes: BTreeMap<(LogId, usize), BTreeSet<u64>>,
 }
 
 /// Returns the unverified operations that a restore has left in `data_directory`. A damaged store has none.
@@ -57,25 +67,39 @@ impl KnownOperations {
         self.operations.lock()[skip_count..].to_vec()
     }
 
-    /// Reads the next control entries of each full copy and own log. It may wait for the disk or an archive.
+    /// Reads the new governance entries that the index of each full copy and own log lists. It may wait for the disk or an archive.
     pub fn scan_logs(&self, node: &Node) {
         let view = node.get_view();
         if view.copies.keys().all(|log| log.center == node.config.center) {
             return;
         }
-        let Some(mut cursors) = self.cursors.try_lock() else { return };
+        let Some(mut scan) = self.scan.try_lock() else { return };
+        if scan.started_at.is_some_and(|time| time.elapsed() < MIN_SCAN_INTERVAL) {
+            return;
+        }
+        scan.started_at = Some(Instant::now());
         for epoch in view.copies.values().filter(|epoch| epoch.active_branch.reader.require_prefix().is_ok()) {
-            let cursor = cursors.entry((epoch.log, epoch.orphaned_branches.len())).or_default();
-            if let Err(error) = self.scan_epoch(&epoch.active_branch.reader, cursor) {
+            let indexes = scan.indexes.entry((epoch.log, epoch.orphaned_branches.len())).or_default();
+            let commands = CommandIndex::new(&node.get_epoch(epoch.log).index);
+            if let Err(error) = self.scan_epoch(&epoch.active_branch.reader, &commands, indexes) {
                 tracing::warn!(log = %epoch.log, %error, "cannot read governance entries for the archive");
             }
         }
     }
 
-    fn scan_epoch(&self, reader: &LogReader, cursor: &mut u64) -> Result<(), StorageError> {
-        for (index, leaf) in reader.read_control_leaves(*cursor, MAX_LEAF_COUNT_PER_SCAN)? {
-            self.add_leaf(&leaf);
-            *cursor = index + 1;
+    fn scan_epoch(
+        &self,
+        reader: &LogReader,
+        commands: &CommandIndex,
+        indexes: &mut BTreeSet<u64>,
+    ) -> anyhow::Result<()> {
+        for index in commands.list_governance_indexes(0, MAX_SCANNED_COUNT)? {
+            // For a moment after a start or a rollback, the index can be of another branch.
+            if !indexes.contains(&index) && index < reader.get_size() {
+                let leaf = reader.read_leaf(index)?;
+                indexes.extend(matches!(leaf.entry, Entry::Governance(_)).then_some(index));
+                self.add_leaf(&leaf);
+            }
         }
         Ok(())
     }
@@ -84,7 +108,7 @@ impl KnownOperations {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use orbital_protocol::{Entry, GovernanceOperation, MissionTime, SignedGovernance};
+    use orbital_protocol::{GovernanceOperation, MissionTime, SignedGovernance};
 
     #[test]
     fn keep_other_clients_operations_during_flood() {
