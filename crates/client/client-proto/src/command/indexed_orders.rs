@@ -26,8 +26,11 @@ impl Client {
             Ok(answer)
         };
         let answers = self.query_with_mirrors(Query::new(log, Agreement::Quorum), fetch_answer, || true).await?;
-        // Mirrors answer with the quorum of another center, and a quorum is more than twice the number of faulty validators.
-        let honest_count = answers.len().div_ceil(2);
+        // The answers hold a quorum of some center, and may include those of replaced validators.
+        let head = self.get_session().get_head();
+        let sets = head.state.registry.centers.values().flat_map(|center| &center.epochs);
+        let min_honest_count = sets.map(|set| 2 * set.get_quorum_size() - set.members.len()).min().unwrap_or(1);
+        let honest_count = answers.len() + 1 - min_honest_count.clamp(1, answers.len());
         Ok(combine_answers(answers, honest_count))
     }
 }
