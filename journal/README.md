@@ -75,6 +75,7 @@ were not measured with it.
 | | [gate-after-start](gate-after-start.md) | What the gate may trust after a start: holds, catch-up, clocks, and who may cancel |
 | | [outcome-chains](outcome-chains.md) | Chained outcomes, kept until they are root-final at two centers |
 | | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
+| | [growth-with-age](growth-with-age.md) | Checkpointed indexes, skipping entries on three denials, and what still grows |
 | | [command-workflow](command-workflow.md) | One rule for approvals, a status that invites no second burn, and key rotations that keep burns |
 | | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
 | | [later-versions](later-versions.md) | What a fallback image does with records that it cannot read |
