@@ -48,6 +48,7 @@ impl Harness {
     fn new() -> Self {
         let mut harness = Self::create_without_record();
         (2..=5).for_each(|peer| harness.report_certificates(peer, Vec::new()).unwrap());
+        assert_eq!(harness.poll_effects().gateway_messages, []);
         harness
     }
 
