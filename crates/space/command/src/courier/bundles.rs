@@ -4,7 +4,7 @@ use super::{Share, Tag};
 use crate::gate::get_order;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 /// A bundle has at most 4 KiB of packet, 2 KiB of path and a certificate over 1024 blocks.
@@ -28,6 +28,9 @@ pub struct HeldBundle {
     /// The tag of the order with its valid signers.
     #[borsh(skip)]
     pub copy_tag: Tag,
+    /// The tag by which a peer declines this copy, which the store sets. The only copy of a command goes by the tag of its order.
+    #[borsh(skip)]
+    pub exchange_tag: Tag,
     pub operator: PrincipalId,
     pub priority: Priority,
     pub size: usize,
@@ -68,8 +71,9 @@ pub type BundleKey = (CommandId, Tag);
 pub struct BundleStore {
     node: NodeId,
     max_bytes: usize,
-    bundles: BTreeMap<BundleKey, HeldBundle>,
-    keys_by_target: BTreeMap<NodeId, BTreeSet<BundleKey>>,
+    /// By target, so that listing those of one needs no further lookup.
+    bundles: BTreeMap<NodeId, BTreeMap<BundleKey, HeldBundle>>,
+    targets: HashMap<CommandId, NodeId>,
     /// The target of each software load, by its image.
     loads: BTreeMap<BlobId, BTreeMap<BundleKey, NodeId>>,
     /// Without the bundles that are in the gate.
@@ -82,7 +86,7 @@ impl BundleStore {
             node,
             max_bytes,
             bundles: BTreeMap::new(),
-            keys_by_target: BTreeMap::new(),
+            targets: HashMap::new(),
             loads: BTreeMap::new(),
             group_sizes: BTreeMap::new(),
         }
@@ -108,31 +112,32 @@ impl BundleStore {
     }
 
     pub fn list_targets(&self) -> impl Iterator<Item = NodeId> {
-        self.keys_by_target.keys().copied()
+        self.bundles.keys().copied()
     }
 
     pub fn list_target_entries(&self, target: NodeId) -> impl Iterator<Item = (&CommandId, &HeldBundle)> {
-        self.keys_by_target.get(&target).into_iter().flatten().map(|key| (&key.0, &self.bundles[key]))
+        self.bundles.get(&target).into_iter().flatten().map(|((command, _), held)| (command, held))
     }
 
     pub fn count_bundles(&self) -> usize {
-        self.bundles.len()
+        self.bundles.values().map(BTreeMap::len).sum()
     }
 
     pub fn list_bundles(&self) -> impl Iterator<Item = &HeldBundle> {
-        self.bundles.values()
+        self.bundles.values().flat_map(BTreeMap::values)
     }
 
     pub fn list_entries(&self) -> impl Iterator<Item = (&CommandId, &HeldBundle)> {
-        self.bundles.iter().map(|((command, _), held)| (command, held))
+        self.bundles.values().flatten().map(|((command, _), held)| (command, held))
     }
 
     pub fn list_entries_mut(&mut self) -> impl Iterator<Item = (&CommandId, &mut HeldBundle)> {
-        self.bundles.iter_mut().map(|((command, _), held)| (command, held))
+        self.bundles.values_mut().flatten().map(|((command, _), held)| (command, held))
     }
 
     pub fn list_copies(&self, command: CommandId) -> impl Iterator<Item = &HeldBundle> {
-        self.bundles.range((command, Tag(0))..=(command, Tag(u64::MAX))).map(|(_, held)| held)
+        let bundles = self.targets.get(&command).map(|target| &self.bundles[target]);
+        bundles.into_iter().flat_map(move |bundles| bundles.range(get_key_range(command))).map(|(_, held)| held)
     }
 
     pub fn list_keys(&self, command: CommandId) -> impl Iterator<Item = BundleKey> {
@@ -144,16 +149,10 @@ impl BundleStore {
         self.list_copies(command).min_by_key(|held| (held.received_at, held.bundle.leaf.time, held.bundle.index))
     }
 
-    /// Returns the tag by which a peer declines `held`, a copy of `command`. The only copy of a command goes by the tag of its order.
-    pub fn get_exchange_tag(&self, command: CommandId, held: &HeldBundle) -> Tag {
-        let has_own_tag = held.get_order().action.is_control() || self.list_copies(command).nth(1).is_some();
-        if has_own_tag { held.copy_tag } else { held.tag }
-    }
-
     /// Lists the tags that decline the bundles for `target`. A command also declines the only copy that a peer has of it.
     pub fn list_inventory_tags(&self, target: NodeId) -> impl Iterator<Item = Tag> {
-        self.list_target_entries(target).flat_map(|(command, held)| {
-            let tag = self.get_exchange_tag(*command, held);
+        self.list_target_entries(target).flat_map(|(_, held)| {
+            let tag = held.exchange_tag;
             let needs_order_tag = tag != held.tag && !held.get_order().action.is_control();
             [tag].into_iter().chain(needs_order_tag.then_some(held.tag))
         })
@@ -164,20 +163,21 @@ impl BundleStore {
         let key = (command, held.copy_tag);
         let target = held.get_order().satellite;
         self.remove_bundle(key);
-        self.keys_by_target.entry(target).or_default().insert(key);
+        self.targets.insert(command, target);
         if let Some(image) = held.get_image() {
             self.loads.entry(image).or_default().insert(key, target);
         }
         if let Some(group) = self.find_group(&held) {
             *self.group_sizes.entry(group).or_default() += held.size;
         }
-        self.bundles.insert(key, held);
+        self.bundles.entry(target).or_default().insert(key, held);
+        self.update_copies(target, command);
     }
 
     /// Returns the group that must shrink for the bundle with `new_key`: its own if that exceeds its share, or else the largest
     /// one if the store exceeds its limit.
     pub fn find_overflowing_group(&self, new_key: BundleKey) -> Option<Group> {
-        let new_group = self.find_group(self.bundles.get(&new_key)?)?;
+        let new_group = self.find_group(self.bundles[self.targets.get(&new_key.0)?].get(&new_key)?)?;
         if self.group_sizes[&new_group] > self.max_bytes / GROUP_SHARE_DIVISOR {
             return Some(new_group);
         }
@@ -186,8 +186,9 @@ impl BundleStore {
     }
 
     pub fn remove_bundle(&mut self, key: BundleKey) -> Option<HeldBundle> {
-        let held = self.bundles.remove(&key)?;
-        self.keys_by_target.entry(held.get_order().satellite).or_default().remove(&key);
+        let target = *self.targets.get(&key.0)?;
+        let held = self.bundles.get_mut(&target)?.remove(&key)?;
+        self.update_copies(target, key.0);
         if let Some(image) = held.get_image() {
             self.loads.entry(image).or_default().remove(&key);
             self.loads.retain(|_, loads| !loads.is_empty());
@@ -200,7 +201,7 @@ impl BundleStore {
 
     /// Returns the bundles that were removed.
     pub fn retain_bundles(&mut self, mut is_kept: impl FnMut(&CommandId, &HeldBundle) -> bool) -> Vec<HeldBundle> {
-        let removed = self.bundles.iter().filter(|((command, _), held)| !is_kept(command, held));
+        let removed = self.bundles.values().flatten().filter(|((command, _), held)| !is_kept(command, held));
         let keys = Vec::from_iter(removed.map(|(key, _)| *key));
         keys.into_iter().filter_map(|key| self.remove_bundle(key)).collect()
     }
@@ -209,4 +210,21 @@ impl BundleStore {
     pub fn find_group(&self, held: &HeldBundle) -> Option<Group> {
         (!held.is_in_gate).then(|| (held.operator, held.priority, held.get_order().satellite == self.node))
     }
+
+    /// Call it after a copy of `command` has been added or removed.
+    fn update_copies(&mut self, target: NodeId, command: CommandId) {
+        let bundles = self.bundles.entry(target).or_default();
+        let copy_count = bundles.range(get_key_range(command)).count();
+        for (_, held) in bundles.range_mut(get_key_range(command)) {
+            let has_own_tag = copy_count > 1 || held.get_order().action.is_control();
+            held.exchange_tag = if has_own_tag { held.copy_tag } else { held.tag };
+        }
+        if copy_count == 0 {
+            self.targets.remove(&command);
+        }
+    }
+}
+
+fn get_key_range(command: CommandId) -> std::ops::RangeInclusive<BundleKey> {
+    (command, Tag(0))..=(command, Tag(u64::MAX))
 }

@@ -66,8 +66,8 @@ impl Courier {
         for (_, _, id, held) in listed {
             let outcomes = held.outcomes.iter().filter(|outcome| {
                 now.get_ms_since(held.received_at) <= OVERDUE_MS
-                    && (self.outcomes.find_kind(id.satellite, outcome.command))
-                        .is_some_and(|kind| self.is_retiring(id.satellite, kind))
+                    && self.is_retiring(id.satellite, outcome.kind)
+                    && (outcome.kind.is_terminal() || self.outcomes.find_kind(id.satellite, outcome.command).is_some())
             });
             tags.extend(outcomes.map(|outcome| Tag::from_command(id.satellite, outcome.command)));
         }

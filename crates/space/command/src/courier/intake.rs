@@ -74,6 +74,7 @@ impl Courier {
             bundle: bundle.clone(),
             tag: Tag::from_order(order),
             copy_tag,
+            exchange_tag: copy_tag,
             operator,
             priority,
             size,
@@ -85,8 +86,10 @@ impl Courier {
             self.reset_peer_knowledge(&held);
         }
         self.events.extend(bundle.get_receipt().cloned().map(Event::Receipt));
-        self.store_bundle(now, command, held.clone())?;
-        self.suppress_echo(source, self.bundles.get_exchange_tag(command, &held));
+        self.store_bundle(now, command, held)?;
+        if let Some(tag) = self.find_equivalent_copy(command, signed).map(|held| held.exchange_tag) {
+            self.suppress_echo(source, tag);
+        }
         Ok(())
     }
 
@@ -105,7 +108,7 @@ impl Courier {
                 if let Some(held) = self.find_equivalent_copy(command, signed) {
                     let is_own_member = signed.sequence.is_some() && signed.order.satellite == self.config.node;
                     let received_tag = (is_own_member && Arc::ptr_eq(&held.bundle, &bundle)).then_some(held.tag);
-                    self.mark_known(peer, self.bundles.get_exchange_tag(command, held));
+                    self.mark_known(peer, held.exchange_tag);
                     if let Some(session) =
                         self.sessions.get_mut(&peer).filter(|session| session.kind == SessionKind::TwoWayPass)
                     {
@@ -166,7 +169,8 @@ impl Courier {
     fn store_bundle(&mut self, now: MissionTime, command: CommandId, held: HeldBundle) -> Result<(), BundleError> {
         let target = held.get_order().satellite;
         self.outcomes.requested.is_request_due |=
-            held.get_order().predecessor.is_some() || self.lacks_active_log(&held);
+            held.get_order().predecessor.is_some_and(|predecessor| self.bundles.find_bundle(predecessor).is_none())
+                || self.lacks_active_log(&held);
         self.sequence_tags.insert_command(now, held.tag, get_command(&held.bundle));
         self.bundles.insert_bundle(command, held.clone());
         if !self.enforce_store_limits(now, target, (command, held.copy_tag)) {

@@ -174,11 +174,14 @@ impl Courier {
         }
         for (&command, held) in self.bundles.list_entries_mut() {
             let order = held.get_order();
+            if now <= order.not_after {
+                continue;
+            }
             let share = held.get_share();
             let mut stores =
                 StoreId::for_all_keys(order.satellite).into_iter().filter_map(|id| self.outcomes.reports.get(&id));
             let has_outcome = stores.any(|store| store.list_command_reports(command).next().is_some());
-            let is_due = if has_outcome { is_past_grace(now, order.not_after) } else { now > order.not_after };
+            let is_due = !has_outcome || is_past_grace(now, order.not_after);
             if is_due && !held.is_expiry_reported && !self.exhausted_shares.contains(&share) {
                 held.is_expiry_reported = true;
                 self.is_dirty = true;

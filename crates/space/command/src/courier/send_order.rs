@@ -129,10 +129,11 @@ impl Courier {
         target: NodeId,
     ) -> Vec<(Rank, Position, Item)> {
         let withheld = self.list_withheld_commands(session, target);
-        let missing = self.bundles.list_target_entries(target).filter(|(command, held)| {
+        let missing =
+            self.bundles.list_target_entries(target).filter(|(_, held)| !session.known.contains(&held.exchange_tag));
+        let missing = missing.filter(|(command, held)| {
             let signed = get_command(&held.bundle);
-            !session.known.contains(&self.bundles.get_exchange_tag(**command, held))
-                && self.is_repetition_due(peer, session, held.received_at)
+            self.is_repetition_due(peer, session, held.received_at)
                 && !withheld.contains(&signed.order.compute_confirmed_id().unwrap_or(**command))
                 && (!self.is_cancelled(**command, signed) || self.is_evidence_due(session, **command, signed))
         });
@@ -163,7 +164,7 @@ impl Courier {
         let items = ranked.into_iter().map(|(_, position, command, held)| {
             let rank =
                 if target == peer { Rank::DirectBundle(held.priority) } else { Rank::CarriedBundle(held.priority) };
-            let tag = self.bundles.get_exchange_tag(command, &held);
+            let tag = held.exchange_tag;
             (
                 rank,
                 position,
