@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 /// A small upload is charged as much as keeps their number below this.
 pub const MAX_UPLOAD_COUNT: usize = 1024;
+/// For the uploads that no command names yet. One principal gets half, which is two of the largest images.
+const MAX_UNNAMED_UPLOAD_BYTES: u64 = 256 << 20;
 const MAX_ANNOUNCED_LOAD_COUNT: usize = 8192;
 /// The share of the uploads whose commands have ended. No satellite has this number, and earlier releases can decode it.
 const ENDED_SHARE: Share = Share::Satellite(NodeId(0));
@@ -258,7 +260,7 @@ impl BlobStore {
     }
 
     fn has_upload_capacity(&self, id: BlobId, share: Share) -> bool {
-        let capacity = self.max_bytes as usize;
+        let capacity = self.max_bytes.min(MAX_UNNAMED_UPLOAD_BYTES) as usize;
         let others = self.uploads.iter().filter(|(other, _)| **other != id && !self.needed.contains(other));
         let charges = others.map(|(id, upload)| (upload.share, (id.size as usize).max(capacity / MAX_UPLOAD_COUNT)));
         ShareUsage::new(capacity, charges).has_capacity(share)
