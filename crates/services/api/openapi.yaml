@@ -137,7 +137,7 @@ paths:
   /v1/blobs:
     post:
       operationId: uploadBlob
-      summary: Upload a software image of at most 8 MiB to the gateways. Needs the operator role.
+      summary: Upload a software image of at most 64 MiB to the gateways. Needs the operator role.
       parameters:
         - name: signature
           in: query
