@@ -57,6 +57,30 @@ four series of 69 to 90 runs. The measure is the mean of a run's longest 4% of w
 - **Wrong guess: trading the times of two satellites is the missing move.** At 45% of the moves it cost 2%. It has 8%.
 - **Not kept:** blaming a station 3 minutes into its second silent pass instead of at its end. It gave +0.3% and +1.4%.
 
+Letting a target learn of a crosslink through an earlier crosslink came later. In 6 paired runs it took the polar fleet's proof from 2.56 to 2.40 h and its uplink from 4.31 to 4.23 h by that measure, and left the inclined fleet as it was.
+
+## Result
+
+p99 hours until the proof and until on board, under combined faults. No setting was chosen on the seeds of the second and third rows.
+
+| | Inclined | Polar | Ground-only |
+|---|---|---|---|
+| Before, 6 runs of the model | 2.04, 4.58 | 2.55, 5.40 | 2.93, 6.35 |
+| After, 6 other runs of the model | 2.07, 3.67 | 2.47, 4.58 | |
+| After, 3 runs of the simulator | 2.11, 3.60 | 2.63, 5.18 | 2.86, 5.31 |
+| Target | 2.00, 3.47 | 2.45, 4.13 | 2.70, 5.58 |
+| Bound | 1.30, 1.84 | 1.42, 2.54 | 2.14, 4.67 |
+
+**Five of the six targets are missed:** the proofs by 6 to 7%, and the uplinks with crosslinks by 4% and 25%. The p99 of three runs is their tenth longest wait, and the polar fleet's ranges from 4.6 to 5.2 h between sets of seeds.
+The simulated proof is within 2% of what the flown passes allow, so the rest is in the choice of passes. The gain is in the second leg. The proof's wait has not changed beyond the noise, and without faults
+it is about 5% longer with crosslinks: the saved passes went to the uplinks. Bookings change 1.4 to 2 times as often.
+
+The proof's bound is the least wait for which the budget gives every command 21 passes, placed at any time, with every miss known. The uplink's adds the earliest arrival over all opportunities that occur, with every radio free.
+Both ignore that a sweep needs 21 *different* satellites in view, so they are loose. Without any cost for the second leg, the ground-only fleet's proof still took 2.80 h.
+
+The longest proofs are those of the two hours before a station falls silent, and those that lose one of their last votes. The longest second legs are a missed uplink before a gap of two hours.
+Not tried: carriers over two crosslinks, and a sweep's cost that knows which unbooked passes could replace its last votes.
+
 ## Dry runs
 
 A client has no opportunities, so the service logs for each satellite the uplinks that it would book. Offering the first pass after the proof would have been wrong for the reason above. The offer is the last
