@@ -100,3 +100,5 @@ pass before the leg becomes long, and one more; the first passes count only agai
 | **Only the signed changes that edit the satellite's coming passes** | A decision edits few satellites, and large updates are divided by satellite |
 
 A satellite with such a part of the plan cannot compute a voting leg, so that deadline follows the base plan.
+
+The bytes per pass are not measured at that size: a simulated day of the storm with the planner was stopped after 526 s of CPU time, at 1 GB. In the model, the planner changed 21,500 bookings in that day, or 4.6 for each pass.
