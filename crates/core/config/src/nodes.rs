@@ -86,9 +86,9 @@ pub struct ValidatorConfig {
     /// How fast the scrubber rereads and rehashes the stored log.
     #[serde(default = "ValidatorConfig::get_default_scrub_rate")]
     pub scrub_bytes_per_s: NonZeroU64,
-    /// Replaces the 30 ms within which disseminated submissions should commit. Where a round trip between validators
-    /// takes 2 ms, 40 raises the throughput by 6 to 13% and a command's latency at full load by 13 ms. On a faster
-    /// network it raises only the latency. See `journal/ground-throughput.md`.
+    /// Replaces the 20 ms within which disseminated submissions should commit. Each further 10 ms raise the throughput by
+    /// about a tenth at most, and a command's latency at full load by over 10 ms. Raise it only for a center that is saturated.
+    /// See `journal/receipt-path.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_latency_ms: Option<u64>,
     /// The center's epochs whose validators will never connect. The status does not wait for their entries.

@@ -34,7 +34,7 @@ impl Default for Limits {
             max_waiting_weight: 8 << 20,
             max_clock_difference_ms: 30_000,
             max_small_weight: 5 << 10,
-            target_latency: Duration::from_millis(30),
+            target_latency: Duration::from_millis(20),
             base_timeout: Duration::from_millis(150),
         }
     }

@@ -5,6 +5,9 @@ use crate::{Effect, LedgerLog, Message};
 use orbital_protocol::ValidatorId;
 use std::time::Duration;
 
+/// A send window exceeds a short target more often than a long one, which must not count against the leader.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(30);
+
 impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     pub(super) fn handle_probe(&mut self, sender: ValidatorId, sent_at_ns: u64) {
         let processing_time = self.processing.get_processing_time(self.now);
@@ -52,7 +55,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// asks for the blocks and votes that this validator may lack.
     fn check_progress(&mut self, cutoff: Duration) {
         // The send windows keep a queue of this duration on purpose.
-        let queue_delay = self.limits.target_latency;
+        let queue_delay = self.limits.target_latency.max(MIN_QUEUE_DELAY);
         if self.progress.judge_leader(self.now, cutoff, self.find_due_time(queue_delay)) {
             let time_limit = self.progress.get_time_limit(self.now);
             tracing::debug!(view = self.observed_view, ?time_limit, "pending work is overdue");
