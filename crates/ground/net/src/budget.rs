@@ -9,6 +9,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const MAX_QUEUED_MESSAGE_COUNT: usize = 16;
 /// The processing time that an idle peer may use at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
+/// The thread switches to and from the processing thread, which no timer covers. They can exceed the cost of a rejection.
+const HANDOFF_COST: Duration = Duration::from_micros(60);
 
 /// A token bucket of processing time. The reader of a connection waits for it, so a peer beyond its share is slowed by
 /// TCP and loses no message. Keep it across the peer's connections.
@@ -35,7 +37,9 @@ impl ProcessingBudget {
     /// Waits until the peer may queue another message.
     pub async fn acquire_permit(self: &Arc<Self>) -> ProcessingPermit {
         let queue_permit = self.queue_permits.clone().acquire_owned().await.expect("queue_permits is never closed");
-        let delay = self.compute_delay(Instant::now());
+        let now = Instant::now();
+        self.add_cost(now, HANDOFF_COST);
+        let delay = self.compute_delay(now);
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
