@@ -22,9 +22,9 @@ const INCREASE_WEIGHT: usize = 4 << 10;
 const MIN_FAIR_SHARE: f64 = 0.8;
 /// The leader's own submissions need one message less. With the same target it would fill the link that every proposal takes.
 const LEADER_TARGET_FACTOR: f64 = 0.75;
-/// A latency beyond this multiple of the target shrinks the window to its minimum, where it is measured again. The bound
+/// A latency beyond this, or the target if that is larger, shrinks the window to its minimum, where it is measured again. The bound
 /// keeps one late commit, such as the first after a view change, from raising the target further.
-const MAX_EMPTY_LATENCY_FACTOR: f64 = 4.0 / 3.0;
+const MAX_EMPTY_LATENCY: Duration = Duration::from_millis(40);
 /// A window leaves in this many bursts, each of which shares one message and one signature batch.
 const BURST_COUNT: usize = 6;
 /// Pacing is this much faster than one window per latency, so that the window stays the limit.
@@ -147,7 +147,7 @@ impl SendWindow {
         self.expiry_count = 0;
         // Behind a greater weight, the submission may have waited in the other validators' queue.
         if let Some((_, ..=INITIAL_WEIGHT)) = self.empty_release.take_if(|(time, _)| *time == released_at) {
-            let max_latency = self.min_target.mul_f64(MAX_EMPTY_LATENCY_FACTOR);
+            let max_latency = self.min_target.max(MAX_EMPTY_LATENCY);
             self.base_latency = self.base_latency.max(max_latency.min(now - released_at));
         }
         if released_at < self.round.started_at {
