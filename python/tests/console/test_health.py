@@ -41,15 +41,14 @@ def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deplo
     page.find_element("#passes summary").click()
     for state in ("missed", "not expected"):
         page.expect_text("#passes td .bad", state)
-    # Mission time runs from `cluster init`, so a working satellite can miss the passes before its process has started.
-    heard_satellites, failed_satellites = set(), set()
-    for row in page.list_texts("#passes tbody tr"):
-        satellite, state = re.search(r"(?s)(\d+)\s+1001\s+(.*)", row).groups()
-        if "heard" in state:
-            heard_satellites.add(satellite)
-        elif not re.search("planned|unknown", state) and (satellite in "34" or satellite in heard_satellites):
-            failed_satellites.add(satellite)
-    assert heard_satellites >= {"1", "2"} and failed_satellites == {"3", "4"}
+    # A pass lasts 0.8 s of wall time, so a working satellite really misses one during its start or a stall of the host.
+    rows = [re.search(r"(?s)(\d+)\s+1001\s+(.*)", row).groups() for row in page.list_texts("#passes tr:has(.bad)")]
+    assert {satellite for satellite, state in rows if "not expected" in state} == {"3", "4"}
+    gauges = read_gauges(deployment)
+    for satellite in "1234":
+        failed_count = sum(number == satellite and "not expected" not in state for number, state in rows)
+        assert failed_count <= gauges[f'satellite_failed_passes{{satellite="{satellite}"}}']
+    page.expect_text("#summary", "Silent satellites: 3, 4.")
 
     expected_gauges = {
         "root_voting_satellites": 2,
@@ -65,7 +64,7 @@ def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deplo
 
     page.open_command(command_id)
     page.expect_text("#stage", "needs the votes of 3 satellites, and only 2")
-    page.expect_text("#missing-votes", "2 of the 3 witness votes")
+    page.expect_text("#missing-votes", "2 of the 3 prepare votes")
     rows = [row.split() for row in page.list_texts("#missing-votes tbody tr")]
     assert rows == [[satellite, "silent", "none", "expected"] for satellite in "34"]
     page.expect_text("#expediting", "it waits for a quorum of satellites")
