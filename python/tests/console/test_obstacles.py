@@ -128,7 +128,8 @@ def test_keep_burn_at_risk_while_only_dead_satellites_have_passes(private_deploy
         for link in (f"1001 {id}", f"{id} 1001")
     )
     (deployment.directory / "dead.ionrc").write_text("".join(plan))
-    deployment.run_orbital("plan", "update", "dead.ionrc", "--from", "now", "--as", "planner")
+    # On a slow host, a pass of the old plan is still in progress at `start_s`.
+    deployment.run_orbital("plan", "update", "dead.ionrc", "--from", "now", "--allow-overlaps", "--as", "planner")
     command_id = approve_burn(deployment)
     page.expect_text("#summary", "Silent satellites: 3, 4.")
     deadline = time.monotonic() + 15
