@@ -47,14 +47,10 @@ pub fn resume_root(
     has_false_report: bool,
 ) -> Result<ResumedRoot, Vec<Status>> {
     // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead. So does one with
-    // an unknown lock, and under `Reports` one that has its disk back while its request is not final.
+    // an unknown lock on the honest log, and under `Reports` one that has its disk back while its request is not final.
     let has_open_request = tree.forge.genesis.registry.parameters.lock_rule == LockRule::Reports
         && tree.shape.has_any_kind(&[BlockKind::EarlierRejoin]);
-    let is_faulty = |replica: &Replica| {
-        lacks_lock(replica, get_log(HONEST_CENTER_INDEX))
-            || replica.has_lost_witness_votes(get_log(FORKED_CENTER_INDEX))
-    };
-    if has_open_request || replicas.iter().any(|(_, replica)| is_faulty(replica)) {
+    if has_open_request || replicas.iter().any(|(_, replica)| lacks_lock(replica, get_log(HONEST_CENTER_INDEX))) {
         replicas.push(replicas.iter().find(|(node, _)| *node == INTACT_SATELLITE).unwrap().clone());
     }
     let mut aliases = list_other_satellites(WIPED_SATELLITE);
