@@ -21,6 +21,7 @@ were not measured with it.
 | | [ground-dissemination](ground-dissemination.md) | Proposals by digest, a send window on commit latency, and the replacement of a slow leader |
 | | [leader-progress](leader-progress.md) | One time limit for the leader, from probes that two faulty validators cannot slow |
 | | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
+| | [receipt-path](receipt-path.md) | What a sync less, a wider express path and a shorter send window gain |
 | | [ground-throughput](ground-throughput.md) | Why two validators fell behind at saturation, and the removal of the block pacer |
 | | [ground-bottlenecks](ground-bottlenecks.md) | The roofline of seven machines, whole turns, and why cheaper signatures would not reach the target |
 | | [ground-peers](ground-peers.md) | Latency and throughput against etcd and a BFT peer on seven machines |
