@@ -15,6 +15,7 @@ use orbital_history::{CampaignSummary, CommandArchive, CommandCatalog, LoggedEnt
 use orbital_index::{Index, IndexTable};
 use orbital_protocol::*;
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{collections::HashMap, io};
 
 /// An archive of another version is rebuilt. Raise it with each change to a table or to a type in the checkpoint.
@@ -29,6 +30,8 @@ struct Counts {
 pub(crate) struct ArchivedCommands {
     index: Index,
     counts: Mutex<Counts>,
+    /// How often the archive has been cleared, each time with the catalog.
+    generation: AtomicU64,
     /// These three have exactly the archived commands: by identifier, by their last order's time, and by list and [`SortKey`].
     summaries: IndexTable<CommandSummary>,
     submission_times: IndexTable<CommandSummary>,
@@ -60,6 +63,7 @@ impl ArchivedCommands {
     fn new(index: Index) -> Self {
         Self {
             counts: Mutex::default(),
+            generation: AtomicU64::default(),
             summaries: index.get_table(1),
             submission_times: index.get_table(2),
             lists: index.get_table(3),
@@ -81,7 +85,20 @@ impl ArchivedCommands {
         Ok(())
     }
 
+    pub fn get_generation(&self) -> u64 {
+        self.generation.load(Ordering::SeqCst)
+    }
+
+    /// Call it after a request that began at `generation`. The logs that the request has read may have been forgotten since.
+    pub fn check_generation(&self, generation: u64) -> ApiResult<()> {
+        if self.get_generation() != generation {
+            return Err(ApiError::from_temporary_failure("the stored commands were damaged, and are being read again"));
+        }
+        Ok(())
+    }
+
     fn clear_tables(&self) {
+        self.generation.fetch_add(1, Ordering::SeqCst);
         self.index.clear_tables();
         *self.counts.lock() = Counts::default();
     }

@@ -205,8 +205,10 @@ async fn admit_request(
     let permit = caller.acquire_permit(&state.request_quota, "concurrent requests")?;
     request.extensions_mut().insert(caller);
     request.extensions_mut().insert(token);
+    let read_generation = request.method().is_safe().then(|| state.archived_commands.get_generation());
     let response = next.run(request).await;
     state.heads.saver.save_changes().await;
+    read_generation.map_or(Ok(()), |generation| state.archived_commands.check_generation(generation))?;
     Ok(attach_permit(response, permit).await)
 }
 
