@@ -7,7 +7,7 @@ use orbital_protocol::gateway::{GatewayRequest, GatewayResponse, OrderSummary};
 use orbital_protocol::*;
 use std::time::Duration;
 
-/// Bounds how long a silent gateway delays an issue.
+/// Bounds how long another center's silent gateway delays an issue. Only the own center's can refuse it, and gets a request's time.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
@@ -102,7 +102,8 @@ impl Client {
         let request = &GatewayRequest::AnnounceOrders { orders, is_draft };
         let centers = self.list_centers().into_iter().filter(|other| *other == center || needs_all_gateways);
         let find_excess = |other| async move {
-            match self.limit_time(ANNOUNCEMENT_TIMEOUT, self.query_gateway(other, request)).await {
+            let timeout = if other == center { self.get_timeouts().request } else { ANNOUNCEMENT_TIMEOUT };
+            match self.limit_time(timeout, self.query_gateway(other, request)).await {
                 Some(Ok(GatewayResponse::ExcessOrder(excess))) if other == center => excess,
                 _ => None,
             }
