@@ -24,7 +24,8 @@ One build with a switch per variant, alternating with a96668e5 on an idle 32-cor
 
 ## Decisions
 
-- **The send windows aim at 20 ms.** 15 halves a burn's wait, but leaves no margin above nine tenths of the throughput.
+- **The send windows aim at 20 ms.** 15 halves a burn's wait, but leaves no margin above nine tenths of the throughput. With 20, at ec08ff9a, a burn's p99 was 44, 44 and 41 ms,
+  at 2.25, 2.19 and 2.28 million entries/s. The alternating runs of a96668e5 had 66, 68 and 72 ms at 2.38, 1.56 and 1.75 million; its host was contended in the last two.
 - **The receipt's sync stays.** Storing each share with its commit record would replace it, and gain at most the row without the sync: 7% at p50, where a simulation had predicted 15%.
   For that, recovery would need the disks of five signers instead of one, and a block would have to be hashed before its append.
 - **The light-load limit stays.** The runs do not resolve a gain.
