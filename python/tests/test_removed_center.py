@@ -19,6 +19,13 @@ def deployment(tmp_path_factory):
     yield from run_deployment(tmp_path_factory.mktemp("deployment"), center_count=3, plan=plan)
 
 
+def is_log_closed(deployment):
+    page = deployment.open_http("auditor").get(f"/v1/centers/{REMOVED_CENTER}/batches?limit=1").json()
+    epoch, index = (page.get("next_cursor") or "0:0").split(":")
+    text = deployment.run_orbital("get", index, "--epoch", epoch, "--center", REMOVED_CENTER, check=False).stdout
+    return text.startswith("root-final") and '"kind":"closing"' in text
+
+
 @pytest.fixture(scope="module")
 def executed_command(deployment):
     operator = deployment.create_client("operator-1", center=REMOVED_CENTER)
@@ -26,6 +33,8 @@ def executed_command(deployment):
     wait_until(lambda: operator.get_command(command_id).outcome == "executed")
     status = operator.get_command(command_id)
     deployment.apply_operation("retire-center", REMOVED_CENTER)
+    # The manual removes a center only once its log is closed.
+    wait_until(lambda: is_log_closed(deployment))
     wait_until(lambda: deployment.run_orbital("cluster", "remove", REMOVED_CENTER, check=False).returncode == 0)
     deployment.stop_main_server()
     deployment.start_main_server()
