@@ -17,6 +17,7 @@ mod mission_gate_output;
 mod plan_updates;
 mod planner_service;
 mod receipts;
+mod telemetry;
 mod workloads;
 
 use serde_json::Value;

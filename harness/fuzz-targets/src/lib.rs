@@ -30,6 +30,7 @@ pub const TARGETS: &[Target] = &[
     define_target("batch-proof", check_batch_proof),
     define_target("proof-json", |bytes| check_proof(EntryProof::from_json(&String::from_utf8_lossy(bytes)).ok())),
     define_target("history-json", check_history),
+    define_target("telemetry-proof", check_telemetry_proof),
     define_target("genesis", |bytes| {
         drop(Genesis::from_json(&String::from_utf8_lossy(bytes), &*SAMPLES.fleet.context.scheme))
     }),
@@ -130,6 +131,17 @@ fn check_history(bytes: &[u8]) {
     let Ok(history) = orbital_history::HistoryProof::from_json(&String::from_utf8_lossy(bytes)) else { return };
     let is_accepted = history.verify(&SAMPLES.fleet.genesis, &SAMPLES.fleet.create_verifier()).is_ok();
     assert!(!is_accepted || history == SAMPLES.create_history(), "a forged history verifies");
+}
+
+fn check_telemetry_proof(bytes: &[u8]) {
+    let mut digests = Vec::new();
+    let add_digest = |logged: orbital_telemetry::LoggedDigest| {
+        digests.push(logged.digest);
+        Ok(())
+    };
+    if orbital_telemetry::verify_proof_file(bytes, &SAMPLES.fleet.create_verifier(), add_digest).is_ok() {
+        assert!(digests.iter().all(|digest| *digest == samples::LOGGED_DIGEST), "a forged digest verifies");
+    }
 }
 
 /// An operator signs any bytes, evidence included. That gives it authority only over what it owns, has signed, or is routine.

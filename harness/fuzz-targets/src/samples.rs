@@ -9,6 +9,7 @@ use orbital_root::{Item, Message, Replica, ReplicaConfig, SessionKind, StoredSta
 use std::sync::{Arc, LazyLock};
 
 const LOG: LogId = TestFleet::LOG;
+pub(crate) const LOGGED_DIGEST: Hash = Hash([0; 32]);
 const PLAN_TEXT: &str = "@ +5\na contact +0 +480 1001 1 2000\na contact +0 +480 1 1001 2000\n";
 const HDTN_TEXT: &str = r#"{"contacts":[{"source":1,"dest":2,"startTime":0,"endTime":9,"rateBitsPerSec":8}]}"#;
 
@@ -77,6 +78,7 @@ impl Samples {
         ];
         seeds.extend(self.proofs.iter().flat_map(|proof| [codec::encode(proof), proof.to_json().into()]));
         seeds.push(codec::encode(&self.batch_proof));
+        seeds.push(self.create_telemetry_proof().expect("writing to memory does not fail"));
         let revocation = self.fleet.sign_queued_governance(
             0,
             1,
@@ -88,6 +90,20 @@ impl Samples {
         seeds.extend(self.gateway_inputs.iter().map(codec::encode));
         seeds.extend(self.record_root_messages().iter().map(codec::encode));
         seeds
+    }
+
+    /// Returns the proof of a period after the two filler leaves of `batch_proof`.
+    fn create_telemetry_proof(&self) -> std::io::Result<Vec<u8>> {
+        use orbital_telemetry::{PeriodHeader, ProofRecord, ProofWriter};
+        let (genesis_hash, head) = (self.fleet.context.genesis_hash, self.head.clone());
+        let header =
+            PeriodHeader { genesis_hash, satellite: NodeId(1), from: MissionTime(1), to: MissionTime(9), head };
+        let BatchProof { last_entry, runs } = self.batch_proof.clone();
+        let mut writer = ProofWriter::new(Vec::new(), &header)?;
+        writer.write_record(&ProofRecord::Start(LOG, runs[0].gap.clone()))?;
+        writer.write_record(&ProofRecord::Leaves(runs[0].leaves.clone()))?;
+        writer.write_record(&ProofRecord::End(Box::new(last_entry)))?;
+        writer.finish_proof()
     }
 
     /// Returns the history of a satellite that has only started.

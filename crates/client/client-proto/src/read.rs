@@ -30,6 +30,11 @@ pub struct VerifiedBatch {
 }
 
 impl VerifiedBatch {
+    /// Returns the tree before the first leaf.
+    pub fn get_frontier(&self) -> &CompactRange {
+        &self.frontiers[0]
+    }
+
     /// Returns the roots of the trees that end before the first leaf, and with the last one.
     pub fn compute_roots(&self) -> [Hash; 2] {
         self.frontiers

@@ -32,6 +32,7 @@
 mod driver;
 mod durable;
 mod handles;
+mod period;
 mod relog;
 mod relog_markers;
 mod state_file;
@@ -39,5 +40,6 @@ mod state_file;
 pub use durable::*;
 pub use handles::{Client, Session, Submitter};
 pub use orbital_client_proto::*;
+pub use period::{PeriodPlan, PeriodReadError};
 pub use relog::{RelogError, RelogOmission, RelogReport};
 pub use state_file::StateSaver;

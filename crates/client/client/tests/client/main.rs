@@ -7,6 +7,7 @@ mod durable;
 mod finality;
 mod mirror_reports;
 mod mock;
+mod periods;
 mod plan_changes;
 mod reads;
 mod relog;

@@ -1,12 +1,17 @@
 //! `orbital telemetry`: tools for CCSDS capture files.
 
+mod report;
+mod verify;
+
+pub use verify::TelemetryResult;
+
 use super::capture::{LayoutArguments, describe_capture_error, open_capture, warn_of_truncation};
 use orbital_protocol::ccsds::{CaptureError, CaptureLayout, CaptureSummary};
 use std::path::{Path, PathBuf};
 
 const MAX_SUGGESTED_PREFIX_BYTES: u16 = 32;
 
-/// Inspect CCSDS telemetry captures.
+/// Inspect CCSDS telemetry captures, and compare them with the logs.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -24,12 +29,20 @@ enum Command {
         #[command(flatten)]
         layout: LayoutArguments,
     },
+    /// Compare a capture with the logs of all centers. Exit 0 only if it is complete, unaltered and in order.
+    Verify(Box<verify::Arguments>),
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let Command::Inspect { file, json, layout } = arguments.command;
+    match arguments.command {
+        Command::Inspect { file, json, layout } => inspect_capture(&file, json, &layout),
+        Command::Verify(arguments) => verify::run_command(*arguments),
+    }
+}
+
+fn inspect_capture(file: &Path, json: bool, layout: &LayoutArguments) -> anyhow::Result<()> {
     let (summary, prefix_bytes) =
-        summarize_capture(&file, &layout).map_err(|error| describe_capture_error(&file, error))?;
+        summarize_capture(file, layout).map_err(|error| describe_capture_error(file, error))?;
     warn_of_truncation(&summary);
     let apids = Vec::from_iter(summary.apids.values());
     if json {
