@@ -366,7 +366,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [Losing two centers lost a retired center's log](bug-retired-log-has-two-copies.md)
 - [An approved burn of a retired satellite read `awaiting-approval`](bug-retired-target-awaits-approval.md)
 - [A postponed retirement delays a revocation](bug-retirement-delays-revocation.md)
-- [An executed burn reads `window-ended` after its satellite's new key](bug-executed-stage-returns-after-rekey.md) (open)
+- [An executed burn reads `window-ended` after its satellite's new key](bug-executed-stage-returns-after-rekey.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
 - [A revoked token worked again after a restart of the server](bug-revoked-token-returns.md)

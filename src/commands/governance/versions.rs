@@ -17,7 +17,7 @@ async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeI
     let mut lookback_ms = FIRST_LOOKBACK_MS;
     loop {
         let start_time = MissionTime(now.0.saturating_sub(lookback_ms));
-        let follower = session.client.follow_selected_commands(CommandScope::Since(start_time));
+        let follower = session.client.follow_selected_commands(CommandScope::LoggedSince(start_time));
         let unread_logs = follower.read_logs(session.get_timeout()).await;
         let mut versions = Vec::new();
         for member in state.registry.committee.list_satellites() {

@@ -57,6 +57,11 @@ impl TestCluster {
     /// Logs `campaign_count` campaigns, and an `executed` outcome of each command under the keys of its satellite and of the
     /// gateway, which must not be running. Returns the identifiers of the campaigns.
     fn log_executed_campaigns(&self, campaign_count: usize) -> Vec<CommandId> {
+        self.log_campaigns_with_clock_error(campaign_count, 0)
+    }
+
+    /// The satellite's clock is `clock_error_ms` ahead at the last outcome of each campaign.
+    fn log_campaigns_with_clock_error(&self, campaign_count: usize, clock_error_ms: u64) -> Vec<CommandId> {
         let read_keys = |name: &str| read_secret_keys(&self.get_path(name).join("secret.key")).unwrap();
         let operator_keys = read_keys("clients/operator-1");
         let satellite_keys = [1, 2, 3, 4].map(|number| read_keys(&format!("satellite-{number}")));
@@ -88,6 +93,7 @@ impl TestCluster {
                         let mut signed = SignedCommand::create_unsigned(order);
                         signed.add_signature(context, client.get_principal().unwrap(), &operator_keys);
                         orders.push(Entry::Command(Box::new(signed)));
+                        let time = if index + 1 == CAMPAIGN_SIZE { time.add_ms(clock_error_ms) } else { time };
                         let outcome = Outcome { command, center: CENTER, satellite, kind: OutcomeKind::Executed, time };
                         let signed = outcome.sign(context, &satellite_keys[usize::from(index % 4)]);
                         outcomes.push(Entry::Outcome(Box::new(signed)));
@@ -173,7 +179,8 @@ fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones
     get_stdout(cluster.run_orbital("cluster up --only validator"));
     let burn_options = "--satellite 3 --apid 0x100 --data 01 --not-before +400h";
     let [open_burn, cancelled_burn] = [(); 2].map(|()| cluster.approve_new_command(burn_options));
-    let campaign_ids = cluster.log_executed_campaigns(6);
+    let postdated_id = cluster.log_campaigns_with_clock_error(1, 10_000 * HOUR_MS)[0].to_string();
+    let campaign_ids = cluster.log_executed_campaigns(5);
     // Each validator writes a checkpoint before, during or after this, and all must give the same answers.
     cluster.restart_processes(ALL_NODES);
     cluster.wait_for_status(&cancelled_burn, |status| status["stage"] == "accepted");
@@ -187,13 +194,13 @@ fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones
     let full_history = cluster.run_json("command history");
     let recent_history = cluster.run_json(&format!("command history --from {start_s}s"));
     let [full_reports, recent_reports] = [&full_history, &recent_history].map(|page| page.as_array().unwrap());
-    assert_eq!([full_reports.len(), recent_reports.len()], [303, 2]);
+    assert_eq!([full_reports.len(), recent_reports.len()], [303, 3]);
     assert!(recent_reports.iter().all(|report| full_reports.contains(report)), "{recent_history:#}");
-    assert_eq!(recent_reports[0]["id"], cancelled_burn);
+    assert_eq!(list_ids(&recent_history)[..2], [cancelled_burn, postdated_id]);
 
     let campaigns = cluster.run_json("campaign list --limit 2");
     // Their times of issue are equal.
-    let expected_ids = std::collections::BTreeSet::from_iter(campaign_ids[4..].iter().map(ToString::to_string));
+    let expected_ids = std::collections::BTreeSet::from_iter(campaign_ids[3..].iter().map(ToString::to_string));
     assert_eq!(list_ids(&campaigns), Vec::from_iter(expected_ids));
     assert_eq!(campaigns[0]["stage_counts"], serde_json::json!({"executed": 50}));
 

@@ -218,7 +218,11 @@ impl Client {
     }
 }
 
-async fn fetch_locations(channel: &Channel, log: LogId, request: &Request) -> Result<Vec<EntryLocation>, ClientError> {
+pub(crate) async fn fetch_locations(
+    channel: &Channel,
+    log: LogId,
+    request: &Request,
+) -> Result<Vec<EntryLocation>, ClientError> {
     let locations = expect_response!(channel, request.clone(), Locations);
     if locations.len() > MAX_LOCATION_COUNT as usize
         || locations.iter().any(|location| location.log.center != log.center)

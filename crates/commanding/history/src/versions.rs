@@ -38,15 +38,6 @@ impl SatelliteVersions {
         let (point, _) = candidates.into_iter().find(|(_, entry)| is_genuine(entry))?;
         Some(SatelliteVersion { version: point.boot.get_software_version(), time: point.time })
     }
-
-    /// Lists the chain hashes in those newest statements of `satellite` whose key has not been replaced.
-    pub(crate) fn list_signed_tips(&self, verifier: &RootVerifier, satellite: NodeId) -> Vec<Hash> {
-        let has_valid_key = |entry: &Entry| {
-            entry.verify_satellite_signature(verifier).is_ok_and(|status| status != KeyStatus::Replaced)
-        };
-        let points = self.0.get(&satellite).into_iter().flat_map(BTreeMap::values);
-        points.filter(|(_, entry)| has_valid_key(entry)).map(|(point, _)| point.hash).collect()
-    }
 }
 
 /// A restored disk repeats link counts, so the time ranks first.

@@ -175,7 +175,12 @@ pub enum OrderSelection {
     Open { min_window_end: MissionTime },
     /// The first copy of the last order of each of the newest `max_count` campaigns.
     CampaignEnds { max_count: u32 },
+    /// The oldest entries with an outcome whose time is at least `min_time`, and over [`CLOCK_MARGIN_MS`] after that of the entry.
+    PostdatedOutcomes { min_time: MissionTime },
 }
+
+/// A reader of a period starts this long before it, since the clocks of two nodes differ.
+pub const CLOCK_MARGIN_MS: u64 = 10 * 60_000;
 
 /// States that no other root-final entry from `start_index` up to `end_index` is selected. Nothing in it is proven.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

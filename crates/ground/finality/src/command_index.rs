@@ -241,6 +241,7 @@ impl CommandIndex {
         if outcomes.is_empty() {
             return;
         }
+        self.orders.add_outcome_times(index, leaf);
         let key_status = leaf.entry.verify_satellite_signature(verifier).ok();
         // It covers the signature, because a satellite signs a link again after a change of its key.
         let variant = compute_variant(&leaf.entry);

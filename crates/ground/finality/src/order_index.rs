@@ -4,7 +4,7 @@ use crate::tables;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use orbital_index::{Index, IndexTable};
-use orbital_protocol::ledger::{IndexedOrders, MAX_LOCATION_COUNT, OrderSelection};
+use orbital_protocol::ledger::{CLOCK_MARGIN_MS, IndexedOrders, MAX_LOCATION_COUNT, OrderSelection};
 use orbital_protocol::*;
 use std::io;
 
@@ -34,6 +34,8 @@ pub(crate) struct OrderIndex {
     open_orders: IndexTable<OpenOrder>,
     /// By index.
     campaign_ends: IndexTable<u64>,
+    /// The index of each entry with a postdated outcome, by the latest time of its outcomes.
+    postdated_indexes: IndexTable<u64>,
 }
 
 impl OrderIndex {
@@ -42,6 +44,7 @@ impl OrderIndex {
             open_indexes: index.get_table(tables::OPEN_ORDERS),
             open_orders: index.get_table(tables::OPEN_ORDER_KEYS),
             campaign_ends: index.get_table(tables::CAMPAIGN_ENDS),
+            postdated_indexes: index.get_table(tables::POSTDATED_OUTCOMES),
         }
     }
 
@@ -54,6 +57,13 @@ impl OrderIndex {
 
     pub fn add_campaign_end(&self, index: u64) {
         self.campaign_ends.insert_value(&index.to_be_bytes(), &index);
+    }
+
+    pub fn add_outcome_times(&self, index: u64, leaf: &Leaf) {
+        let last_time = leaf.entry.list_outcomes().iter().map(|outcome| outcome.time).max();
+        if let Some(time) = last_time.filter(|time| time.get_ms_since(leaf.time) > CLOCK_MARGIN_MS) {
+            self.postdated_indexes.insert_value([time.0, index].map(u64::to_be_bytes).as_flattened(), &index);
+        }
     }
 
     /// The satellite has signed `outcome` with a key that was not replaced.
@@ -73,15 +83,9 @@ impl OrderIndex {
     /// Selects among the first `size` entries.
     pub fn list_orders(&self, selection: OrderSelection, size: u64) -> io::Result<IndexedOrders> {
         match selection {
-            OrderSelection::Open { min_window_end } => {
-                let max_count = MAX_LOCATION_COUNT as usize;
-                let indexes = self.open_indexes.read_range(&min_window_end.0.to_be_bytes(), None);
-                let mut indexes = indexes.process_results(|indexes| {
-                    Vec::from_iter(indexes.filter(|index| *index < size).k_smallest(max_count + 1))
-                })?;
-                let end_index = indexes.get(max_count).copied().unwrap_or(size);
-                indexes.truncate(max_count);
-                Ok(IndexedOrders { start_index: 0, end_index, indexes })
+            OrderSelection::Open { min_window_end } => list_oldest_indexes(&self.open_indexes, min_window_end, size),
+            OrderSelection::PostdatedOutcomes { min_time } => {
+                list_oldest_indexes(&self.postdated_indexes, min_time, size)
             }
             OrderSelection::CampaignEnds { max_count } => {
                 let max_count = max_count.min(MAX_LOCATION_COUNT) as usize;
@@ -93,4 +97,15 @@ impl OrderIndex {
             }
         }
     }
+}
+
+/// Selects among the indexes below `size` whose keys in `table` begin with `min_time` or a later time.
+fn list_oldest_indexes(table: &IndexTable<u64>, min_time: MissionTime, size: u64) -> io::Result<IndexedOrders> {
+    let max_count = MAX_LOCATION_COUNT as usize;
+    let mut indexes = table
+        .read_range(&min_time.0.to_be_bytes(), None)
+        .process_results(|indexes| Vec::from_iter(indexes.filter(|index| *index < size).k_smallest(max_count + 1)))?;
+    let end_index = indexes.get(max_count).copied().unwrap_or(size);
+    indexes.truncate(max_count);
+    Ok(IndexedOrders { start_index: 0, end_index, indexes })
 }

@@ -60,7 +60,8 @@ fn count_commands_that_never_arrive_as_infinite_waits() {
 #[test]
 fn keep_promises_in_random_launches() {
     let results = Vec::from_iter(
-        [4_000_006, 4_000_007, 4_000_009, 4_000_022].map(|seed| (seed, check_seed(seed, FinalityMode::TwoPhase))),
+        [4_000_006, 4_000_007, 4_000_009, 4_000_018, 4_000_022]
+            .map(|seed| (seed, check_seed(seed, FinalityMode::TwoPhase))),
     );
     for (seed, result) in &results {
         assert_eq!(result.verdict, SeedVerdict::Passed, "seed {seed}");
@@ -69,11 +70,4 @@ fn keep_promises_in_random_launches() {
     {
         assert!(results.iter().any(|(_, result)| result.features.contains(feature)), "{feature}");
     }
-}
-
-/// Open bug: `journal/bug-executed-stage-returns-after-rekey.md`.
-#[test]
-#[should_panic(expected = "is reported as window-ended, but it was executed")]
-fn keep_executed_stage_of_burn_that_runs_during_rekeying() {
-    assert_eq!(check_seed(4_000_018, FinalityMode::TwoPhase).verdict, SeedVerdict::Passed);
 }

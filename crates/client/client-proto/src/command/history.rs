@@ -140,38 +140,6 @@ impl Client {
         }
         evidence
     }
-
-    /// Returns an index up to `size` below which every entry is older than `time`. It is the greatest such index, unless
-    /// a read fails.
-    pub(super) async fn find_start_index(&self, log: LogId, size: u64, time: MissionTime) -> u64 {
-        let last_entry = self.find_last_older_entry(log, size, time).await;
-        last_entry.ok().flatten().map_or(0, |(index, _)| index + 1)
-    }
-
-    /// Returns the index and the time of the last of the first `size` entries that is older than `time`. The search starts
-    /// at the end, so its cost does not depend on the earlier entries.
-    pub(super) async fn find_last_older_entry(
-        &self,
-        log: LogId,
-        size: u64,
-        time: MissionTime,
-    ) -> Result<Option<(u64, MissionTime)>, ClientError> {
-        let mut indexes = 0..if time == MissionTime::ZERO { 0 } else { size };
-        let mut last_entry = None;
-        let mut step = 1_u64;
-        while !indexes.is_empty() {
-            let index = indexes.start.midpoint(indexes.end).max(indexes.end.saturating_sub(step));
-            let entry_time = self.get_entry(EntryLocation { log, index }, None).await?.entry.leaf.time;
-            if entry_time < time {
-                indexes.start = index + 1;
-                last_entry = Some((index, entry_time));
-            } else {
-                indexes.end = index;
-            }
-            step = step.saturating_mul(16);
-        }
-        Ok(last_entry)
-    }
 }
 
 impl Evidence {

@@ -9,6 +9,7 @@ mod history;
 mod indexed_orders;
 mod issue;
 mod report;
+mod time_search;
 mod watermark;
 
 pub use explanation::{Explanation, ForecastState, ObstacleText};

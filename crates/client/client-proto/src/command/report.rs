@@ -206,7 +206,7 @@ struct Lookup<'a> {
     centers: Vec<NodeId>,
     /// Those of `centers` that have listed an entry that nobody has proven.
     partial_centers: Vec<NodeId>,
-    /// The centers with a forked log whose branches could not be read, or with a closed log whose end is lost.
+    /// The centers with a forked log whose branches could not be read, a closed log whose end is lost, or unread links of a chain.
     partial_branch_centers: Vec<NodeId>,
     /// The centers with a forked log and a validator that has not answered, which may be the last holder of a branch.
     unread_holder_centers: Vec<NodeId>,
@@ -287,7 +287,8 @@ impl<'a> Lookup<'a> {
         }
         self.catalog.update_reports(keys);
         for id in ids.iter().chain(&related_ids) {
-            self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
+            let unread_centers = self.client.add_later_statements(&mut self.catalog, keys, &self.centers, *id).await;
+            self.partial_branch_centers.extend(unread_centers);
         }
         if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(lacks_outcome) {
             for (log, time) in self.client.fetch_start_times(|log| self.centers.contains(&log.center)).await {

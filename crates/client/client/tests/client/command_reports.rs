@@ -188,6 +188,16 @@ async fn read_chain_that_confirms_outcome_under_replaced_key() {
     fleet.append_entries(OTHER_LOG, 0, vec![next_link.sign(&FLEET.context, &new_keys).into()]);
     assert_eq!(client.get_command_report(CENTER, command).await.unwrap().stage, EXECUTED);
     assert_eq!(client.list_command_reports(CENTER).await.unwrap().0[0].stage, EXECUTED);
+
+    let refuse_request = change_results(|result| *result = Err(Refusal::Unavailable));
+    let refuse_lists: Behavior = std::sync::Arc::new(move |message, handle_message| match message {
+        ClientMessage::Request { request: Request::ListControlEntries { .. }, .. } => {
+            refuse_request(message, handle_message)
+        }
+        _ => handle_message(),
+    });
+    fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = Some(refuse_lists.clone()));
+    assert_eq!(client.get_command_report(CENTER, command).await.unwrap().unread_centers, [OTHER_CENTER]);
 }
 
 #[tokio::test]

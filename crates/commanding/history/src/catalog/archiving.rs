@@ -161,7 +161,7 @@ impl CommandCatalog {
         }
     }
 
-    /// Finds the links that were logged after the operation that replaces their key, and the link after each. Only the hash chain
+    /// Finds the links that were logged after the operation that replaces their key, and the statements after each. Only the hash chain
     /// confirms the former.
     fn find_chain_evidence(&self, keys: FleetKeys<'_>) -> BTreeSet<EntryLocation> {
         let keyed = self.operations.values().flat_map(list_keyed_satellites).map(|(satellite, _)| satellite);

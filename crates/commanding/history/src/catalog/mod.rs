@@ -104,7 +104,7 @@ impl CommandCatalog {
         &self.versions
     }
 
-    /// Adds an entry, or replaces the one at its location. It keeps orders, deliveries, outcomes, links and governance.
+    /// Adds an entry, or replaces the one at its location. It keeps orders, deliveries, outcomes, links, heads and governance.
     pub fn add_entry(&mut self, entry: LoggedEntry) {
         self.remove_entry(entry.location);
         self.versions.add_leaf(&entry.leaf);
@@ -121,7 +121,9 @@ impl CommandCatalog {
                 self.invalidate_report(command);
             }
         }
-        if ids.is_empty() && !matches!(entry.leaf.entry, Entry::Governance(_) | Entry::ChainLink(_)) {
+        if ids.is_empty()
+            && !matches!(entry.leaf.entry, Entry::Governance(_) | Entry::ChainLink(_) | Entry::ChainHead(_))
+        {
             return;
         }
         while let Some(location) = self.shares.find_excess_entry(&entry.leaf, self.get_author(&ids)) {
@@ -243,7 +245,10 @@ impl CommandCatalog {
 
     /// Derives the report of one command. Returns `None` if no entry holds its order.
     pub fn create_report(&self, keys: FleetKeys<'_>, command: CommandId) -> Option<CommandReport> {
-        let is_chained = |link: &ChainLink| self.links.is_chained(keys, &self.entries, &self.versions, link);
+        let is_chained = |link: &ChainLink| {
+            let replacement_time = keys.find_pending_key_replacement(self.operations.values(), link.satellite);
+            self.links.is_chained(keys, &self.entries, link, replacement_time)
+        };
         let chains = ChainQueries { is_chained: &is_chained, operations: &self.operations };
         let derive_report = |id| CommandReport::from_entries(keys, id, self.list_entries(&id).collect(), chains);
         let mut report = derive_report(command)?;
@@ -275,6 +280,9 @@ impl CommandCatalog {
     /// Derives the reports whose entries or registries have changed since the last call.
     pub fn update_reports(&mut self, keys: FleetKeys<'_>) {
         self.restore_changed_commands();
+        for location in self.links.take_redundant_heads(keys, &self.entries) {
+            self.remove_entry(location);
+        }
         if self.registries.as_ref() != Some(keys.registries) {
             self.registries = Some(keys.registries.clone());
             self.stale_commands.extend(self.locations_by_command.keys().chain(self.branch_orders.keys()));

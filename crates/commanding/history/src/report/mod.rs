@@ -157,7 +157,7 @@ impl CommandReport {
     /// Returns whether a pending operation can release it or replace the key of an outcome, so that a reader must add the
     /// governance entries.
     pub fn needs_pending_operations(&self) -> bool {
-        self.release.needs_pending_operations || !self.outcomes.is_empty()
+        self.release.needs_pending_operations || !self.outcomes.is_empty() || !self.replaced_key_outcomes.is_empty()
     }
 
     /// Returns whether a pending hazard table makes it routine, and it has no terminal outcome.

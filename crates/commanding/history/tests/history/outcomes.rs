@@ -147,6 +147,51 @@ fn keep_outcome_under_replaced_key_that_chain_confirms() {
 }
 
 #[test]
+fn keep_outcome_that_a_head_has_confirmed_whatever_the_satellite_signs_later() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    replace_satellite_key(&mut ledger);
+    ledger.log_outcome(&burn, Executed);
+    for key in [KeyOwner::Satellite(SATELLITE), NEW_KEY] {
+        ledger.satellite_key = key;
+        (0..10).for_each(|_| ledger.log_chain_head());
+    }
+    assert_eq!(ledger.create_report(&burn).stage, Reported(Executed));
+    let keys = ledger.fleet.create_signer(KeyOwner::Satellite(NodeId(98))).get_node_keys();
+    ledger.apply_governance(GovernanceAction::SetSatellite { id: SATELLITE, keys });
+    (0..10).for_each(|_| ledger.log_chain_head());
+    assert_eq!(ledger.create_report(&burn).stage, Reported(Executed), "after a second replacement");
+    ledger.chain = ChainHead { incarnation: 1, link_count: 0, hash: Hash::default(), ..ledger.chain };
+    ledger.satellite_key = KeyOwner::Satellite(NodeId(98));
+    ledger.log_start();
+    ledger.log_chain_head();
+    assert_eq!(ledger.create_report(&burn).stage, Reported(Executed), "after the loss of the disk");
+}
+
+#[test]
+fn keep_few_heads_of_an_idle_satellite() {
+    let mut ledger = Ledger::new();
+    (0..100).for_each(|_| ledger.log_chain_head());
+    ledger.finalize_logs();
+    let checkpoint = ledger.fill_catalog(Default::default()).create_checkpoint();
+    assert!(codec::encode(&checkpoint).len() < 6 * codec::encode(&ledger.entries[0]).len());
+}
+
+#[test]
+fn confirm_no_outcome_with_a_key_whose_replacement_is_pending() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    replace_satellite_key(&mut ledger);
+    ledger.log_outcome(&burn, Executed);
+    let keys = ledger.fleet.create_signer(KeyOwner::Satellite(NodeId(98))).get_node_keys();
+    let operation = ledger.fleet.sign_governance(1, vec![GovernanceAction::SetSatellite { id: SATELLITE, keys }]);
+    ledger.log_entry(HOME, Entry::Governance(Box::new(operation)));
+    ledger.satellite_key = NEW_KEY;
+    ledger.log_start();
+    assert_eq!(ledger.create_report(&burn).replaced_key_outcomes.len(), 1);
+}
+
+#[test]
 fn ignore_outcome_under_replaced_key_outside_chain() {
     let mut ledger = Ledger::new();
     let burn = ledger.log_burn(HOME);

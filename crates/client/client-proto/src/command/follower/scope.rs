@@ -5,17 +5,16 @@ use crate::ClientError;
 use crate::command::report::CONCURRENT_LOOKUP_COUNT;
 use futures::{StreamExt, TryStreamExt, stream};
 use orbital_history::LoggedEntry;
-use orbital_protocol::ledger::{MAX_LOCATION_COUNT, OrderSelection};
+use orbital_protocol::ledger::{CLOCK_MARGIN_MS, MAX_LOCATION_COUNT, OrderSelection};
 use orbital_protocol::*;
-
-/// How far the clocks of two nodes may differ before a selection by time can miss an entry.
-pub(super) const CLOCK_MARGIN_MS: u64 = 10 * 60_000;
 
 /// The commands that a follower must find. It also reads every entry that is not root-final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommandScope {
     All,
-    /// Those that were issued, or got an outcome or any other entry, at this time or later.
+    /// Those that got any entry at this time or later.
+    LoggedSince(MissionTime),
+    /// The same, and those with an outcome that its satellite has dated at this time or later. In format 3 this reads all.
     Since(MissionTime),
     /// Those without a terminal outcome whose windows end at this time or later. In format 3 this reads all.
     OpenAt(MissionTime),
@@ -27,7 +26,7 @@ pub enum CommandScope {
 pub(super) struct SkippedPrefix {
     pub end_index: u64,
     pub last_time: MissionTime,
-    /// The governance entries among them, and the orders that the scope may select.
+    /// The governance entries among them, and the orders or outcomes that the scope may select.
     pub entries: Vec<LoggedEntry>,
     /// Whether the ends of older campaigns precede those in `entries`.
     pub has_older_campaigns: bool,
@@ -65,9 +64,10 @@ impl CommandFollower {
         let mut has_older_campaigns = false;
         let selection = match self.scope {
             CommandScope::All => return Ok(None),
-            CommandScope::Since(time) => {
+            CommandScope::LoggedSince(time) | CommandScope::Since(time) => {
                 end_time = MissionTime(time.0.saturating_sub(CLOCK_MARGIN_MS));
-                None
+                matches!(self.scope, CommandScope::Since(_))
+                    .then_some(OrderSelection::PostdatedOutcomes { min_time: time })
             }
             CommandScope::OpenAt(min_window_end) => Some(OrderSelection::Open { min_window_end }),
             CommandScope::NewestCampaigns(max_count) if max_count > MAX_LOCATION_COUNT => return Ok(None),

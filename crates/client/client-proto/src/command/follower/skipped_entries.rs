@@ -1,12 +1,12 @@
 //! Completes the commands that a follower has met, by looking them up at each center whose skipped entries can name them.
 
-use super::scope::{CLOCK_MARGIN_MS, SkippedPrefix};
+use super::scope::SkippedPrefix;
 use super::{CommandFollower, CommandScope, UnreadLog};
 use crate::command::report::CONCURRENT_LOOKUP_COUNT;
 use crate::{ClientError, Refusal};
 use futures::{StreamExt, future::join_all, stream};
-use orbital_history::{CommandCatalog, LoggedEntry};
-use orbital_protocol::*;
+use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
+use orbital_protocol::{ledger::CLOCK_MARGIN_MS, *};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -125,6 +125,11 @@ impl CommandFollower {
             };
             failures.extend(join_all(batches.into_iter().map(read_center)).await.into_iter().flatten());
         }
+        let centers =
+            Vec::from_iter(self.skipped.lock().centers.keys().copied().filter(|center| !failures.contains_key(center)));
+        for center in Box::pin(self.add_skipped_statements(&centers)).await {
+            failures.insert(center, ("the statements that can confirm an outcome were not read".to_owned(), false));
+        }
         for (center, (reason, is_remainder_read)) in failures {
             let log = self.client.get_session().get_current_log(center).expect("the head names a log of the center");
             let is_named = |unread: &UnreadLog| unread.log == log && (is_remainder_read || !unread.is_remainder_read);
@@ -134,6 +139,30 @@ impl CommandFollower {
             }
         }
         unread_logs.sort_by_key(|unread| unread.log);
+    }
+
+    /// Does what a lookup does for each outcome under a replaced key. Returns those of `centers` at which that has failed.
+    async fn add_skipped_statements(&self, centers: &[NodeId]) -> BTreeSet<NodeId> {
+        let mut catalog = self.lock_catalog().await;
+        let registries = self.client.update_registry_history(catalog.list_operations().cloned());
+        let keys = FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries };
+        // One read usually confirms every later outcome of its satellite too.
+        let mut unproven = Vec::from_iter(catalog.list_reports().filter_map(|report| {
+            let outcome = report.replaced_key_outcomes.first().filter(|_| self.is_complete(report.id))?;
+            Some((outcome.satellite, outcome.time, report.id))
+        }));
+        unproven.sort_unstable();
+        let mut unread_centers = BTreeSet::new();
+        for outcomes in unproven.chunk_by(|left, right| left.0 == right.0) {
+            for (.., id) in outcomes {
+                unread_centers.extend(self.client.add_later_statements(&mut catalog, keys, centers, *id).await);
+                // That read has not stopped early, so the next would add nothing.
+                if catalog.get_report(*id).is_some_and(|report| !report.replaced_key_outcomes.is_empty()) {
+                    break;
+                }
+            }
+        }
+        unread_centers
     }
 
     /// Requires the newest campaigns of all logs, with their earlier commands, so that those are looked up concurrently.
