@@ -10,6 +10,7 @@ use orbital_protocol::{Registry, Role};
 use std::path::{Path, PathBuf};
 
 const INPUT_DIRECTORY: &str = "planning";
+const AVAILABLE_FILE: &str = "available.ionrc";
 const TOKEN_FILE: &str = "planning/station.token";
 
 #[derive(Clone, Debug)]
@@ -35,6 +36,16 @@ impl Cluster {
     /// Returns the directory of the files that the planner service rereads.
     pub fn get_planning_directory(&self) -> PathBuf {
         self.directory.join(INPUT_DIRECTORY)
+    }
+
+    /// Limits the passes that occur if the link emulator's stations book them, from the emulator's next start.
+    pub fn set_available_passes(&self, plan: &ContactPlan) -> Result<(), ClusterError> {
+        write_text(&self.get_process_directory(ProcessId::Emulator).join(AVAILABLE_FILE), &plan.format_ionrc())?;
+        Ok(EmulatorConfig::update_file(&self.get_config_path(ProcessId::Emulator), |emulator| {
+            if let Some(stations) = &mut emulator.stations {
+                stations.available = Some(AVAILABLE_FILE.into());
+            }
+        })?)
     }
 
     /// A cluster without secret keys gets no token either, so its planners have no endpoints yet.
@@ -67,10 +78,6 @@ impl Cluster {
             write_token_file(&self.directory.join(TOKEN_FILE), &rand::random())?;
             let mut stations =
                 StationsConfig::new(root.join(GENESIS_FILE), root.join(TOKEN_FILE), root.join(PLAN_FILE));
-            if let Some(plan) = &files.available {
-                let path = stations.available.insert("available.ionrc".into());
-                write_text(&self.get_process_directory(ProcessId::Emulator).join(path), &plan.format_ionrc())?;
-            }
             if let OpportunitySource::Passes(passes) = &files.source
                 && !passes.get_sites().list_sites().is_empty()
             {
@@ -79,6 +86,7 @@ impl Cluster {
             }
             let emulator_path = self.get_config_path(ProcessId::Emulator);
             EmulatorConfig::update_file(&emulator_path, |emulator| emulator.stations = Some(stations))?;
+            files.available.as_ref().map(|plan| self.set_available_passes(plan)).transpose()?;
         }
         for schedule in registry.centers.keys().copied().map(ScheduleId::Station).chain([ScheduleId::Crosslinks]) {
             config.endpoints.extend(self.create_emulator_endpoint(schedule));

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use std::path::Path;
 
 impl Testbed {
-    /// Starts only the link emulator of `cluster`, whose keys derive from `key_seed`, and the satellites on its host. The
-    /// caller runs the other nodes and the load, and applies the scenario's ground faults.
+    /// Starts only the link emulator of `cluster`, whose keys derive from `key_seed`, and the satellites and planners on
+    /// its host. The caller runs the other nodes and the load, and applies the scenario's ground faults.
     pub fn join_cluster(
         scenario: &Scenario,
         executable: &Path,
@@ -25,6 +25,9 @@ impl Testbed {
         check_genesis(scenario, &genesis, &fleet)?;
         check_scenario(scenario, &process_ids)?;
         write_text(&cluster.get_actual_plan_path(), &scenario.actual.format_ionrc())?;
+        if let Some(planner) = &scenario.planner {
+            cluster.set_available_passes(&planner.actual)?;
+        }
         EmulatorConfig::update_file(&cluster.get_config_path(ProcessId::Emulator), |config| {
             config.seed = scenario.seed;
             config.link = scenario.link;
@@ -54,13 +57,17 @@ impl Testbed {
 fn list_local_processes(cluster: &Cluster) -> anyhow::Result<Vec<ProcessId>> {
     let host = cluster.get_address(ProcessId::Emulator)?.ip();
     let mut ids = cluster.get_process_ids();
-    ids.retain(|id| matches!(id, ProcessId::Emulator | ProcessId::Satellite(_)));
+    ids.retain(|id| matches!(id, ProcessId::Emulator | ProcessId::Satellite(_) | ProcessId::Planner(_)));
     ids.retain(|id| cluster.get_address(*id).is_ok_and(|address| address.ip() == host));
     Ok(ids)
 }
 
 fn check_scenario(scenario: &Scenario, local_ids: &[ProcessId]) -> anyhow::Result<()> {
-    ensure!(scenario.planner.is_none(), "a [planner] table needs a cluster that the scenario starts itself");
+    ensure!(
+        scenario.planner.is_some() == local_ids.iter().any(|id| matches!(id, ProcessId::Planner(_))),
+        "a scenario has a [planner] table exactly if the cluster has a planner on the link emulator's host; \
+         see --opportunities and --placement of `cluster init`"
+    );
     let is_local = |node: &NodeId| local_ids.contains(&ProcessId::Satellite(*node));
     if let Some(command) = scenario.commands.iter().find(|command| !is_local(&command.satellite)) {
         bail!("satellite {} gets a command, so it must be on the link emulator's host", command.satellite);
