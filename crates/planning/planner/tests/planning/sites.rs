@@ -3,7 +3,7 @@
 use super::ideal_fleet::IdealFleet;
 use super::*;
 use orbital_contact_plan::{Pass, PassBooking, Site, Sites};
-use orbital_planner::{OptimizeOptions, PlannerOptions, create_baseline, optimize_plan};
+use orbital_planner::{OptimizeOptions, PlannerOptions, check_added_passes, create_baseline, optimize_plan};
 
 const SATELLITE_COUNT: u16 = 60;
 
@@ -60,4 +60,26 @@ fn move_passes_from_silent_site_to_antennas_of_the_other() {
     assert_eq!(count_used_antennas(&fleet.plan), 2);
     assert!((1..=6).contains(&count_passes(&fleet.plan, 0)), "{} passes", count_passes(&fleet.plan, 0));
     assert!(count_passes(&fleet.plan, 1) > count_passes(&baseline, 1));
+}
+
+#[test]
+fn add_overlapping_passes_up_to_the_declared_or_used_antennas() {
+    let opportunities = create_opportunities();
+    let baseline = create_baseline(&opportunities, &Default::default(), 1);
+    assert_eq!(count_used_antennas(&baseline), 2);
+    assert_eq!(check_added_passes(&baseline, &baseline), Ok(()));
+    assert!(check_added_passes(&opportunities, &opportunities).is_err());
+
+    // Passes of 8 minutes, without sites, as in the plan in force.
+    let create_plan = |start_minutes: &[u64]| {
+        ContactPlan::from_bookings(start_minutes.iter().map(|&minute| {
+            let start = MissionTime(minute * MINUTE_MS);
+            let satellite = NodeId(1 + minute as u16);
+            let pass = Pass { start, end: start.add_ms(8 * MINUTE_MS), satellite, peer: CENTER };
+            PassBooking { pass, bytes_per_s: 2000 }
+        }))
+    };
+    assert_eq!(check_added_passes(&create_plan(&[0, 1, 20, 21]), &create_plan(&[21])), Ok(()));
+    assert!(check_added_passes(&create_plan(&[0, 1, 20, 21, 22]), &create_plan(&[22])).is_err());
+    assert!(check_added_passes(&create_plan(&[0, 20, 21]), &create_plan(&[21])).is_err());
 }
