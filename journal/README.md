@@ -115,6 +115,7 @@ were not measured with it.
 | | [observer](observer.md) | How the observer judges executions, and which mutant each scenario catches |
 | | [seed-excuses](seed-excuses.md) | What the checks still excuse, and what the stricter seeds found |
 | | [random-operators](random-operators.md) | Simulated operators, explanations instead of exemptions, and what wider seeds found |
+| | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: each phase, its limit and its tail |
 | | [real-process-runs](real-process-runs.md) | The same scenarios on real processes, and what they found |
 | | [promise-check](promise-check.md) | A separate recorder and checker of the guarantees, and its findings |
 | | [specification-review](specification-review.md) | The code against the specifications and libraries that it relies on |

@@ -7,3 +7,39 @@ How long does a burn wait with 648 satellites as real processes, six centers at 
 One 32-core machine cannot answer that. The six loaded centers [take 25 of its cores](real-process-runs.md#why-real-processes-wait-longer-than-the-simulator) by themselves, on one disk.
 A run of the 648 satellites without any load and without the planner, at speed 180 beside other jobs, used 6 more, with 259 of the satellites waiting for a core. Waiting for a core
 is multiplied by the speed, so it would hide what the product waits for. The smallest cluster that separates them has an 8-core machine per center, and one for the satellites.
+
+## Method
+
+`scenarios/constellation/storm.args` with `--planner` and witness votes: the commands of its first 8 hours, and 14 hours of mission time at speed 120. Center 1001 is killed for 30 mission minutes in the
+storm, the leader of 1002 for good, and 13 satellites are dead. Each center has `workloads/six-centers.toml`. Seven virtual machines with 8 AMD EPYC cores each, in two groups that are 100 ms apart, on a tunneled network.
+`tools/benchmark_wan.py` ran it, `tools/sample_processes.py` sampled each thread's state every 2 s, and `tools/break_down_time.py` printed the rows.
+
+**The limits.** *For these passes* is one sweep over the passes that were flown, with instant transfers (`tools/contact_floor.py`). *For these antennas* is counted: 433 votes take 5.2 rounds of 84 antennas, each of an
+8-minute pass and a slew of 1 minute, so about 0.8 h if a satellite that has not voted is always in view. The fleet's budget is 195 passes an hour, and at that rate 433 votes take 2.2 h.
+
+## At 01e389ec
+
+One run. All 549 burns that were due ran on time, no promise was broken, and all 50 million acknowledged entries were in the logs.
+
+| | Half | 90% | 99% | Last | Limit for these passes, at half; 99% | Why the last were last |
+|---|---|---|---|---|---|---|
+| An entry's receipt, at the five centers that stayed up | 19 to 67 ms | | 0.11 to 6.9 s | 9.8 s | | A slower machine: the host took 22% of one's CPU time and 10% of another's. The other three had at most 0.15 s at 99% |
+| Each satellite's first answer after the slowest burn | 1.46 h | 3.48 h | | 5.79 h | | 51 had no earlier pass, and 13 are dead. Nobody waits for them: the quorum had answered after 2.14 h |
+| **A burn's root proof** | **2.00 h** | **2.34 h** | **2.46 h** | **2.81 h** | **1.73; 2.22 h** | A fault, and waiting for others: every endorser must sign, so the killed center held up the burns of all. The slowest tenth lost 0.6 to 0.8 h |
+| The burn on board | 2.40 h | 3.29 h | 4.07 h | 4.69 h | 2.17; 3.90 h | Waiting for the target's pass. A proof that is late misses one, which cost up to 2.6 h |
+
+From the slowest burn's submission until 90% of the satellites had answered:
+
+| Each | Computing | Sending | On disk | Waiting, and for what |
+|---|---|---|---|---|
+| Satellite | 0.006 cores at speed 120, so 0.005% of mission time | 0.05% of mission time; it receives for 0.36% | 0.1% of the samples | 95.4% for a pass, and 4.2% idle within one |
+| Gateway | 0.22 cores at that speed | 14 antennas, 3% of their time | 1.0% | For passes; asleep in 43% of the samples |
+| Planner | 0.45 cores at that speed | | 0% | Asleep in 36% |
+| Validator | 0.47 cores in its own code, and 0.18 in the kernel, mostly sockets | 50 Mbit/s, with loopback | 0.5% | For a core: a thread was runnable in 96% of the samples, on machines that were 70 to 84% busy |
+
+## What follows
+
+- **The machines wait, so the lever is coordination.** The proof takes 1.11 times the limit for its passes, and 3 times that for the antennas. Faster code would gain nothing.
+- **The rate of passes sets the median.** In the storm the planner flew 215 to 289 passes an hour, of 560 that the antennas allow.
+- **The endorsers set the tail.** One center's outage stops every one-sweep proof.
+- **The ground is the only busy part.** A center takes 4.6 cores for about 1,000 submissions a second. It adds milliseconds to a burn, but it has little slack: the two machines whose host took their CPU time rejected 2.5% and 0.1% of their entries.

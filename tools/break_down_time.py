@@ -18,9 +18,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from contact_floor import FIRST_CENTER, Topology, build_topology, compute_quorum_time, get_percentile, read_commands
+from contact_floor import (
+    FIRST_CENTER,
+    Topology,
+    build_contact_topology,
+    compute_quorum_time,
+    get_percentile,
+    read_commands,
+)
 
-LIMIT_SAMPLE_COUNT = 100
+LIMIT_SAMPLE_COUNT = 400
 RADIO_BYTES_PER_S = 2000
 
 
@@ -54,26 +61,28 @@ def format_percentiles(waits_s: list[float], fractions: Sequence[float]) -> list
     return ["never" if math.isinf(wait_h) else f"{wait_h:.2f}" for wait_h in waits_h]
 
 
-def get_wait_s(row: dict[str, Any], end_field: str, start_field: str = "submit_s") -> float:
-    return math.inf if row[end_field] is None else float(row[end_field] - row[start_field])
+def get_wait_s(row: dict[str, Any], end_field: str) -> float:
+    return math.inf if row[end_field] is None else float(row[end_field] - row["submit_s"])
 
 
 def print_commands(scenario: dict[str, Any], directory: Path, topology: Topology, rows: list[dict[str, Any]]) -> None:
     commands = read_commands(scenario, directory)
-    sample = rows[:: max(1, len(rows) // LIMIT_SAMPLE_COUNT)]
     phase_count = 1 if scenario.get("finality") == "witness" else 2
     table = []
     for name, field, observer in [("Root proof", "root_final_s", "center"), ("On board", "accepted_s", "satellite")]:
-        limits_s = []
-        for command in (commands[row["index"]] for row in sample):
+        # A command that was cancelled in time is never accepted.
+        expected_rows = [row for row in rows if row[field] is not None or row["outcome"] != "cancelled"]
+        expected_rows = [row for row in expected_rows if row["index"] in commands]
+        limits_s, excesses_s = [], []
+        for row in expected_rows[:: max(1, len(expected_rows) // LIMIT_SAMPLE_COUNT)]:
+            command = commands[row["index"]]
             node = getattr(command, observer)
             end_s = compute_quorum_time(topology, command.certified_s, command.center, node, phase_count)
             limits_s.append(end_s - command.submit_s)
-        excesses_s = [get_wait_s(row, field) - limit_s for row, limit_s in zip(sample, limits_s) if limit_s < math.inf]
-        reachable = [row for row in rows if field == "root_final_s" or row[field] is not None]
+            excesses_s.append(0 if math.isinf(end_s) else get_wait_s(row, field) - limits_s[-1])
         table += [
-            (f"{name}, {len(reachable)} commands", [get_wait_s(row, field) for row in reachable]),
-            (f"Its limit, {len(excesses_s)} of them", [limit_s for limit_s in limits_s if limit_s < math.inf]),
+            (f"{name}, {len(expected_rows)} commands", [get_wait_s(row, field) for row in expected_rows]),
+            (f"Its limit, {len(limits_s)} of them", limits_s),
             ("Each one's excess over its limit", excesses_s),
         ]
     fractions = [0.5, 0.9, 0.99, 1]
@@ -160,9 +169,10 @@ def main() -> None:
     parser.add_argument("--samples", type=Path, nargs="+", required=True)
     arguments = parser.parse_args()
     scenario = tomllib.loads(arguments.scenario.read_text())
-    topology = build_topology(scenario, arguments.scenario.parent)
     rows = json.loads(arguments.report.read_text())["commands"]
     passes = read_passes(arguments.directory / "emulator/data/passes.csv")
+    contacts = [(flown.start_s, flown.end_s, flown.sender, flown.receiver) for flown in passes]
+    topology = build_contact_topology(scenario, contacts)
     clock = tomllib.loads((arguments.directory / "clock.toml").read_text())
 
     print_commands(scenario, arguments.scenario.parent, topology, rows)

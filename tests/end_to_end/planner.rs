@@ -4,12 +4,11 @@ use super::scenarios::finish_run;
 use super::{CENTERS, create_scenario, lock_machine, start_testbed};
 use orbital_contact_plan::{ContactPlan, Pass, PassBooking};
 use orbital_protocol::{MissionTime, NodeId};
-use orbital_scenario::{BookingKind, PlannerSetup};
+use orbital_scenario::{BookingKind, PlannerSetup, Scenario};
 use std::process::Command;
 
-#[test]
-fn execute_command_over_passes_that_only_planner_has_booked() {
-    let _lock = lock_machine();
+/// Returns a scenario with one burn, in which only passes that the planner books at the second center occur.
+pub(super) fn create_scenario_with_failed_plan() -> Scenario {
     let create_plan = |peer, offset_s: u64| {
         ContactPlan::from_bookings((0..200).map(|slot: u16| {
             let start = MissionTime::from_seconds(300 * u64::from(slot) + offset_s);
@@ -22,7 +21,13 @@ fn execute_command_over_passes_that_only_planner_has_booked() {
     scenario.actual = ContactPlan::default();
     let spare = create_plan(CENTERS[1], 600);
     scenario.planner = Some(PlannerSetup { opportunities: scenario.plan.merge_plan(&spare), actual: spare });
-    let report = finish_run(start_testbed(&scenario), &[0]);
+    scenario
+}
+
+#[test]
+fn execute_command_over_passes_that_only_planner_has_booked() {
+    let _lock = lock_machine();
+    let report = finish_run(start_testbed(&create_scenario_with_failed_plan()), &[0]);
     assert!(report.bookings.iter().any(|row| row.action == BookingKind::Book && row.nodes == [NodeId(1), CENTERS[1]]));
     assert!(report.bookings.is_sorted_by_key(|row| row.time_s));
 }
