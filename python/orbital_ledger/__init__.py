@@ -11,6 +11,7 @@ from .errors import (
     OutboxFullError,
     ProofError,
     ReplacedKeyError,
+    SigningError,
     UnreadableRangeError,
 )
 from .genesis import Genesis
@@ -37,6 +38,7 @@ __all__ = [
     "ProofError",
     "ReplacedKeyError",
     "SecretKey",
+    "SigningError",
     "UnreadableRangeError",
     "VerifiedEntry",
     "Verifier",

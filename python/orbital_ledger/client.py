@@ -105,8 +105,9 @@ class Client:
         self.verifier = Verifier(genesis)
         self._key = key._native
         self._genesis = genesis._native
+        self._request_token = (0, "")
         self._http = create_http_client(url, timeout_s + LONG_POLL_S, tls)
-        self._transport = Transport(self._http, self.create_token, timeout_s)
+        self._transport = Transport(self._http, self._get_request_token, timeout_s)
         self._reader = LogReader(self._transport, self.verifier, center)
         self._orders = OrderCodec(self._transport, self._genesis, self.verifier._native)
         self._submitter = Submitter(self._transport, self._reader, principal, self._sign_submission)
@@ -120,6 +121,13 @@ class Client:
     def create_token(self, lifetime_s: int = TOKEN_LIFETIME_S) -> str:
         expiry_unix_s = int(time.time()) + lifetime_s
         return self._key.create_token(self._genesis, self.principal, expiry_unix_s)
+
+    def _get_request_token(self) -> str:
+        """One token serves a minute of requests, because a signature of a hardware token is slow."""
+        minute = int(time.time()) // 60
+        if self._request_token[0] != minute:
+            self._request_token = (minute, self.create_token())
+        return self._request_token[1]
 
     def get_overview(self) -> Json:
         """Return the server's unproven view of the fleet."""

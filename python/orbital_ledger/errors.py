@@ -47,6 +47,10 @@ class OrphanedError(Exception):
         self.cursor = cursor
 
 
+class SigningError(ValueError):
+    """A key cannot be opened or has made no signature, so nothing was sent. The call can be repeated."""
+
+
 class OutboxError(Exception):
     """The outbox of a durable submitter is locked by another one, or its disk has failed."""
 

@@ -16,10 +16,10 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
-        let keys = orbital_config::read_secret_keys(&session.profile.key)?;
         let context = session.client.get_session().get_context();
         let expiry_unix_s = orbital_config::get_unix_time().saturating_add(arguments.valid_for).as_secs();
-        let token = AccessToken::create(context, &keys, session.client.get_principal()?, expiry_unix_s);
+        let token =
+            AccessToken::create(context, session.client.get_signer(), session.client.get_principal()?, expiry_unix_s)?;
         session.print_result(&serde_json::json!({"token": token.to_string()}), token)
     })
 }

@@ -5,9 +5,10 @@ use anyhow::Context;
 use orbital_config::read_public_keys;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
+use orbital_signer::read_public_key;
 use std::path::PathBuf;
 
-/// Key arguments are public key files from `orbital key generate`.
+/// Key arguments are public key files from `orbital key generate`. A principal or a governor can also have an OpenSSH one.
 #[derive(clap::Subcommand)]
 pub enum ActionArguments {
     /// Add a principal, or replace its key and roles.
@@ -116,8 +117,7 @@ impl ActionArguments {
         };
         Ok(vec![match *self {
             Self::SetPrincipal { id, ref key, ref name, ref roles } => {
-                let principal =
-                    Principal { name: name.clone(), key: read_public_keys(key)?.ed25519, roles: roles.clone() };
+                let principal = Principal { name: name.clone(), key: read_public_key(key)?, roles: roles.clone() };
                 GovernanceAction::SetPrincipal { id, principal }
             }
             Self::RevokePrincipal { id } => {
@@ -150,7 +150,7 @@ impl ActionArguments {
                 GovernanceAction::SetDictionary { dictionary }
             }
             Self::SetGovernanceKeys { threshold, ref keys } => {
-                let keys = read_validators(keys)?.members.iter().map(|keys| keys.ed25519).collect();
+                let keys = keys.iter().map(|path| read_public_key(path)).collect::<Result<_, _>>()?;
                 GovernanceAction::SetGovernanceKeys { keys: GovernanceKeys { threshold, keys } }
             }
             Self::SetParameters { ref file } => {

@@ -62,7 +62,7 @@ enum Step {
     /// Print an operation and add a governance key's signature to it. Needs no network.
     Sign {
         file: PathBuf,
-        /// A secret governance key.
+        /// A governance key file, which may name a key in ssh-agent or on a token.
         #[arg(long)]
         key: PathBuf,
         #[arg(long)]
@@ -283,11 +283,11 @@ fn cover_key_replacement(
 fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_commands: bool) -> anyhow::Result<()> {
     let context = orbital_config::read_genesis(genesis_path)?.create_context(Arc::new(StandardScheme::default()));
     let mut file = read_operation(path, &context)?;
-    let keys = orbital_config::read_secret_keys(key_path)?;
+    let key = orbital_signer::PrincipalKey::open_file(key_path)?;
     let key_sets = file.governance.operation.get_required_signers(&file.governance_keys).to_vec();
     let signer_keys: std::collections::BTreeSet<_> = key_sets.iter().flat_map(|set| &set.keys).collect();
     ensure!(
-        signer_keys.contains(&keys.get_ed25519_key()),
+        signer_keys.contains(&key.get_public_key()),
         "{} is not one of the {} governance keys; {} is unchanged",
         key_path.display(),
         signer_keys.len(),
@@ -295,7 +295,8 @@ fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_co
     );
     replacements::print_replacements(&file.replaced_principals);
     file.open_commands.require_consent(may_void_commands)?;
-    file.governance.add_signature(&context, &keys);
+    let signature = context.request_signature(&key, &file.governance.operation)?;
+    file.governance.insert_signature(key.get_public_key(), signature);
     write_operation(path, &file)?;
     let governance = &file.governance;
     println!("{}", serde_json::to_string_pretty(&governance.operation)?);

@@ -6,8 +6,11 @@ use crate::session::ValidatorSlot;
 use crate::submit::Route;
 use crate::trust::{TrustStore, VerifiedRoot};
 use crate::{ClientError, ClientMachine, Session, Timeouts};
+use orbital_protocol::codec::Statement;
 use orbital_protocol::ledger::{Request, ValidatorAddress};
-use orbital_protocol::{Ed25519PublicKey, NodeId, PrincipalId, RecordProof, RootSnapshot, Signer};
+use orbital_protocol::{
+    Ed25519PublicKey, Ed25519Signature, NodeId, PrincipalId, PrincipalSigner, RecordProof, RootSnapshot, SigningError,
+};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +22,7 @@ pub struct Client(pub(crate) Arc<ClientState>);
 
 pub(crate) struct ClientState {
     pub session: Session,
-    pub signer: Arc<dyn Signer>,
+    pub signer: Arc<dyn PrincipalSigner>,
     pub scheduler: Arc<Mutex<Scheduler>>,
     /// Per center, the index of the validator that gave the last usable answer.
     pub preferred_validators: Mutex<BTreeMap<NodeId, usize>>,
@@ -37,7 +40,7 @@ impl Drop for ClientState {
 
 impl Client {
     /// Returns a client, and the machine that its driver must run. Connections are opened on first use.
-    pub fn new(session: Session, signer: Arc<dyn Signer>) -> (Self, ClientMachine) {
+    pub fn new(session: Session, signer: Arc<dyn PrincipalSigner>) -> (Self, ClientMachine) {
         let clock = session.0.clock.clone();
         let scheduler = Arc::<Mutex<Scheduler>>::default();
         let mut machine = ClientMachine { clock, scheduler: scheduler.clone(), tasks: Default::default() };
@@ -58,9 +61,17 @@ impl Client {
         &self.0.session
     }
 
+    pub fn get_signer(&self) -> &dyn PrincipalSigner {
+        &*self.0.signer
+    }
+
+    pub fn sign_statement(&self, statement: &impl Statement) -> Result<Ed25519Signature, SigningError> {
+        self.get_session().get_context().request_signature(self.get_signer(), statement)
+    }
+
     /// Returns the principal or gateway that the newest head lists for the client's key.
     pub fn get_principal(&self) -> Result<PrincipalId, ClientError> {
-        let key = self.0.signer.get_ed25519_key();
+        let key = self.0.signer.get_public_key();
         let registry = &self.get_session().get_head().state.registry;
         let principals = registry.principals.iter().map(|(id, principal)| (*id, principal.key));
         let gateways =

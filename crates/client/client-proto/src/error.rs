@@ -32,6 +32,9 @@ pub enum ClientError {
         "the first {logged_count} of {total_count} orders are logged, and can take effect; the next ones failed: {cause}"
     )]
     PartlyLogged { logged_count: usize, total_count: usize, cause: Box<ClientError> },
+    /// The submission was not sent. Repeat it once the agent or the token is available.
+    #[error("cannot sign: {0}")]
+    Signing(orbital_protocol::SigningError),
     /// The submission was never signed, so it is not logged.
     #[error("the submission was cancelled before it was sent")]
     Cancelled,
@@ -102,6 +105,7 @@ impl ClientError {
         matches!(
             self,
             Self::Overloaded { .. }
+                | Self::Signing(_)
                 | Self::Timeout { .. }
                 | Self::MirrorEnded(_)
                 | Self::HoldersUnread { .. }
@@ -155,5 +159,11 @@ fn describe_closed_log(log: LogId, is_retired: bool) -> String {
 impl From<Refusal> for ClientError {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal)
+    }
+}
+
+impl From<orbital_protocol::SigningError> for ClientError {
+    fn from(error: orbital_protocol::SigningError) -> Self {
+        Self::Signing(error)
     }
 }

@@ -152,7 +152,7 @@ impl Client {
             failures: failure.to_owned(),
         };
         for change in changes {
-            let signed = change.clone().sign_change(session.get_context(), &*self.0.signer);
+            let signed = SignedPlanChange { change: change.clone(), signature: self.sign_statement(change)? };
             let receipt = self.limit_time(timeout, submitter.submit_entries(vec![Entry::PlanChange(Box::new(signed))]));
             receipt.await.ok_or_else(|| create_timeout("a plan change has no receipt; repeat the update"))??;
         }

@@ -144,7 +144,7 @@ impl Client {
     pub(crate) fn get_preferred_validator(&self, center: NodeId) -> usize {
         let get_home = || match self.get_principal() {
             Ok(principal) => principal.0 as usize,
-            Err(_) => self.0.signer.get_ed25519_key().0[0].into(),
+            Err(_) => self.0.signer.get_public_key().0[0].into(),
         };
         *self.0.preferred_validators.lock().entry(center).or_insert_with(get_home)
     }

@@ -5,8 +5,8 @@ use crate::{ClientError, SessionOptions, SubmitLimits, Timeouts};
 use derive_more::Deref;
 use orbital_client_proto as proto;
 use orbital_config::ClientProfile;
-use orbital_net::{Endpoint, GroundSigner};
-use orbital_protocol::{Genesis, NodeId, SecretKeys};
+use orbital_protocol::{Genesis, NodeId};
+use orbital_signer::PrincipalKey;
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -30,9 +30,10 @@ impl Session {
     }
 
     /// Must be called inside a tokio runtime, which must outlive the client. Connections are opened on first use.
-    pub fn create_client(&self, keys: SecretKeys) -> Client {
-        let endpoint = Endpoint::new(&keys, self.get_context().genesis_hash);
-        let (client, machine) = proto::Client::new(self.0.clone(), Arc::new(GroundSigner::new(Arc::new(keys))));
+    pub fn create_client(&self, key: impl Into<PrincipalKey>) -> Client {
+        let key = key.into();
+        let endpoint = key.create_endpoint(self.get_context().genesis_hash);
+        let (client, machine) = proto::Client::new(self.0.clone(), Arc::new(key));
         tokio::spawn(crate::driver::run_machine(machine, endpoint, self.1));
         Client(client, self.clone(), SequenceLocks::default())
     }
@@ -58,7 +59,7 @@ impl Client {
         let genesis = orbital_config::read_known_genesis(&profile.genesis, verified_hash).map_err(convert_error)?;
         let session = Session::new(&genesis, options);
         session.load_state(&profile.data_directory)?;
-        Ok(session.create_client(orbital_config::read_secret_keys(&profile.key).map_err(convert_error)?))
+        Ok(session.create_client(PrincipalKey::open_file(&profile.key).map_err(convert_error)?))
     }
 
     pub fn get_session(&self) -> &Session {

@@ -40,6 +40,8 @@ mod state_file;
 pub use durable::*;
 pub use handles::{Client, Session, Submitter};
 pub use orbital_client_proto::*;
+pub use orbital_net::MessageSigner;
+pub use orbital_signer::{PassphraseSource, PrincipalKey};
 pub use period::{PeriodPlan, PeriodReadError};
 pub use relog::{RelogError, RelogOmission, RelogReport};
 pub use state_file::StateSaver;

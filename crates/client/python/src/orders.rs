@@ -1,6 +1,6 @@
 //! Drafts and decodes orders under a verified root head.
 
-use crate::signing::SigningKey;
+use crate::signing::{SigningKey, create_signing_error};
 use crate::verifier::{Genesis, Verifier, create_proof_error};
 use crate::{create_value_error, format_json, parse_json};
 use orbital_orders::{
@@ -103,7 +103,9 @@ impl OrderCodec {
     fn sign_orders(&self, genesis: &Genesis, key: &SigningKey, principal: u32, orders_json: &str) -> PyResult<String> {
         let orders: Vec<CommandOrder> = parse_json("orders", orders_json)?;
         let registry = &self.head.state.registry;
-        let commands = SignedCommand::sign_orders(&genesis.context, registry, PrincipalId(principal), &key.0, &orders);
+        let sign_digest = |digest: &Hash| key.0.sign_digest(digest).map_err(create_signing_error);
+        let commands =
+            SignedCommand::try_sign_orders(&genesis.context, registry, PrincipalId(principal), sign_digest, &orders)?;
         Ok(format_json(&Vec::from_iter(commands.into_iter().map(Box::new).map(Entry::Command))))
     }
 }

@@ -3,13 +3,22 @@
 use crate::{create_value_error, format_json, parse_json, verifier::Genesis};
 use orbital_contact_plan::Notice;
 use orbital_protocol::{
-    AccessToken, BlobId, BlobUpload, BootId, CommandOrder, Entry, FleetFormat, Hash, LogId, MissionTime, NodeId,
-    PrincipalId, SecretKeys, SignedCommand, Signer, Submission, SubmissionStream, codec,
+    AccessToken, BlobId, BlobUpload, BootId, CommandOrder, Ed25519Signature, Entry, FleetFormat, Hash, LogId,
+    MissionTime, NodeId, PrincipalId, PrincipalSigner, SecretKeys, SignedCommand, SignedPlanChange, SignedSubmission,
+    Submission, SubmissionStream, codec,
 };
+use orbital_signer::{PassphraseSource, PrincipalKey};
 use pyo3::prelude::*;
+use std::path::PathBuf;
+
+pyo3::import_exception!(orbital_ledger.errors, SigningError);
+
+pub(crate) fn create_signing_error(error: impl ToString) -> PyErr {
+    SigningError::new_err(error.to_string())
+}
 
 #[pyclass(frozen)]
-pub struct SigningKey(pub(crate) SecretKeys);
+pub struct SigningKey(pub(crate) PrincipalKey);
 
 #[pymethods]
 impl SigningKey {
@@ -17,25 +26,35 @@ impl SigningKey {
     fn new(seed: &[u8]) -> PyResult<Self> {
         let create_error = |_| create_value_error(format!("seed has {} bytes, expected 32", seed.len()));
         let seed = seed.try_into().map_err(create_error)?;
-        Ok(Self(SecretKeys::from_seed(seed)))
+        Ok(Self(SecretKeys::from_seed(seed).into()))
+    }
+
+    #[staticmethod]
+    fn open_file(python: Python<'_>, path: PathBuf, passphrase: Option<String>) -> PyResult<Self> {
+        let source = passphrase.map_or(PassphraseSource::Environment, |text| PassphraseSource::Given(text.into()));
+        python
+            .detach(|| PrincipalKey::open_file_with_passphrase(&path, &source))
+            .map(Self)
+            .map_err(create_signing_error)
     }
 
     fn get_public_key(&self) -> String {
-        self.0.get_ed25519_key().to_string()
+        self.0.get_public_key().to_string()
     }
 
-    fn create_token(&self, genesis: &Genesis, principal: u32, expiry_unix_s: u64) -> String {
-        AccessToken::create(&genesis.context, &self.0, PrincipalId(principal), expiry_unix_s).to_string()
+    fn create_token(&self, genesis: &Genesis, principal: u32, expiry_unix_s: u64) -> PyResult<String> {
+        let token = AccessToken::create(&genesis.context, &self.0, PrincipalId(principal), expiry_unix_s);
+        Ok(token.map_err(create_signing_error)?.to_string())
     }
 
     fn sign_upload(&self, genesis: &Genesis, principal: u32, image: &[u8]) -> PyResult<String> {
         let blob = BlobId::from_bytes(image).ok_or_else(|| create_value_error("the image has 4 GiB or more"))?;
-        Ok(genesis.context.sign_ed25519(&self.0, &BlobUpload { principal: PrincipalId(principal), blob }).to_string())
+        Ok(self.sign_statement(genesis, &BlobUpload { principal: PrincipalId(principal), blob })?.to_string())
     }
 
     fn sign_command(&self, genesis: &Genesis, principal: u32, command_json: &str) -> PyResult<String> {
         let mut command: SignedCommand = parse_json("command", command_json)?;
-        command.add_signature(&genesis.context, PrincipalId(principal), &self.0);
+        command.insert_signature(PrincipalId(principal), self.sign_statement(genesis, &command.order)?);
         Ok(format_json(&Entry::Command(Box::new(command))))
     }
 
@@ -49,7 +68,8 @@ impl SigningKey {
     ) -> PyResult<String> {
         let notice: Notice = parse_json("notice", notice_json)?;
         let change = notice.create_change(PrincipalId(principal), Hash(base_plan), MissionTime(now_ms));
-        Ok(format_json(&Entry::PlanChange(Box::new(change.sign_change(&genesis.context, &self.0)))))
+        let signed = SignedPlanChange { signature: self.sign_statement(genesis, &change)?, change };
+        Ok(format_json(&Entry::PlanChange(Box::new(signed))))
     }
 
     /// Returns the submission, which starts a new stream, and what its leaves hold of that stream's identifier.
@@ -69,9 +89,15 @@ impl SigningKey {
         let stream = SubmissionStream::new(rand::random(), format.max(genesis.genesis.registry.get_format()));
         let submission = Submission { log, client: PrincipalId(principal), sequence, stream, entries };
         Ok((
-            codec::encode(&submission.sign(&genesis.context, &self.0)),
+            codec::encode(&SignedSubmission { signature: self.sign_statement(genesis, &submission)?, submission }),
             stream.get_leaf_id().unwrap_or(stream.get_tag().into()),
         ))
+    }
+}
+
+impl SigningKey {
+    fn sign_statement(&self, genesis: &Genesis, statement: &impl codec::Statement) -> PyResult<Ed25519Signature> {
+        genesis.context.request_signature(&self.0, statement).map_err(create_signing_error)
     }
 }
 

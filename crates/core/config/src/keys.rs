@@ -43,16 +43,24 @@ pub fn generate_key_files(path: &Path) -> Result<PathBuf, ConfigError> {
 
 /// Reads the seed from a key file that only its owner can access.
 pub fn read_key_file(path: &Path) -> Result<KeySeed, ConfigError> {
+    check_key_permissions(path)?;
+    parse_key_seed(&read_text(path)?).map_err(|reason| {
+        ConfigError::from_reason(path, format!("{reason}; a node's key has no passphrase, and is on no token"))
+    })
+}
+
+/// Fails if a user other than its owner can access the file at `path`.
+pub fn check_key_permissions(path: &Path) -> Result<(), ConfigError> {
     let metadata = fs::metadata(path).map_err(|cause| ConfigError::Read { path: path.to_owned(), cause })?;
     let mode = metadata.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
-        return Err(ConfigError::KeyPermissions { path: path.to_owned(), mode });
-    }
-    let text = read_text(path)?;
+    if mode & 0o077 == 0 { Ok(()) } else { Err(ConfigError::KeyPermissions { path: path.to_owned(), mode }) }
+}
+
+pub fn parse_key_seed(text: &str) -> Result<KeySeed, String> {
     let mut seed = KeySeed::default();
     match text.split_whitespace().collect::<Vec<_>>()[..] {
         [KEY_FILE_TAG, digits] if hex::decode_to_slice(digits, &mut seed).is_ok() => Ok(seed),
-        _ => Err(ConfigError::from_reason(path, format!("expected `{KEY_FILE_TAG}` and 64 hexadecimal digits"))),
+        _ => Err(format!("expected `{KEY_FILE_TAG}` and 64 hexadecimal digits")),
     }
 }
 

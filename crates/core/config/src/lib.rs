@@ -31,8 +31,8 @@ pub use files::{
     read_toml, write_text,
 };
 pub use keys::{
-    KeySeed, generate_key_files, read_key_file, read_public_keys, read_secret_keys, read_token_file, write_key_file,
-    write_token_file,
+    KeySeed, check_key_permissions, generate_key_files, parse_key_seed, read_key_file, read_public_keys,
+    read_secret_keys, read_token_file, write_key_file, write_token_file,
 };
 pub use logging::{initialize_logging, initialize_logging_with};
 pub use nodes::{

@@ -120,9 +120,14 @@ impl SignedCommand {
 
     /// Adds the signature of `principal`, replacing any earlier one.
     pub fn add_signature(&mut self, context: &CryptoContext, principal: PrincipalId, signer: &dyn Signer) {
+        self.insert_signature(principal, context.sign_ed25519(signer, &self.order));
+    }
+
+    /// Like [`Self::add_signature`], with a `signature` on the order that was made elsewhere.
+    pub fn insert_signature(&mut self, principal: PrincipalId, signature: Ed25519Signature) {
         self.signatures.retain(|signature| signature.0 != principal);
         self.sequence.take_if(|proof| proof.signer == principal);
-        self.signatures.push((principal, context.sign_ed25519(signer, &self.order)));
+        self.signatures.push((principal, signature));
     }
 
     /// Returns whether `key` has made the `signature` of `principal` on the order, or on the sequence that holds it.

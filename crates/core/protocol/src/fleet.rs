@@ -99,6 +99,15 @@ impl FleetSpec {
     /// Returns the genesis with the public keys that `get_keys` supplies. It is not validated; see
     /// [`Genesis::validate`].
     pub fn build_genesis<E>(&self, get_keys: impl Fn(KeyOwner) -> Result<NodeKeys, E>) -> Result<Genesis, E> {
+        self.build_genesis_with_client_keys(&get_keys, |owner| Ok(get_keys(owner)?.ed25519))
+    }
+
+    /// Like [`Self::build_genesis`], and `get_client_key` supplies the keys of principals and governors.
+    pub fn build_genesis_with_client_keys<E>(
+        &self,
+        get_keys: impl Fn(KeyOwner) -> Result<NodeKeys, E>,
+        get_client_key: impl Fn(KeyOwner) -> Result<Ed25519PublicKey, E>,
+    ) -> Result<Genesis, E> {
         let create_member = |id| Ok(Satellite { id, keys: get_keys(KeyOwner::Satellite(id))? });
         let members = (1..=self.satellite_count).map(NodeId).map(create_member).collect::<Result<_, E>>()?;
         let mut centers = BTreeMap::new();
@@ -113,10 +122,9 @@ impl FleetSpec {
         }
         let mut principals = BTreeMap::new();
         for (id, (name, roles)) in (1..).map(PrincipalId).zip(self.principals.clone()) {
-            principals.insert(id, Principal { name, key: get_keys(KeyOwner::Principal(id))?.ed25519, roles });
+            principals.insert(id, Principal { name, key: get_client_key(KeyOwner::Principal(id))?, roles });
         }
-        let governance_keys =
-            (0..self.governance_key_count).map(|index| Ok(get_keys(KeyOwner::Governance(index))?.ed25519));
+        let governance_keys = (0..self.governance_key_count).map(|index| get_client_key(KeyOwner::Governance(index)));
         let mut registry = Registry {
             extensions: RegistryExtensions {
                 dictionaries: Vec::from_iter(self.dictionary),

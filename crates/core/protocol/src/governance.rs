@@ -182,9 +182,13 @@ impl SignedGovernance {
     }
 
     pub fn add_signature(&mut self, context: &CryptoContext, signer: &dyn Signer) {
-        let key = signer.get_ed25519_key();
+        self.insert_signature(signer.get_ed25519_key(), context.sign_ed25519(signer, &self.operation));
+    }
+
+    /// Like [`Self::add_signature`], with a `signature` on the operation that was made elsewhere.
+    pub fn insert_signature(&mut self, key: Ed25519PublicKey, signature: Ed25519Signature) {
         self.signatures.retain(|signature| signature.0 != key);
-        self.signatures.push((key, context.sign_ed25519(signer, &self.operation)));
+        self.signatures.push((key, signature));
         self.signatures.sort_unstable();
     }
 

@@ -76,17 +76,30 @@ impl SignedCommand {
         signer: &dyn Signer,
         orders: &[CommandOrder],
     ) -> Vec<Self> {
+        let sign_digest = |digest: &Hash| Ok::<_, std::convert::Infallible>(signer.sign_ed25519(digest));
+        let Ok(commands) = Self::try_sign_orders(context, registry, principal, sign_digest, orders);
+        commands
+    }
+
+    /// Like [`Self::sign_orders`], for a [`PrincipalSigner`].
+    pub fn try_sign_orders<E>(
+        context: &CryptoContext,
+        registry: &Registry,
+        principal: PrincipalId,
+        sign_digest: impl Fn(&Hash) -> Result<Ed25519Signature, E>,
+        orders: &[CommandOrder],
+    ) -> Result<Vec<Self>, E> {
         let mut commands = Vec::new();
         for members in split_sequences(orders, registry) {
             if let [order] = members {
                 let mut command = Self::create_unsigned(order.clone());
-                command.add_signature(context, principal, signer);
+                command.insert_signature(principal, sign_digest(&context.compute_message(order))?);
                 commands.push(command);
             } else {
-                commands.extend(Self::sign_sequence(context, principal, signer, members));
+                commands.extend(Self::sign_sequence(context, principal, &sign_digest, members)?);
             }
         }
-        commands
+        Ok(commands)
     }
 
     /// Returns whether a gate keeps this command within its limits for sequences.
@@ -105,23 +118,23 @@ impl SignedCommand {
         self.sequence.is_some() && get_identity(self) == get_identity(other) && self.signatures == other.signatures
     }
 
-    fn sign_sequence(
+    fn sign_sequence<E>(
         context: &CryptoContext,
         principal: PrincipalId,
-        signer: &dyn Signer,
+        sign_digest: impl Fn(&Hash) -> Result<Ed25519Signature, E>,
         orders: &[CommandOrder],
-    ) -> Vec<Self> {
+    ) -> Result<Vec<Self>, E> {
         let command_count = u8::try_from(orders.len()).expect("the caller has checked MAX_SEQUENCE_COMMAND_COUNT");
         let tree = MemoryTree::from_iter(orders.iter().map(hash_member));
         let root = compute_root(&tree, command_count.into()).expect("the tree has every leaf");
-        let signature = context.sign_ed25519(signer, &SequenceRoot { command_count, root });
+        let signature = sign_digest(&context.compute_message(&SequenceRoot { command_count, root }))?;
         let create_member = |(order, index): (&CommandOrder, u8)| {
             let inclusion =
                 prove_inclusion(&tree, index.into(), command_count.into()).expect("the tree has every leaf");
             let sequence = Some(SequenceProof { signer: principal, command_count, index, inclusion });
             Self { order: order.clone(), signatures: vec![(principal, signature)], sequence }
         };
-        orders.iter().zip(0..).map(create_member).collect()
+        Ok(orders.iter().zip(0..).map(create_member).collect())
     }
 }
 

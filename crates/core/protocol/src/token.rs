@@ -37,9 +37,14 @@ pub enum TokenError {
 }
 
 impl AccessToken {
-    pub fn create(context: &CryptoContext, signer: &dyn Signer, principal: PrincipalId, expiry_unix_s: u64) -> Self {
+    pub fn create(
+        context: &CryptoContext,
+        signer: &dyn PrincipalSigner,
+        principal: PrincipalId,
+        expiry_unix_s: u64,
+    ) -> Result<Self, SigningError> {
         let claims = Claims { principal, expiry_unix_s };
-        Self { claims, signature: context.sign_ed25519(signer, &claims) }
+        Ok(Self { claims, signature: context.request_signature(signer, &claims)? })
     }
 
     pub fn verify(

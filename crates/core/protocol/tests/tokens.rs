@@ -8,7 +8,7 @@ fn accept_only_unexpired_token_of_current_key() {
     let fleet = TestFleet::create_standard(&FleetSpec::new(4, 1).with_witness_votes());
     let signer = fleet.create_signer(KeyOwner::Principal(PrincipalId(1)));
     let verify_token = |principal, expiry_unix_s, registry| {
-        let token = AccessToken::create(&fleet.context, &*signer, PrincipalId(principal), expiry_unix_s);
+        let token = AccessToken::create(&fleet.context, &signer, PrincipalId(principal), expiry_unix_s).unwrap();
         token.to_string().parse::<AccessToken>()?.verify(&fleet.context, registry, 1_000)
     };
     let registry = &*fleet.genesis.registry;

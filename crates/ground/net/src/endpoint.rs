@@ -113,6 +113,10 @@ impl Endpoint {
         Self::from_certified_keys(tls::load_key(keys), alternative_keys, genesis_hash)
     }
 
+    pub fn from_signer(signer: Arc<dyn crate::MessageSigner>, genesis_hash: Hash) -> Self {
+        Self::from_certified_keys(tls::load_signer(signer), Vec::new(), genesis_hash)
+    }
+
     fn from_certified_keys(main_key: CertifiedKey, alternative_keys: Vec<CertifiedKey>, genesis_hash: Hash) -> Self {
         let (client_config, server_config) = tls::build_configs(main_key, alternative_keys);
         Self { connector: Arc::new(client_config).into(), acceptor: Arc::new(server_config).into(), genesis_hash }

@@ -38,7 +38,7 @@ pub use peer::{PeerConnection, PeerEvent, PeerOptions};
 pub use queue::{FrameSender, SendError};
 pub use quota::{PrincipalQuota, QuotaPermit};
 pub use redial::RedialBackoff;
-pub use signer::GroundSigner;
+pub use signer::{GroundSigner, MessageSigner};
 
 /// A raw Ed25519 public key.
 pub type PeerKey = orbital_protocol::Ed25519PublicKey;

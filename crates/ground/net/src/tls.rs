@@ -1,34 +1,62 @@
 //! rustls configuration for TLS 1.3 with mutual raw Ed25519 public keys (RFC 7250).
 
-use crate::PeerKey;
-use orbital_protocol::{Ed25519PublicKey, SecretKeys, Signer};
+use crate::{GroundSigner, MessageSigner, PeerKey};
+use orbital_protocol::{Ed25519PublicKey, SecretKeys};
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
 use std::collections::HashMap;
 use std::sync::Arc;
 
 /// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the 32 key bytes (RFC 8410, section 4).
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
-/// DER encoding of an Ed25519 `PrivateKeyInfo` up to the 32 key bytes (RFC 8410, section 7).
-const ED25519_PKCS8_PREFIX: [u8; 16] =
-    [0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20];
 
-/// Loads the Ed25519 key of `keys`. The same key signs protocol statements, which are 32-byte digests, whereas TLS 1.3
-/// signs only longer messages (RFC 8446, section 4.4.3), so neither signature is valid in the other role.
 pub(crate) fn load_key(keys: &SecretKeys) -> CertifiedKey {
-    let private_key = PrivatePkcs8KeyDer::from([&ED25519_PKCS8_PREFIX[..], &keys.get_ed25519_secret()].concat());
-    let signing_key = aws_lc_rs::sign::any_eddsa_type(&private_key).expect("any 32 bytes are an Ed25519 private key");
-    let key_info = CertificateDer::from([&ED25519_SPKI_PREFIX[..], &keys.get_ed25519_key().0].concat());
-    CertifiedKey::new(vec![key_info], signing_key)
+    load_signer(Arc::new(GroundSigner::new(Arc::new(SecretKeys::from_seed(keys.get_seed())))))
+}
+
+/// The same key signs protocol statements, which are 32-byte digests, whereas TLS 1.3 signs only longer messages
+/// (RFC 8446, section 4.4.3), so neither signature is valid in the other role.
+pub(crate) fn load_signer(signer: Arc<dyn MessageSigner>) -> CertifiedKey {
+    let key_info = CertificateDer::from([&ED25519_SPKI_PREFIX[..], &signer.get_public_key().0].concat());
+    CertifiedKey::new(vec![key_info], Arc::new(HandshakeKey(signer)))
+}
+
+#[derive(Clone)]
+struct HandshakeKey(Arc<dyn MessageSigner>);
+
+impl std::fmt::Debug for HandshakeKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.get_public_key().fmt(formatter)
+    }
+}
+
+impl SigningKey for HandshakeKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl Signer for HandshakeKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, Error> {
+        Ok(self.0.sign_message(message).map_err(|error| Error::General(error.0))?.0.into())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
 }
 
 /// Builds both configurations. Resumption is off, so every connection proves possession of its key.

@@ -18,9 +18,11 @@ fn get_key_name(spec: &FleetSpec, owner: KeyOwner) -> String {
 
 /// Builds a genesis from the files `NAME.pub` or `NAME.key.pub` in `directory`.
 pub(crate) fn read_genesis_keys(spec: &FleetSpec, directory: &Path) -> Result<Genesis, ClusterError> {
-    Ok(spec.build_genesis(|owner| {
+    let find_path = |owner| {
         let path = directory.join(get_key_name(spec, owner));
         let generated_path = path.with_added_extension("key.pub");
-        read_public_keys(&if generated_path.exists() { generated_path } else { path.with_added_extension("pub") })
-    })?)
+        if generated_path.exists() { generated_path } else { path.with_added_extension("pub") }
+    };
+    let read_client_key = |owner| orbital_signer::read_public_key(&find_path(owner));
+    Ok(spec.build_genesis_with_client_keys(|owner| read_public_keys(&find_path(owner)), read_client_key)?)
 }

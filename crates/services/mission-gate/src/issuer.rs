@@ -178,6 +178,7 @@ impl CommandIssuer<'_> {
         mut command: QueuedCommand,
         pending_class: CommandClass,
     ) -> Result<IssueResult, OutboxError> {
+        let mut signing_failures = FailureCounter::default();
         loop {
             // A hazardous command has one attempt, so it waits for a center that answers now.
             let log = route.select_log(self.classify_command(&command) == CommandClass::Hazardous).await;
@@ -199,6 +200,11 @@ impl CommandIssuer<'_> {
                     leaf_hash: receipt.first_leaf_hash,
                     is_signed,
                 })),
+                Some(Err(error @ ClientError::Signing(_))) => {
+                    signing_failures.report_failure(format_args!("a command stays in the queue: {error}"));
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    None
+                }
                 Some(Err(error)) => Some(Err(error.to_string())),
                 None => self.refuse_repetition(&command),
             };

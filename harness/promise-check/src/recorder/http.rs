@@ -80,7 +80,9 @@ impl HttpReader {
             client: reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?,
             center,
             base_url: format!("http://{address}/v1"),
-            token: AccessToken::create(recorder.session.get_context(), &keys, principal, expiry_unix_s).to_string(),
+            token: AccessToken::create(recorder.session.get_context(), &keys, principal, expiry_unix_s)
+                .expect("the key is in memory")
+                .to_string(),
         })
     }
 

@@ -176,7 +176,8 @@ pub(super) async fn retry_samples(recorder: Arc<Recorder>, relay: Client) {
             submission.entries = vec![create_telemetry()];
         }
         let content = hash_content(&submission.entries);
-        if let Ok(location) = relay.relay_submission(&sample.submitter.sign_submission(submission)).await {
+        let signed = sample.submitter.sign_submission(submission).expect("the key is in memory");
+        if let Ok(location) = relay.relay_submission(&signed).await {
             recorder.write_event(Event::Retried { content, first_index: location.index });
         }
     }

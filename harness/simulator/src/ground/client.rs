@@ -110,7 +110,7 @@ impl ClientProcess {
         let seed =
             codec::hash_value("orbital/1/simulated-client", &(context.scenario.seed, id.center, id.branch as u8, key));
         let session = Session::new(&context.keys.genesis, options, clock, seed.0);
-        let (client, mut machine) = Client::new(session, signer);
+        let (client, mut machine) = Client::new(session, Arc::new(signer));
         let subscriber = has_subscriber.then(|| SubscriberState::start_subscriber(&client, &mut machine, id.center));
         let (submitters, timer, connections) = Default::default();
         Self {

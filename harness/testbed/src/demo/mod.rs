@@ -218,7 +218,8 @@ fn start_console(testbed: &Testbed, opportunities: &ContactPlan, listen: SocketA
     let signer = testbed.context.fleet.create_signer(KeyOwner::Principal(FleetSpec::AUDITOR));
     let context = testbed.get_client(BURN.center).get_session().get_context();
     let expiry_unix_s = (orbital_config::get_unix_time() + TOKEN_LIFETIME).as_secs();
-    let token = orbital_protocol::AccessToken::create(context, &*signer, FleetSpec::AUDITOR, expiry_unix_s);
+    let token = orbital_protocol::AccessToken::create(context, &signer, FleetSpec::AUDITOR, expiry_unix_s)
+        .expect("the key is in memory");
     let url = format!("{}/#token={token}", server.get_url());
     testbed.runtime.spawn(async move {
         if let Err(error) = server.serve_requests().await {

@@ -135,13 +135,13 @@ impl Submitter {
         self.get_client().announce_orders(self.get_center(), &Vec::from_iter(&orders), false).await?;
         let client = self.get_client();
         let (context, head) = (client.get_session().get_context(), client.get_session().get_head());
-        let commands = SignedCommand::sign_orders(
+        let commands = SignedCommand::try_sign_orders(
             context,
             &head.state.registry,
             client.get_principal()?,
-            &*client.0.signer,
+            |digest| client.get_signer().sign_digest(digest),
             &orders,
-        );
+        )?;
         let commands = commands.into_iter().map(|command| self.check_new_command(command)).collect::<Result<_, _>>()?;
         self.submit_commands(commands).await.map(drop)
     }
@@ -250,7 +250,7 @@ impl Submitter {
 
     fn sign_command(&self, mut command: SignedCommand) -> Result<SignedCommand, ClientError> {
         let client = self.get_client();
-        command.add_signature(client.get_session().get_context(), client.get_principal()?, &*client.0.signer);
+        command.insert_signature(client.get_principal()?, client.sign_statement(&command.order)?);
         Ok(command)
     }
 

@@ -26,7 +26,7 @@ use futures::future::{AbortHandle, abortable};
 use orbital_protocol::ledger::{ClientMessage, EntryLocation};
 use orbital_protocol::{
     CheckpointCertificate, Entry, Hash, Leaf, LeafHeader, LogId, MissionTime, NodeId, PrincipalId, SignedSubmission,
-    Submission, SubmissionStream,
+    SigningError, Submission, SubmissionStream,
 };
 use parking_lot::{Mutex, MutexGuard};
 use pipeline::Pipeline;
@@ -135,7 +135,7 @@ impl Client {
 
 impl Submitter {
     /// Signs `submission`. With the fields of an [`Acknowledgement`], validators recognize the result as a retry.
-    pub fn sign_submission(&self, submission: Submission) -> SignedSubmission {
+    pub fn sign_submission(&self, submission: Submission) -> Result<SignedSubmission, SigningError> {
         self.shared.sign_submission(submission)
     }
 
@@ -233,8 +233,8 @@ impl SharedState {
         }
     }
 
-    fn sign_submission(&self, submission: Submission) -> SignedSubmission {
-        submission.sign(self.client.get_session().get_context(), &*self.client.0.signer)
+    fn sign_submission(&self, submission: Submission) -> Result<SignedSubmission, SigningError> {
+        Ok(SignedSubmission { signature: self.client.sign_statement(&submission)?, submission })
     }
 
     /// Fills the window, signing up to `max_count` submissions. Signatures are the client's main cost, so they are made
@@ -245,10 +245,14 @@ impl SharedState {
         pipeline.transmit_signed(self.client.get_time());
         for _ in 0..max_count {
             let Some(submission) = pipeline.assign_sequence(format) else { return };
-            let message = MutexGuard::unlocked(&mut pipeline, || {
-                Arc::new(ClientMessage::Submit(self.sign_submission((*submission).clone())))
-            });
-            pipeline.attach_message(&submission, message);
+            match MutexGuard::unlocked(&mut pipeline, || self.sign_submission((*submission).clone())) {
+                Ok(signed) => pipeline.attach_message(&submission, Arc::new(ClientMessage::Submit(signed))),
+                Err(error) => {
+                    let completions = pipeline.take_unsent(&submission);
+                    drop(pipeline);
+                    return completions.into_iter().for_each(|complete| complete(Err(error.clone().into())));
+                }
+            }
             pipeline.transmit_signed(self.client.get_time());
         }
     }

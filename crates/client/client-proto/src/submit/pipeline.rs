@@ -232,6 +232,20 @@ impl Pipeline {
         }
     }
 
+    /// Removes `unsigned`, whose signing has failed, and every later submission. None of them was sent, since
+    /// [`Self::transmit_signed`] stops at the first without a signature, so their sequence numbers are free again.
+    pub fn take_unsent(&mut self, unsigned: &Arc<Submission>) -> Vec<Completion> {
+        if !self.signed.get(&unsigned.sequence).is_some_and(|signed| Arc::ptr_eq(&signed.submission, unsigned)) {
+            return Vec::new();
+        }
+        let unsent = self.signed.split_off(&unsigned.sequence);
+        self.byte_count -= unsent.values().map(|signed| signed.byte_count).sum::<usize>();
+        if let Some(position) = self.position.as_mut().filter(|position| position.log == unsigned.log) {
+            position.next_sequence = unsigned.sequence;
+        }
+        unsent.into_values().map(|signed| signed.completion).chain(self.take_queued()).collect()
+    }
+
     /// Counts a refusal, and returns whether it answers the last copy of a submission that is awaited.
     pub fn count_refusal(&mut self, sequence: u64) -> bool {
         let (Some(transmission), Some(signed)) = (&self.transmission, self.signed.get_mut(&sequence)) else {

@@ -46,7 +46,7 @@ impl Client {
         }
         // A faulty validator can hold a valid submission that has lost the sequence number.
         let signature = self.get_submission_signature(logged.get_location(0)).await?;
-        let key = self.0.signer.get_ed25519_key();
+        let key = self.0.signer.get_public_key();
         let is_logged = &|signed: &SignedSubmission| {
             signed.signature == signature
                 && signed.submission.hash_leaves(logged.time).next() == Some(logged.first_leaf_hash)

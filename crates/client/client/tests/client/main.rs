@@ -11,6 +11,7 @@ mod periods;
 mod plan_changes;
 mod reads;
 mod relog;
+mod signing_failures;
 mod stream_tags;
 mod submissions;
 mod unreadable_ranges;
