@@ -155,6 +155,11 @@ impl CommandTracker {
         self.hazardous_indexes.range(first_index..).next().copied()
     }
 
+    /// Returns the index of the last one below `end_index`.
+    pub(crate) fn find_last_hazardous_index(&self, end_index: u64) -> Option<u64> {
+        self.hazardous_indexes.range(..end_index).next_back().copied()
+    }
+
     pub(crate) fn add_entry(
         &mut self,
         verifier: &RootVerifier,

@@ -158,9 +158,16 @@ impl Finality {
     /// Returns the size to sign at `cut`, or at the latest periodic cut up to `horizon`. Skipping to that one brings
     /// validators with different histories to the same size.
     fn select_size(&self, view: &dyn LogView, cut: MissionTime, horizon: MissionTime) -> Result<u64, MerkleError> {
-        let parameters = self.get_parameters();
-        let cut = cut.max(schedule::round_down(horizon, parameters.anchor_interval_ms));
-        Ok(schedule::select_size(view, self.anchors.get_anchored_size()..self.size, cut, parameters)?)
+        let registry = &self.get_snapshot().state.registry;
+        let cut = cut.max(schedule::round_down(horizon, registry.parameters.anchor_interval_ms));
+        let find_last_hazardous = |end_index| self.commands.find_last_hazardous_index(end_index);
+        Ok(schedule::select_size(
+            view,
+            self.anchors.get_anchored_size()..self.size,
+            cut,
+            registry,
+            find_last_hazardous,
+        )?)
     }
 
     /// Returns the largest size to sign, and when that limit ends for a share that has waited since `start_time`.
@@ -192,20 +199,21 @@ impl Finality {
             return Ok(());
         }
         let parameters = &self.get_parameters().clone();
-        let mut cut = schedule::compute_cut(view.read_time(first_index)?, parameters.anchor_interval_ms, parameters);
         let mut period_ms = parameters.anchor_interval_ms;
+        let mut delay_ms = schedule::get_alignment_window_ms(&self.get_snapshot().state.registry);
+        let mut cut = schedule::compute_cut(view.read_time(first_index)?, period_ms, delay_ms);
         let mut command_time = None;
         if let Some(index) = self.commands.find_hazardous_index(first_index) {
-            period_ms = parameters.anchor_delay_ms;
+            (period_ms, delay_ms) = (parameters.anchor_delay_ms, parameters.anchor_delay_ms);
             let time = view.read_time(index)?;
-            cut = cut.min(schedule::compute_cut(time, period_ms, parameters));
+            cut = cut.min(schedule::compute_cut(time, period_ms, delay_ms));
             command_time = Some(time).max(self.first_commit_time);
         }
         if self.closing_size.is_some() {
             cut = MissionTime::ZERO;
         }
         // With correct clocks the log reaches `cut`, or is idle, within one `anchor_delay_ms` after it.
-        let mut local_cut = schedule::compute_cut(self.last_commit_time, period_ms, parameters)
+        let mut local_cut = schedule::compute_cut(self.last_commit_time, period_ms, delay_ms)
             .add_ms(parameters.anchor_delay_ms.saturating_mul(2));
         if let Some(round) = &mut self.round {
             round.command_time = command_time;

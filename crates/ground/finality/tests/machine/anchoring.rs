@@ -26,6 +26,23 @@ fn anchor_each_interval_at_aligned_size_with_two_validators_down() {
 }
 
 #[test]
+fn align_anchors_of_large_fleet_within_quarter_of_interval_and_after_last_hazardous_command() {
+    for (format, expected_zero_count) in [(FleetFormat::V3, 17), (FleetFormat::V4, 22)] {
+        let fleet = orbital_fixtures::TestFleet::create_stand_in(&FleetSpec { format, ..FleetSpec::new(65, 2) });
+        let mut branch = Branch::new(&fleet, &ALL);
+        (1..=770).for_each(|step| _ = branch.commit_action(step * 5, "load"));
+        let sizes = Vec::from_iter(branch.list_anchors().iter().map(|anchor| anchor.get_checkpoint().size));
+        let zero_count = sizes.iter().map(|size| size.trailing_zeros()).min().unwrap();
+        assert!((expected_zero_count..expected_zero_count + 4).contains(&zero_count), "{format}: {sizes:?}");
+        assert!(sizes.len() == 3 && sizes[2] >= 3300 * 20_000, "{format}: {sizes:?}");
+
+        let index = branch.commit_entry(3990, create_command(&fleet, BURN_APID, 2));
+        (1..=5).for_each(|step| _ = branch.commit_action(3990 + step * 5, "load"));
+        assert!(branch.list_anchors()[3].get_checkpoint().size > index, "{format}");
+    }
+}
+
+#[test]
 fn anchor_idle_log_then_stop_timers() {
     let mut branch = Branch::new(&create_fleet(), &ALL);
     let index = branch.commit_action(5, "last");
